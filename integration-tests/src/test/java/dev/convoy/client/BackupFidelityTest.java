@@ -202,12 +202,12 @@ class BackupFidelityTest {
   @Test
   void takesABackupOfTheLastInstantInAnyZone() throws Exception {
     client.execute(
-        "CREATE TABLE ends AS SELECT timestamptz '290000-12-31 23:59:59.999999+00' AS instant");
+        "CREATE TABLE ends AS SELECT timestamptz '294000-12-31 23:59:59.999999+00' AS instant");
     TransferCommands.runCommandInZone("Asia/Tokyo", cluster, "backup", "--directory", directory)
         .getCheckedOutput();
     client.execute("DROP TABLE ends");
     runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
-    assertThat(client.queryValue("SELECT instant = '290000-12-31 23:59:59.999999+00' FROM ends"))
+    assertThat(client.queryValue("SELECT instant = '294000-12-31 23:59:59.999999+00' FROM ends"))
         .isEqualTo("t");
   }
 

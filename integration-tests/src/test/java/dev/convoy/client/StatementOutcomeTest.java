@@ -71,7 +71,7 @@ class StatementOutcomeTest extends WireProtocolFixture {
     String returning = " RETURNING *, 1 / $1, day + " + (step == FailingStep.RESULT_VALUE ? 9 : 0);
     for (String write :
         List.of(
-            "INSERT INTO outcomes VALUES (3, 0, '290000-12-30')",
+            "INSERT INTO outcomes VALUES (3, 0, '5874897-12-30')",
             "INSERT INTO outcomes SELECT id + 2, amount, day FROM outcomes",
             "INSERT INTO outcomes VALUES (1, 0, NULL) ON CONFLICT (id) DO UPDATE SET amount = 7",
             "UPDATE outcomes SET amount = amount + 1",
@@ -112,9 +112,9 @@ class StatementOutcomeTest extends WireProtocolFixture {
   @ValueSource(
       strings = {
         "UPDATE outcomes SET day = day + 9",
-        "INSERT INTO outcomes VALUES (3, 0, DATE '290000-12-31' + 1)",
+        "INSERT INTO outcomes VALUES (3, 0, DATE '5874897-12-31' + 1)",
         "CREATE TABLE outcome_copy AS SELECT ARRAY[day + 9] AS days FROM outcomes",
-        "CREATE TABLE outcome_copy AS SELECT day::timestamp + INTERVAL '9 days' FROM outcomes"
+        "CREATE TABLE outcome_copy AS SELECT TIMESTAMP '294000-12-30' + INTERVAL '9 days' FROM outcomes"
       })
   void refusesToStoreATimeOutsideItsRange(String write) throws IOException {
     assertThat(runQuery(write)).isEqualTo("EZ");
@@ -123,7 +123,7 @@ class StatementOutcomeTest extends WireProtocolFixture {
 
   @Test
   void keepsTheConnectionIfAPlanCannotBePrinted() throws IOException {
-    runQuery("SELECT count(*) FROM outcomes WHERE day < DATE '290000-12-31' + 1");
+    runQuery("SELECT count(*) FROM outcomes WHERE day < DATE '5874897-12-31' + 1");
     assertThat(runQuery("SELECT 1")).isEqualTo("TDCZ");
   }
 
@@ -256,7 +256,7 @@ class StatementOutcomeTest extends WireProtocolFixture {
         """
         DROP TABLE IF EXISTS outcomes;
         CREATE TABLE outcomes (id integer PRIMARY KEY, amount integer, day date, spare integer);
-        INSERT INTO outcomes VALUES (1, 10, '290000-12-30'), (2, 20, '290000-12-30')
+        INSERT INTO outcomes VALUES (1, 10, '5874897-12-30'), (2, 20, '5874897-12-30')
         """);
   }
 

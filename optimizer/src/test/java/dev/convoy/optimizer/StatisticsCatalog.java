@@ -152,6 +152,21 @@ public final class StatisticsCatalog implements Catalog {
             table.tableId(), storage, ordinals, 2, predicateSql, spreadKeys, isReady));
   }
 
+  /** Makes the indexes those of an earlier release. */
+  void removePredicateVersions() {
+    indexes.replaceAll(
+        index ->
+            new IndexDescriptor(
+                index.tableId(),
+                index.storage(),
+                index.tableOrdinals(),
+                index.keyColumnCount(),
+                index.predicateSql(),
+                index.spreadKeys(),
+                index.isReady(),
+                null));
+  }
+
   private void addTable(String definition, long rowCount, ColumnStatistics... columns) {
     TableDescriptor table =
         ((BoundStatement.CreateTable) bindStatement("CREATE TABLE " + definition)).table();

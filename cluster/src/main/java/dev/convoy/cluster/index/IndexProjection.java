@@ -33,7 +33,7 @@ public record IndexProjection(TableDescriptor table, IndexDescriptor index) {
             .asMap()
             .computeIfAbsent(
                 new PredicateKey(table, sql),
-                _ -> IndexBinder.bindPredicate(table, sql, listColumns()));
+                _ -> IndexBinder.bindStoredPredicate(table, index, listColumns()));
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
@@ -17,6 +19,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.expression.Repeatability;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -61,9 +64,27 @@ public final class IndexBinder {
    *
    * @param columns the column that stands for each column of {@code table}
    */
-  public static Expression bindPredicate(
+  private static Expression bindPredicate(
       TableDescriptor table, String predicateSql, List<Column> columns) {
     return bindPredicate(table, predicateSql, columns, EvaluationContext.DEFAULT);
+  }
+
+  /** As above, for a stored {@code index}. Raises 42P17 if this release refuses its predicate. */
+  public static Expression bindStoredPredicate(
+      TableDescriptor table, IndexDescriptor index, List<Column> columns) {
+    try {
+      return bindPredicate(table, requireNonNull(index.predicateSql()), columns);
+    } catch (SqlException failure) {
+      Cancellation.checkCancellation();
+      if (failure.getState() == SqlState.OUT_OF_MEMORY) {
+        throw failure;
+      }
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "the predicate of index \"%s\" is no longer valid, so drop the index: %s"
+              .formatted(index.storage().name(), failure.getMessage()),
+          failure);
+    }
   }
 
   /**
@@ -76,7 +97,7 @@ public final class IndexBinder {
           IntStream.range(0, table.columns().size())
               .mapToObj(ordinal -> new Column(ordinal, "", table.columns().get(ordinal).type()))
               .toList();
-      Expressions.getColumns(bindPredicate(table, index.predicateSql(), columns))
+      Expressions.getColumns(bindStoredPredicate(table, index, columns))
           .forEach(column -> ordinals.add(column.id()));
     }
     return ordinals;

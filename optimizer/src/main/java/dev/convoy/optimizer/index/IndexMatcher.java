@@ -14,6 +14,8 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -93,9 +95,7 @@ public final class IndexMatcher {
     List<Long> indexIds = new ArrayList<>();
     for (IndexDescriptor index : catalog.getIndexes(scan.table().tableId())) {
       Expression predicate =
-          isEnabled && index.predicateSql() != null
-              ? bindPredicate(scan, index, index.predicateSql())
-              : null;
+          isEnabled && index.predicateSql() != null ? bindPredicate(scan, index) : null;
       if (predicate != null && Implication.isImplied(predicate, Expressions.getConjuncts(filter))) {
         indexIds.add(index.storage().tableId());
       }
@@ -142,7 +142,7 @@ public final class IndexMatcher {
     }
     List<Expression> conjuncts = Expressions.getConjuncts(scan.filter());
     if (index.predicateSql() != null) {
-      Expression predicate = bindPredicate(scan, index, index.predicateSql());
+      Expression predicate = bindPredicate(scan, index);
       if (predicate == null
           || !Implication.isImplied(
               predicate, ImmutableLists.concatenate(conjuncts, laterConjuncts))) {
@@ -168,23 +168,18 @@ public final class IndexMatcher {
 
   /**
    * Returns the predicate of {@code index} over the columns of {@code scan}, or null if it reads
-   * others.
+   * others or may not describe the stored rows.
    */
-  private @Nullable Expression bindPredicate(Scan scan, IndexDescriptor index, String sql) {
+  private @Nullable Expression bindPredicate(Scan scan, IndexDescriptor index) {
+    if (ChangedPredicates.mayHaveChanged(index)) {
+      return null;
+    }
     // Each column's id is its ordinal.
     Expression predicate =
-        predicates.computeIfAbsent(
-            index.getIndexId(),
-            _ -> {
-              IdAllocator ids = new IdAllocator();
-              return Implication.normalizePredicate(
-                  IndexBinder.bindPredicate(
-                      scan.table(),
-                      sql,
-                      scan.table().columns().stream()
-                          .map(column -> ids.createColumn(column.name(), column.type()))
-                          .toList()));
-            });
+        predicates.computeIfAbsent(index.getIndexId(), _ -> findPredicate(scan.table(), index));
+    if (predicate == null) {
+      return null;
+    }
     Map<Column, Column> columns = new HashMap<>();
     for (Column column : Expressions.getColumns(predicate)) {
       int columnIndex = scan.ordinals().indexOf(column.id());
@@ -194,5 +189,21 @@ public final class IndexMatcher {
       columns.put(column, scan.columns().get(columnIndex));
     }
     return Expressions.substitute(predicate, columns);
+  }
+
+  private static @Nullable Expression findPredicate(TableDescriptor table, IndexDescriptor index) {
+    IdAllocator ids = new IdAllocator();
+    List<Column> columns =
+        table.columns().stream()
+            .map(column -> ids.createColumn(column.name(), column.type()))
+            .toList();
+    try {
+      return Implication.normalizePredicate(IndexBinder.bindStoredPredicate(table, index, columns));
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.INVALID_OBJECT_DEFINITION) {
+        throw failure;
+      }
+      return null;
+    }
   }
 }

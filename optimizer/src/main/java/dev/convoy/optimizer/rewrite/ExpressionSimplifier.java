@@ -19,6 +19,8 @@ import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Nullability;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Values;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.Interval;
@@ -39,9 +41,21 @@ final class ExpressionSimplifier {
   private static final long MAX_SHIFT_DAY_COUNT = 100_000;
 
   private final EvaluationContext evaluation;
+  private final Set<Column> literalColumns = new HashSet<>();
 
   ExpressionSimplifier(EvaluationContext evaluation) {
     this.evaluation = evaluation;
+  }
+
+  /**
+   * Keeps the functions of the VALUES columns in {@code plan}. A range has no blocks to prune
+   * there, and would hide an overflow.
+   */
+  void addLiteralColumns(PlanNode plan) {
+    if (plan instanceof Values) {
+      literalColumns.addAll(plan.getOutputColumns());
+    }
+    plan.getInputs().forEach(this::addLiteralColumns);
   }
 
   Expression simplify(Expression expression) {
@@ -49,7 +63,8 @@ final class ExpressionSimplifier {
     return Predicates.isLeaf(expression)
         ? expression
         : Expressions.rewrite(
-            ConstantEvaluator.foldConstants(expression, evaluation), this::simplifyNode);
+            ConstantEvaluator.foldConstants(expression, literalColumns, evaluation),
+            this::simplifyNode);
   }
 
   /** Simplifies a predicate of which only "true" is observed, and returns its conjuncts. */

@@ -21,6 +21,7 @@ public final class LogicalRewriter {
   public static PlanNode rewrite(
       PlanNode boundPlan, IdAllocator ids, EvaluationContext evaluation) {
     RewriteContext context = new RewriteContext(ids, evaluation);
+    context.simplifier.addLiteralColumns(boundPlan);
     Canonicalizer canonicalizer = new Canonicalizer(context);
     PlanNode plan =
         canonicalizer.rewrite(

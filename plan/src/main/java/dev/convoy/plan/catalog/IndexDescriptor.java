@@ -1,5 +1,6 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.io.Appended;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param spreadKeys the values of the first column, possibly with NULL, whose rows may be on any
  *     shard. All rows of any other value are on the shard of its hash. The list only grows.
  * @param isReady false while the index is being built: writes maintain it, and queries ignore it
+ * @param predicateVersion the version of the functions by which the predicate has selected the
+ *     rows; null without a predicate, and before 0.2.0
  */
 public record IndexDescriptor(
     long tableId,
@@ -24,9 +27,32 @@ public record IndexDescriptor(
     int keyColumnCount,
     @Nullable String predicateSql,
     List<@Nullable Object> spreadKeys,
-    boolean isReady) {
+    boolean isReady,
+    @Appended @Nullable Integer predicateVersion) {
   /** The schema of all storage tables. */
   public static final String STORAGE_SCHEMA = "convoy_index";
+
+  /** Increases with each release that changes the result of a function or of an input format. */
+  public static final int PREDICATE_VERSION = 1;
+
+  public IndexDescriptor(
+      long tableId,
+      TableDescriptor storage,
+      List<Integer> tableOrdinals,
+      int keyColumnCount,
+      @Nullable String predicateSql,
+      List<@Nullable Object> spreadKeys,
+      boolean isReady) {
+    this(
+        tableId,
+        storage,
+        tableOrdinals,
+        keyColumnCount,
+        predicateSql,
+        spreadKeys,
+        isReady,
+        predicateSql == null ? null : PREDICATE_VERSION);
+  }
 
   public long getIndexId() {
     return storage.tableId();
@@ -39,21 +65,49 @@ public record IndexDescriptor(
 
   public IndexDescriptor withStorage(long newTableId, TableDescriptor newStorage) {
     return new IndexDescriptor(
-        newTableId, newStorage, tableOrdinals, keyColumnCount, predicateSql, spreadKeys, isReady);
+        newTableId,
+        newStorage,
+        tableOrdinals,
+        keyColumnCount,
+        predicateSql,
+        spreadKeys,
+        isReady,
+        predicateVersion);
   }
 
   public IndexDescriptor withSpreadKeys(List<@Nullable Object> newSpreadKeys) {
     return new IndexDescriptor(
-        tableId, storage, tableOrdinals, keyColumnCount, predicateSql, newSpreadKeys, isReady);
+        tableId,
+        storage,
+        tableOrdinals,
+        keyColumnCount,
+        predicateSql,
+        newSpreadKeys,
+        isReady,
+        predicateVersion);
   }
 
   public IndexDescriptor withReadiness(boolean isReadyNow) {
     return new IndexDescriptor(
-        tableId, storage, tableOrdinals, keyColumnCount, predicateSql, spreadKeys, isReadyNow);
+        tableId,
+        storage,
+        tableOrdinals,
+        keyColumnCount,
+        predicateSql,
+        spreadKeys,
+        isReadyNow,
+        predicateVersion);
   }
 
   public IndexDescriptor withTableOrdinals(List<Integer> ordinals) {
     return new IndexDescriptor(
-        tableId, storage, ordinals, keyColumnCount, predicateSql, spreadKeys, isReady);
+        tableId,
+        storage,
+        ordinals,
+        keyColumnCount,
+        predicateSql,
+        spreadKeys,
+        isReady,
+        predicateVersion);
   }
 }

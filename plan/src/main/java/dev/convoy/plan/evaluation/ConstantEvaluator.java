@@ -18,6 +18,7 @@ import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates expressions that read no column. */
@@ -47,13 +48,20 @@ public final class ConstantEvaluator {
    * constant arguments allow it, and applies {@link MonotonicComparisons}.
    */
   public static Expression foldConstants(Expression expression, EvaluationContext context) {
+    return foldConstants(expression, Set.of(), context);
+  }
+
+  /** As above, but does not replace a function of one of {@code keptColumns} by a range. */
+  public static Expression foldConstants(
+      Expression expression, Set<Column> keptColumns, EvaluationContext context) {
     return Expressions.rewrite(
         expression,
         node ->
             switch (foldNode(node, context)) {
               case Call call -> refineFailure(call);
-              case Comparison comparison -> MonotonicComparisons.unwrap(comparison, context);
-              case InList list -> MonotonicComparisons.unwrap(list, context);
+              case Comparison comparison ->
+                  MonotonicComparisons.unwrap(comparison, keptColumns, context);
+              case InList list -> MonotonicComparisons.unwrap(list, keptColumns, context);
               case Expression folded -> folded;
             });
   }

@@ -14,7 +14,9 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.Casts;
@@ -28,6 +30,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
@@ -46,10 +49,13 @@ final class MonotonicComparisons {
   private static final int MAX_LIST_SIZE = 64;
   private static final long MAX_DISORDER = 3 * Timestamps.MICROSECONDS_PER_DAY;
 
+  /** The search stays this far from the ends of the range, where adding an offset fails. */
+  private static final long RANGE_MARGIN = 365_000 * Timestamps.MICROSECONDS_PER_DAY;
+
   private MonotonicComparisons() {}
 
   /** Rewrites a short list to a disjunction of ranges. */
-  static Expression unwrap(InList list, EvaluationContext context) {
+  static Expression unwrap(InList list, Set<Column> keptColumns, EvaluationContext context) {
     if (list.operand() instanceof Column
         || list.values().size() < 2
         || list.values().size() > MAX_LIST_SIZE) {
@@ -58,7 +64,7 @@ final class MonotonicComparisons {
     List<Expression> ranges = new ArrayList<>();
     for (Constant value : list.values()) {
       Comparison equality = new Comparison(ComparisonOperator.EQUAL, list.operand(), value);
-      ranges.add(unwrap(equality, context));
+      ranges.add(unwrap(equality, keptColumns, context));
       if (ranges.getLast().equals(equality)) {
         return list;
       }
@@ -66,13 +72,14 @@ final class MonotonicComparisons {
     return new Or(List.copyOf(ranges));
   }
 
-  static Expression unwrap(Comparison comparison, EvaluationContext context) {
+  static Expression unwrap(
+      Comparison comparison, Set<Column> keptColumns, EvaluationContext context) {
     if (comparison
             instanceof
             Comparison(ComparisonOperator operator, Constant constant, Expression operand)
         && !(operand instanceof Constant)) {
       Comparison commuted = new Comparison(operator.commute(), operand, constant);
-      Expression unwrapped = unwrap(commuted, context);
+      Expression unwrapped = unwrap(commuted, keptColumns, context);
       return unwrapped.equals(commuted) ? comparison : unwrapped;
     }
     Expression function = comparison.left();
@@ -83,10 +90,22 @@ final class MonotonicComparisons {
       return comparison;
     }
     Column column = findArgument(function, context);
-    if (column == null || ExpressionFailures.canFail(function)) {
+    if (column == null || keptColumns.contains(column) || ExpressionFailures.canFail(function)) {
       return comparison;
     }
-    CompiledExpression compiled = ExpressionCompiler.compile(function, List.of(column), context);
+    try {
+      return searchRange(comparison, column, target, context);
+    } catch (SqlException outOfRange) {
+      // The offsets add up to more than RANGE_MARGIN.
+      Cancellation.checkCancellation();
+      return comparison;
+    }
+  }
+
+  private static Expression searchRange(
+      Comparison comparison, Column column, Object target, EvaluationContext context) {
+    CompiledExpression compiled =
+        ExpressionCompiler.compile(comparison.left(), List.of(column), context);
     LongVector argument = new LongVector(column.type());
     argument.appendLong(0);
     Batch batch = new Batch(1, argument);
@@ -96,8 +115,8 @@ final class MonotonicComparisons {
           return BoxedValues.compare(compiled.evaluate(batch).getValue(0), target);
         };
     long unit = column.type().kind() == TypeKind.DATE ? Timestamps.MICROSECONDS_PER_DAY : 1;
-    long minimum = Timestamps.MIN_TIMESTAMP / unit;
-    long maximum = Timestamps.MAX_TIMESTAMP / unit;
+    long minimum = (Timestamps.MIN_TIMESTAMP + RANGE_MARGIN) / unit;
+    long maximum = (Timestamps.MAX_TIMESTAMP - RANGE_MARGIN) / unit;
     if (compareAt.applyAsLong(minimum) >= 0 || compareAt.applyAsLong(maximum) <= 0) {
       return comparison;
     }

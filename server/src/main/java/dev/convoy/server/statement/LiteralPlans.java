@@ -16,6 +16,8 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.Vector;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates plans that consist of VALUES and projections, without the optimizer and without
@@ -29,7 +31,23 @@ public final class LiteralPlans {
         || (plan instanceof Project project && isLiteral(project.input()));
   }
 
-  static BatchSource openPlan(PlanNode plan, EvaluationContext context) {
+  /** Evaluates {@code plan} on the reader's thread, where a cancellation can end it. */
+  static BatchSource openPlan(PlanNode plan, StatementContext context) {
+    BatchSource source = context.callInSlices(() -> openOperators(plan, context.evaluation()));
+    return new BatchSource() {
+      @Override
+      public @Nullable Batch readBatch() {
+        return context.callInSlices(() -> Optional.ofNullable(source.readBatch())).orElse(null);
+      }
+
+      @Override
+      public void close() {
+        source.close();
+      }
+    };
+  }
+
+  private static BatchSource openOperators(PlanNode plan, EvaluationContext context) {
     if (plan instanceof Project project) {
       List<CompiledExpression> expressions =
           project.assignments().stream()
@@ -39,7 +57,7 @@ public final class LiteralPlans {
                           assignment.expression(), project.input().getOutputColumns(), context))
               .toList();
       return new MapOperator(
-          openPlan(project.input(), context),
+          openOperators(project.input(), context),
           batch ->
               new Batch(
                   batch.getRowCount(),

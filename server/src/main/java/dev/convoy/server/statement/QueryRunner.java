@@ -104,7 +104,7 @@ public final class QueryRunner {
 
   BatchSource openQuery(BoundQuery query) {
     return LiteralPlans.isLiteral(query.plan())
-        ? context.callInSlices(() -> LiteralPlans.openPlan(query.plan(), context.evaluation()))
+        ? LiteralPlans.openPlan(query.plan(), context)
         : openWithRetry(optimizeQuery(query), () -> query);
   }
 

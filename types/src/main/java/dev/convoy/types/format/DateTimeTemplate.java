@@ -7,44 +7,24 @@ import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.TimeZones;
 import dev.convoy.types.time.Timestamps;
-import java.math.BigDecimal;
-import java.time.DayOfWeek;
 import java.time.LocalDate;
-import java.time.Month;
 import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A template of {@code to_char}, {@code to_date} and {@code to_timestamp}. */
 public final class DateTimeTemplate {
-  private static final Pattern TOKEN =
-      Pattern.compile(
-          "(?<fill>FM|fm)?(?:TM)?(?<field>(?i:HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|Y,YYY|IYYY|IYY|IY|IW|IDDD|ID|I|YYYY|YYY|YY|Y|MM|DDD|DD|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|[AP]M|[AP]\\.M\\.|BC|AD)"
-              + "|MONTH|[Mm]onth|MON|[Mm]on|DAY|[Dd]ay|DY|[Dd]y|[Dd])(?<ordinal>TH|th)?|FX|FM|\"(?<quoted>[^\"]*)\"?|\\\\(?<escaped>\")|(?<other>(?s:.))");
   private static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
-  private static final Pattern NUMBER = Pattern.compile("\\s*(\\d{1,9})");
   private static final Pattern TIME_FIELD =
       Pattern.compile("(HH|MI|SS|MS|US|FF|TZ|OF|[AP]\\.?M).*");
   private static final int NAME_WIDTH = 9;
 
-  /**
-   * A field, or literal text if {@code field} is empty. {@code text} is spelled as in the template.
-   */
-  private record Token(String field, String text, boolean isPadded, String ordinal) {}
-
-  private final List<Token> tokens = new ArrayList<>();
+  private final List<TemplateToken> tokens;
+  private final boolean isEmpty;
   private final boolean[] readsTime;
   // The last formatted date, and the text of each token and of the template for it.
   private long formattedDate = Long.MIN_VALUE;
@@ -52,24 +32,9 @@ public final class DateTimeTemplate {
   private @Nullable String dateText;
 
   public DateTimeTemplate(String template) {
-    Matcher token = TOKEN.matcher(template);
-    while (token.find()) {
-      String field = token.group("field");
-      if (field != null) {
-        tokens.add(
-            new Token(
-                field.toUpperCase(Locale.ROOT),
-                field,
-                token.group("fill") == null,
-                Objects.requireNonNullElse(token.group("ordinal"), "")));
-      } else {
-        Stream.of("quoted", "escaped", "other")
-            .map(token::group)
-            .filter(Objects::nonNull)
-            .forEach(text -> tokens.add(new Token("", text, false, "")));
-      }
-    }
-    tokenTexts = tokens.stream().map(Token::text).toArray(String[]::new);
+    tokens = TemplateToken.splitTemplate(template);
+    isEmpty = template.isEmpty();
+    tokenTexts = tokens.stream().map(TemplateToken::text).toArray(String[]::new);
     readsTime = new boolean[tokens.size()];
     for (int i = 0; i < readsTime.length; i++) {
       readsTime[i] = TIME_FIELD.matcher(tokens.get(i).field()).matches();
@@ -89,7 +54,7 @@ public final class DateTimeTemplate {
     StringBuilder result = new StringBuilder();
     boolean hasTime = false;
     for (int i = 0; i < tokenTexts.length; i++) {
-      Token token = tokens.get(i);
+      TemplateToken token = tokens.get(i);
       if (readsTime[i] || (isNewDate && !token.field().isEmpty())) {
         tokenTexts[i] =
             switch (token.field()) {
@@ -99,8 +64,7 @@ public final class DateTimeTemplate {
                       : matchCase(TimeZones.getAbbreviation(zoneName, timestamp), token.text());
               case "TZH", "TZM", "OF" ->
                   formatOffset(
-                      token.field(),
-                      (int) ((local - timestamp) / Timestamps.MICROSECONDS_PER_SECOND));
+                      token, (int) ((local - timestamp) / Timestamps.MICROSECONDS_PER_SECOND));
               default ->
                   readsTime[i]
                       ? formatTimeField(token, Timestamps.getTime(local))
@@ -110,164 +74,64 @@ public final class DateTimeTemplate {
       hasTime |= readsTime[i];
       result.append(tokenTexts[i]);
     }
-    String text = tokens.isEmpty() ? null : result.toString();
+    String text = isEmpty ? null : result.toString();
     formattedDate = Timestamps.toDate(local);
     dateText = hasTime ? null : text;
     return text;
   }
 
+  /** Raises 22007 for a field of the calendar, and 0A000 for an ISO or Julian one. */
   public @Nullable String formatInterval(Interval interval) {
-    return formatTokens(
-        token ->
-            switch (token.field()) {
-              case "YYYY", "YYY", "YY", "Y" ->
-                  formatNumber(token, interval.months() / 12, token.field().length());
-              case "MM" -> formatNumber(token, interval.months() % 12, 2);
-              case "DD" -> formatNumber(token, interval.days(), interval.days() < 0 ? 1 : 2);
-              default -> formatTimeField(token, interval.microseconds());
-            });
-  }
-
-  /** Returns a timestamptz if {@code zone} is given, else the local timestamp. */
-  public long parse(String text, @Nullable ZoneId zone) {
-    Map<String, Integer> fields = new HashMap<>();
-    int index = 0;
-    for (int i = 0; i < tokens.size() && index < text.length(); i++) {
-      Token token = tokens.get(i);
-      if (token.field().isEmpty()) {
-        boolean isSeparator = token.text().chars().noneMatch(Character::isLetterOrDigit);
-        boolean isOffsetSign =
-            i + 1 < tokens.size()
-                && tokens.get(i + 1).field().equals("TZH")
-                && text.charAt(index) == '-';
-        index +=
-            isSeparator && (isOffsetSign || Character.isLetterOrDigit(text.charAt(index)))
-                ? 0
-                : token.text().length();
-      } else {
-        boolean isFixedWidth =
-            token.isPadded() && i + 1 < tokens.size() && !tokens.get(i + 1).field().isEmpty();
-        index = parseField(token, text, index, isFixedWidth, fields) + token.ordinal().length();
-      }
-    }
-    int year = fields.getOrDefault("YYYY", 0);
-    long date =
-        fields.containsKey("DDD")
-            ? getDateOfDay(year, fields.get("DDD"))
-            : Timestamps.createDate(
-                year, fields.getOrDefault("MM", 1), fields.getOrDefault("DD", 1));
-    int hour =
-        fields.getOrDefault(
-            "HH24", fields.getOrDefault("HH", 0) % 12 + fields.getOrDefault("AM", 0) * 12);
-    long local =
-        Timestamps.fromDate(date)
-            + Timestamps.createTime(
-                hour,
-                fields.getOrDefault("MI", 0),
-                fields.getOrDefault("SS", 0) * Timestamps.MICROSECONDS_PER_SECOND
-                    + fields.getOrDefault("US", 0));
-    if (zone == null) {
-      return local;
-    }
-    return fields.containsKey("TZH")
-        ? local
-            - fields.getOrDefault("SIGN", 1)
-                * (fields.get("TZH") * 60L + fields.getOrDefault("TZM", 0))
-                * Timestamps.MICROSECONDS_PER_MINUTE
-        : Timestamps.toInstant(local, zone);
-  }
-
-  private static long getDateOfDay(int year, int dayOfYear) {
-    long date = Timestamps.createDate(year, 1, 1) + dayOfYear - 1;
-    if (dayOfYear < 1 || date > Timestamps.createDate(year, 12, 31)) {
-      throw Timestamps.createOutOfRange("day " + dayOfYear + " of year " + year);
-    }
-    return date;
-  }
-
-  private static int parseField(
-      Token token, String text, int start, boolean isFixedWidth, Map<String, Integer> fields) {
-    String field = token.field();
-    int index = start;
-    while (index < text.length() && text.charAt(index) == ' ') {
-      index++;
-    }
-    List<String> names =
-        switch (field) {
-          case "MONTH", "MON" ->
-              Arrays.stream(Month.values()).map(month -> abbreviate(month.name(), field)).toList();
-          case "DAY", "DY" ->
-              Arrays.stream(DayOfWeek.values()).map(day -> abbreviate(day.name(), field)).toList();
-          case "AM", "PM" -> List.of("AM", "PM");
-          default -> List.of();
-        };
-    for (int i = 0; i < names.size(); i++) {
-      if (text.regionMatches(true, index, names.get(i), 0, names.get(i).length())) {
-        if (field.startsWith("MON")) {
-          fields.put("MM", i + 1);
-        }
-        if (field.endsWith("M")) {
-          fields.put("AM", i);
-        }
-        return index + names.get(i).length();
-      }
-    }
-    if (field.equals("TZH") && (text.startsWith("-", index) || text.startsWith("+", index))) {
-      fields.put("SIGN", text.charAt(index++) == '-' ? -1 : 1);
-    }
-    int width =
-        switch (field) {
-          case "YYYY" -> 4;
-          case "DDD", "MS" -> 3;
-          case "US" -> 6;
-          default -> 2;
-        };
-    Matcher number =
-        NUMBER
-            .matcher(text)
-            .region(index, isFixedWidth ? Math.min(text.length(), index + width) : text.length());
-    if (!names.isEmpty() || !number.lookingAt()) {
-      throw new SqlException(
-          SqlState.INVALID_DATETIME_FORMAT,
-          "invalid value \"" + text.substring(index) + "\" for \"" + token.text() + "\"");
-    }
-    int value = Integer.parseInt(number.group(1));
-    switch (field) {
-      case "YYYY", "MM", "DD", "DDD", "HH24", "MI", "SS", "TZH", "TZM" -> fields.put(field, value);
-      case "YY" -> fields.put("YYYY", value >= 100 ? value : value + (value < 70 ? 2000 : 1900));
-      case "MS", "US" ->
-          fields.put("US", new BigDecimal("0." + number.group(1)).movePointRight(6).intValue());
-      case "HH", "HH12" -> {
-        if (value < 1 || value > 12) {
-          throw new SqlException(
-              SqlState.INVALID_DATETIME_FORMAT,
-              "hour \"" + value + "\" is invalid for the 12-hour clock");
-        }
-        fields.put("HH", value);
-      }
-      default -> throw SqlException.createUnsupported("parsing the template field " + field);
-    }
-    return number.end();
-  }
-
-  private @Nullable String formatTokens(Function<Token, String> formatter) {
-    return tokens.isEmpty()
+    return isEmpty
         ? null
         : tokens.stream()
-            .map(token -> token.field().isEmpty() ? token.text() : formatter.apply(token))
+            .map(token -> token.isLiteral() ? token.text() : formatIntervalField(token, interval))
             .collect(Collectors.joining());
   }
 
-  private static String formatDateField(Token token, long local) {
+  public long parseDate(String text) {
+    return new TemplateReader(tokens, text).getDate();
+  }
+
+  /** Returns a timestamptz. {@code zone} applies if {@code text} has no offset. */
+  public long parseInstant(String text, ZoneId zone) {
+    return new TemplateReader(tokens, text).getInstant(zone);
+  }
+
+  private static String formatIntervalField(TemplateToken token, Interval interval) {
+    int years = interval.months() / 12;
+    int months = interval.months() % 12;
+    long dayCount = interval.months() * 30L + interval.days();
+    return switch (token.field()) {
+      case "YYYY", "YYY", "YY", "Y", "Y,YYY" -> formatYear(token, years);
+      case "CC" -> formatNumber(token, years / 100, 2);
+      case "Q" -> months == 0 ? "" : formatNumber(token, (months - 1) / 3 + 1, 1);
+      case "MM" -> formatNumber(token, months, 2);
+      case "RM" -> {
+        int month = months != 0 ? Math.floorMod(months, 13) : years > 0 ? 12 : 1;
+        yield interval.months() == 0 ? "" : formatName(token, ROMAN_MONTHS.get(month - 1), 4);
+      }
+      case "DDD" -> formatWithinWidth(token, dayCount, 3);
+      case "DD" -> formatWithinWidth(token, interval.days(), 2);
+      case "WW" -> formatWithinWidth(token, (dayCount - 1) / 7 + 1, 2);
+      case "W" -> formatNumber(token, (interval.days() - 1L) / 7 + 1, 1);
+      case "IYYY", "IYY", "IY", "I", "IW", "IDDD", "J" ->
+          throw SqlException.createUnsupported(
+              "the template field " + token.text() + " of an interval");
+      default -> formatTimeField(token, interval.microseconds());
+    };
+  }
+
+  private static String formatDateField(TemplateToken token, long local) {
     LocalDate date = Timestamps.toLocalDate(local);
     String field = token.field();
     long year = Math.abs(TimeField.YEAR.extractInteger(local));
     return switch (field) {
-      case "YYYY", "YYY", "YY", "Y" -> formatYear(token, year);
+      case "YYYY", "YYY", "YY", "Y", "Y,YYY" -> formatYear(token, year);
       case "IYYY", "IYY", "IY", "I" ->
           formatYear(token, Math.abs(TimeField.ISOYEAR.extractInteger(local)));
-      case "Y,YYY" -> String.format(Locale.ROOT, "%d,%03d", year / 1000, year % 1000);
       case "BC", "AD" -> matchCase(date.getYear() > 0 ? "AD" : "BC", token.text());
+      case "B.C.", "A.D." -> matchCase(date.getYear() > 0 ? "A.D." : "B.C.", token.text());
       case "CC" -> formatNumber(token, TimeField.CENTURY.extractInteger(local), 2);
       case "Q" -> formatNumber(token, TimeField.QUARTER.extractInteger(local), 1);
       case "MM" -> formatNumber(token, date.getMonthValue(), 2);
@@ -275,13 +139,13 @@ public final class DateTimeTemplate {
           formatName(
               token,
               abbreviate(date.getMonth().name(), field),
-              field.equals("MON") ? 0 : NAME_WIDTH);
+              field.equals("MON") ? 0 : getNameWidth(token));
       case "RM" -> formatName(token, ROMAN_MONTHS.get(date.getMonthValue() - 1), 4);
       case "DAY", "DY" ->
           formatName(
               token,
               abbreviate(date.getDayOfWeek().name(), field),
-              field.equals("DY") ? 0 : NAME_WIDTH);
+              field.equals("DY") ? 0 : getNameWidth(token));
       case "DDD" -> formatNumber(token, date.getDayOfYear(), 3);
       case "IDDD" ->
           formatNumber(
@@ -299,19 +163,21 @@ public final class DateTimeTemplate {
     };
   }
 
-  private static String formatTimeField(Token token, long time) {
+  private static String formatTimeField(TemplateToken token, long time) {
     long seconds = time / Timestamps.MICROSECONDS_PER_SECOND;
     long hours = seconds / 3600;
     return switch (token.field()) {
+      case "FX" -> "";
       case "HH24" -> formatNumber(token, hours, 2);
-      case "HH", "HH12" -> formatNumber(token, hours % 12 == 0 ? 12 : hours % 12, 2);
+      case "HH", "HH12" ->
+          formatWithinWidth(token, hours % 12 == 0 ? 12 : hours % 12, hours < 0 ? 3 : 2);
       case "MI" -> formatNumber(token, seconds / 60 % 60, 2);
       case "SS" -> formatNumber(token, seconds % 60, 2);
       case "SSSS", "SSSSS" -> formatNumber(token, seconds, 1);
-      case "MS" -> formatFraction(time, 3);
-      case "US" -> formatFraction(time, 6);
+      case "MS" -> formatFraction(token, time, 3);
+      case "US" -> formatFraction(token, time, 6);
       case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
-          formatFraction(time, token.field().charAt(2) - '0');
+          formatFraction(token, time, token.field().charAt(2) - '0');
       case "AM", "PM", "A.M.", "P.M." ->
           matchCase((hours % 24 < 12 ? "A" : "P") + token.field().substring(1), token.text());
       default ->
@@ -321,9 +187,12 @@ public final class DateTimeTemplate {
     };
   }
 
-  private static String formatOffset(String field, int offsetSeconds) {
+  private static String formatOffset(TemplateToken token, int offsetSeconds) {
+    String field = token.field();
     String hours =
-        (offsetSeconds < 0 ? "-" : "+") + padWithZeros(Math.abs(offsetSeconds) / 3600, 2);
+        (offsetSeconds < 0 ? "-" : "+")
+            + padWithZeros(
+                Math.abs(offsetSeconds) / 3600, field.equals("OF") && !token.isPadded() ? 1 : 2);
     String minutes = padWithZeros(Math.abs(offsetSeconds) / 60 % 60, 2);
     if (field.equals("TZM")) {
       return minutes;
@@ -331,22 +200,41 @@ public final class DateTimeTemplate {
     return field.equals("OF") && offsetSeconds % 3600 != 0 ? hours + ":" + minutes : hours;
   }
 
-  private static String formatYear(Token token, long year) {
+  private static String formatYear(TemplateToken token, long year) {
     int width = token.field().length();
-    return formatNumber(token, width == 4 ? year : year % ScaledLongs.getPowerOfTen(width), width);
+    return switch (token.field()) {
+      case "Y,YYY" -> appendOrdinal(token, year / 1000 + "," + padWithZeros(year % 1000, 3), year);
+      case "YYYY", "IYYY" -> formatNumber(token, year, width);
+      default ->
+          formatWithinWidth(
+              token,
+              year % ScaledLongs.getPowerOfTen(width),
+              year < 0 && width > 1 ? width + 1 : width);
+    };
   }
 
-  private static String formatFraction(long time, int digitCount) {
-    return padWithZeros(
-        time % Timestamps.MICROSECONDS_PER_SECOND / ScaledLongs.getPowerOfTen(6 - digitCount),
-        digitCount);
+  private static String formatFraction(TemplateToken token, long time, int digitCount) {
+    long digits =
+        time % Timestamps.MICROSECONDS_PER_SECOND / ScaledLongs.getPowerOfTen(6 - digitCount);
+    return appendOrdinal(token, padWithZeros(digits, digitCount), digits);
   }
 
-  private static String formatNumber(Token token, long value, int width) {
-    String digits = padWithZeros(value, token.isPadded() ? width : 1);
-    return token.ordinal().isEmpty()
-        ? digits
-        : digits + matchCase(getOrdinalSuffix(value), token.ordinal());
+  /** A sign is written in addition to {@code digitCount} digits. */
+  private static String formatNumber(TemplateToken token, long value, int digitCount) {
+    return formatWithinWidth(token, value, value < 0 ? digitCount + 1 : digitCount);
+  }
+
+  private static String formatWithinWidth(TemplateToken token, long value, int width) {
+    return appendOrdinal(token, padWithZeros(value, token.isPadded() ? width : 1), value);
+  }
+
+  private static String appendOrdinal(TemplateToken token, String digits, long value) {
+    return token.isOrdinal() ? digits + matchCase(getOrdinalSuffix(value), token.suffix()) : digits;
+  }
+
+  /** A translated name, which in locale C is the English one, is not padded. */
+  private static int getNameWidth(TemplateToken token) {
+    return token.prefix().equals("TM") ? 0 : NAME_WIDTH;
   }
 
   static String getOrdinalSuffix(long value) {
@@ -358,14 +246,15 @@ public final class DateTimeTemplate {
 
   private static String padWithZeros(long value, int width) {
     String digits = Long.toString(Math.abs(value));
-    return (value < 0 ? "-" : "") + "0".repeat(Math.max(0, width - digits.length())) + digits;
+    String sign = value < 0 ? "-" : "";
+    return sign + "0".repeat(Math.max(0, width - sign.length() - digits.length())) + digits;
   }
 
-  private static String abbreviate(String name, String field) {
+  static String abbreviate(String name, String field) {
     return field.equals("MON") || field.equals("DY") ? name.substring(0, 3) : name;
   }
 
-  private static String formatName(Token token, String name, int width) {
+  private static String formatName(TemplateToken token, String name, int width) {
     return matchCase(name, token.text())
         + " ".repeat(token.isPadded() ? Math.max(0, width - name.length()) : 0);
   }

@@ -7,6 +7,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -14,7 +15,8 @@ import java.util.stream.Collectors;
 public final class NumberTemplate {
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?i:FM|MI|PL|SG|PR|TH|RN|EEEE|[SDGLV])|\\\\\"|\"(?:\\\\.|[^\"])*+\"?|(?s:.)");
+          "FM|MI|PL|SG|SP|PR|TH|RN|EEEE|fm|mi|pl|sg|sp|pr|th|rn|eeee|"
+              + "\\\\\"|\"(?:\\\\.|[^\"])*+\"?|(?s:.)");
 
   private final List<String> tokens = new ArrayList<>();
   private final boolean isPadded;
@@ -33,6 +35,7 @@ public final class NumberTemplate {
   public NumberTemplate(String template) {
     TOKEN.matcher(template).results().forEach(token -> tokens.add(normalizeToken(token.group())));
     isPadded = !tokens.removeIf("FM"::equals);
+    checkSigns(template);
     if (tokens.contains("RN") || tokens.contains("EEEE") || tokens.contains("V")) {
       throw SqlException.createUnsupported("RN, EEEE or V in a number template");
     }
@@ -58,6 +61,23 @@ public final class NumberTemplate {
             ? digits.indexOf('0')
             : Integer.MAX_VALUE;
     fixedDigitCount = digits.replace(".", "").lastIndexOf('0') + 1;
+  }
+
+  private void checkSigns(String template) {
+    List<String> signs =
+        tokens.stream().filter(Set.of("S", "MI", "PL", "SG", "PR")::contains).toList();
+    if (signs.size() > 1 && signs.getFirst().equals("PR") && !signs.contains("S")) {
+      throw SqlException.createUnsupported("a sign after PR in a number template");
+    }
+    if (signs.size() > 1 && (signs.contains("S") || signs.contains("PR"))) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "cannot use \"S\" or \"PR\" with another sign in \"" + template + "\"");
+    }
+    if (tokens.stream().dropWhile(token -> !token.equals("PR")).anyMatch(NumberTemplate::isDigit)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "digits must be ahead of \"PR\" in \"" + template + "\"");
+    }
   }
 
   public String formatDecimal(BigDecimal value) {
@@ -137,7 +157,7 @@ public final class NumberTemplate {
           case "9", "0", "." -> appendPosition(token);
           case "," -> result.append(isAfterDigit ? "," : getBlank());
           case "L" -> result.append(' ');
-          case "S", "PR" -> {}
+          case "S", "PR", "B", "C", "SP" -> {}
           case "SG" -> result.append(getSign(isNegative));
           case "MI" -> result.append(isNegative ? "-" : getBlank());
           case "PL" -> result.append(isNegative ? getBlank() : "+");
@@ -186,10 +206,15 @@ public final class NumberTemplate {
     }
 
     private String getOrdinalSuffix() {
-      return isNegative || hasPoint || !Character.isDigit(number.charAt(0))
-          ? ""
-          : DateTimeTemplate.getOrdinalSuffix(
-              Long.parseLong(number.substring(Math.max(0, number.length() - 2))));
+      if (isNegative || hasPoint || number.startsWith("#")) {
+        return "";
+      }
+      if (!Character.isDigit(number.charAt(0))) {
+        throw new SqlException(
+            SqlState.INVALID_TEXT_REPRESENTATION, "\"" + number + "\" is not a number");
+      }
+      return DateTimeTemplate.getOrdinalSuffix(
+          Long.parseLong(number.substring(Math.max(0, number.length() - 2))));
     }
   }
 
@@ -210,7 +235,7 @@ public final class NumberTemplate {
     return switch (keyword) {
       case "D" -> ".";
       case "G" -> ",";
-      case "FM", "MI", "PL", "SG", "PR", "RN", "EEEE", "S", "L", "V" -> keyword;
+      case "FM", "MI", "PL", "SG", "PR", "RN", "EEEE", "S", "SP", "L", "V", "B", "C" -> keyword;
       default -> token;
     };
   }

@@ -149,14 +149,14 @@ final class DateTimeFunctions {
             "to_date",
             DATE,
             List.of(TEXT, TEXT),
-            call -> Timestamps.toDate(getTemplate(call).parse(call.getText(0), null)))
+            call -> getTemplate(call).parseDate(call.getText(0)))
         .markFailing();
     table
         .define(
             "to_timestamp",
             TIMESTAMPTZ,
             List.of(TEXT, TEXT),
-            call -> getTemplate(call).parse(call.getText(0), call.getZone()))
+            call -> getTemplate(call).parseInstant(call.getText(0), call.getZone()))
         .markFailing();
   }
 

@@ -29,12 +29,12 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Arithmetic on dates, timestamps and intervals. Adding a constant of at most a century is not
- * range-checked, so that it cannot fail and the optimizer may move it; a result out of range raises
- * 22008 when it is output.
+ * Arithmetic on dates, timestamps and intervals. Every result is range-checked. Adding a constant
+ * of at most a century is still not marked as failing, so that the optimizer may move it: it fails
+ * only within that distance of an end of the range.
  */
 final class DateTimeOperators {
-  private static final long MAX_UNCHECKED_DAYS = 36_525;
+  private static final long MAX_MOVABLE_DAYS = 36_525;
 
   private DateTimeOperators() {}
 
@@ -135,7 +135,7 @@ final class DateTimeOperators {
     int offsetIndex = 1 - dateIndex;
     Predicate<Arguments> hasSmallOffset =
         call ->
-            call.hasValue(offsetIndex) && Math.abs(call.getLong(offsetIndex)) <= MAX_UNCHECKED_DAYS;
+            call.hasValue(offsetIndex) && Math.abs(call.getLong(offsetIndex)) <= MAX_MOVABLE_DAYS;
     table
         .define(
             symbol,
@@ -146,8 +146,7 @@ final class DateTimeOperators {
               if (Timestamps.isInfiniteDate(date)) {
                 return date;
               }
-              long result = date + sign * call.getLong(offsetIndex);
-              return call.getSignature().canFail() ? Timestamps.checkDate(result) : result;
+              return Timestamps.checkDate(date + sign * call.getLong(offsetIndex));
             })
         .markFailingUnless(hasSmallOffset)
         .withFastPath(
@@ -160,8 +159,8 @@ final class DateTimeOperators {
                         dateIndex,
                         1,
                         sign * call.getLong(offsetIndex),
-                        Timestamps.MIN_DATE,
-                        Timestamps.MAX_DATE));
+                        Timestamps.MIN_DATE + MAX_MOVABLE_DAYS,
+                        Timestamps.MAX_DATE - MAX_MOVABLE_DAYS));
   }
 
   private static void defineTimestampShift(
@@ -182,9 +181,7 @@ final class DateTimeOperators {
               long result =
                   Timestamps.addInterval(
                       start, applySign.apply(call.getInterval(offsetIndex)), call.getZoneOf(index));
-              return call.getSignature().canFail() && !Timestamps.isInfinite(start)
-                  ? Timestamps.checkTimestamp(result)
-                  : result;
+              return Timestamps.isInfinite(start) ? result : Timestamps.checkTimestamp(result);
             })
         .markFailingUnless(call -> hasSmallInterval(call, offsetIndex))
         .withFastPath(
@@ -197,8 +194,10 @@ final class DateTimeOperators {
               Interval interval = applySign.apply(call.getInterval(offsetIndex));
               ZoneId zone = call.getZoneOf(index);
               long unit = isDate ? Timestamps.MICROSECONDS_PER_DAY : 1;
-              long minimum = Timestamps.MIN_TIMESTAMP / unit;
-              long maximum = Timestamps.MAX_TIMESTAMP / unit;
+              // The size of an interval counts a month as 30 days.
+              long margin = 2 * MAX_MOVABLE_DAYS * Timestamps.MICROSECONDS_PER_DAY;
+              long minimum = (Timestamps.MIN_TIMESTAMP + margin) / unit;
+              long maximum = (Timestamps.MAX_TIMESTAMP - margin) / unit;
               return interval.months() == 0 && (interval.days() == 0 || zone instanceof ZoneOffset)
                   ? LongPaths.createLinear(
                       index,
@@ -222,7 +221,7 @@ final class DateTimeOperators {
     return Math.abs(interval.months() * 30L)
             + Math.abs((long) interval.days())
             + Math.abs(interval.microseconds() / Timestamps.MICROSECONDS_PER_DAY)
-        <= MAX_UNCHECKED_DAYS;
+        <= MAX_MOVABLE_DAYS;
   }
 
   private static FastPath requireFiniteDate(int index, FastPath path) {

@@ -25,6 +25,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,17 @@ import org.jspecify.annotations.Nullable;
 final class MathFunctions {
   /** The next factorial has more digits than a numeric holds. */
   private static final int MAX_FACTORIAL_ARGUMENT = 32_177;
+
+  private static final DoubleUnaryOperator EXP = LibraryMath.findUnary("exp");
+  private static final DoubleUnaryOperator LOG = LibraryMath.findUnary("log");
+  private static final DoubleUnaryOperator LOG10 = LibraryMath.findUnary("log10");
+  private static final DoubleUnaryOperator SIN = LibraryMath.findUnary("sin");
+  private static final DoubleUnaryOperator COS = LibraryMath.findUnary("cos");
+  private static final DoubleUnaryOperator TAN = LibraryMath.findUnary("tan");
+  private static final DoubleUnaryOperator ASIN = LibraryMath.findUnary("asin");
+  private static final DoubleUnaryOperator ACOS = LibraryMath.findUnary("acos");
+  private static final DoubleBinaryOperator POW = LibraryMath.findBinary("pow");
+  private static final DoubleBinaryOperator ATAN2 = LibraryMath.findBinary("atan2");
 
   private MathFunctions() {}
 
@@ -143,7 +155,7 @@ final class MathFunctions {
   }
 
   private static void registerPowers(FunctionTable table) {
-    defineTotal(table, "cbrt ||/", Math::cbrt);
+    defineTotal(table, "cbrt ||/", LibraryMath.findUnary("cbrt"));
     definePartial(
         table,
         "sqrt |/",
@@ -158,9 +170,12 @@ final class MathFunctions {
         "exp",
         value ->
             NumberRanges.checkFloat(
-                Math.exp(value), DOUBLE, Double.isInfinite(value), Double.isInfinite(value)));
-    definePartial(table, "ln", value -> Math.log(checkLogarithmArgument(value)));
-    definePartial(table, "log log10", value -> Math.log10(checkLogarithmArgument(value)));
+                EXP.applyAsDouble(value),
+                DOUBLE,
+                Double.isInfinite(value),
+                Double.isInfinite(value)));
+    definePartial(table, "ln", value -> LOG.applyAsDouble(checkLogarithmArgument(value)));
+    definePartial(table, "log log10", value -> LOG10.applyAsDouble(checkLogarithmArgument(value)));
     table
         .define(
             "^ power pow",
@@ -214,19 +229,23 @@ final class MathFunctions {
         "atan2",
         DOUBLE,
         List.of(DOUBLE, DOUBLE),
-        call -> Math.atan2(call.getDouble(0), call.getDouble(1)));
-    defineTotal(table, "atan", Math::atan);
-    defineTotal(table, "sinh", Math::sinh);
-    defineTotal(table, "cosh", Math::cosh);
-    defineTotal(table, "tanh", Math::tanh);
+        call -> ATAN2.applyAsDouble(call.getDouble(0), call.getDouble(1)));
+    defineTotal(table, "atan", LibraryMath.findUnary("atan"));
+    defineTotal(table, "sinh", LibraryMath.findUnary("sinh"));
+    defineTotal(table, "cosh", LibraryMath.findUnary("cosh"));
+    defineTotal(table, "tanh", LibraryMath.findUnary("tanh"));
     defineTotal(table, "degrees", value -> value / (Math.PI / 180));
     defineTotal(table, "radians", value -> value * (Math.PI / 180));
-    definePartial(table, "sin", value -> Math.sin(checkMagnitude(value, Double.MAX_VALUE)));
-    definePartial(table, "cos", value -> Math.cos(checkMagnitude(value, Double.MAX_VALUE)));
-    definePartial(table, "tan", value -> Math.tan(checkMagnitude(value, Double.MAX_VALUE)));
-    definePartial(table, "cot", value -> 1 / Math.tan(checkMagnitude(value, Double.MAX_VALUE)));
-    definePartial(table, "asin", value -> Math.asin(checkMagnitude(value, 1)));
-    definePartial(table, "acos", value -> Math.acos(checkMagnitude(value, 1)));
+    definePartial(
+        table, "sin", value -> SIN.applyAsDouble(checkMagnitude(value, Double.MAX_VALUE)));
+    definePartial(
+        table, "cos", value -> COS.applyAsDouble(checkMagnitude(value, Double.MAX_VALUE)));
+    definePartial(
+        table, "tan", value -> TAN.applyAsDouble(checkMagnitude(value, Double.MAX_VALUE)));
+    definePartial(
+        table, "cot", value -> 1 / TAN.applyAsDouble(checkMagnitude(value, Double.MAX_VALUE)));
+    definePartial(table, "asin", value -> ASIN.applyAsDouble(checkMagnitude(value, 1)));
+    definePartial(table, "acos", value -> ACOS.applyAsDouble(checkMagnitude(value, 1)));
   }
 
   private static Overload defineTotal(
@@ -262,7 +281,7 @@ final class MathFunctions {
         base, exponent, Double.isNaN(exponent) || Math.floor(exponent) == exponent);
     boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
     return NumberRanges.checkFloat(
-        Math.pow(base, exponent), DOUBLE, hasInfinity, hasInfinity || base == 0);
+        POW.applyAsDouble(base, exponent), DOUBLE, hasInfinity, hasInfinity || base == 0);
   }
 
   private static BigInteger getInteger(Arguments call, int index) {

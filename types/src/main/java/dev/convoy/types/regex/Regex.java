@@ -1,5 +1,7 @@
 package dev.convoy.types.regex;
 
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.kernel.TextPaths;
 import dev.convoy.types.regex.RegexTerm.Anchor;
 import dev.convoy.types.regex.RegexTerm.Sequence;
 import java.util.BitSet;
@@ -67,11 +69,43 @@ public final class Regex {
     for (int offset = offsets.nextSetBit(position - subject.start);
         offset >= 0;
         offset = offsets.nextSetBit(offset + 1)) {
+      if (subject.start + offset == subject.end
+          && root.traits.hasBackReference()
+          && !reachesEnd(subject, offsets, position)) {
+        return null;
+      }
       RegexMatch match = resolver.findMatch(root, subject.start + offset);
       if (match != null) {
         return match;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether PostgreSQL tries an empty match at the end of the text, if all earlier starts
+   * from {@code position} fail on a back reference. It tries the starts up to the earliest end of a
+   * candidate, and continues after that end only if two more characters follow.
+   */
+  private boolean reachesEnd(Subject subject, BitSet startOffsets, int position) {
+    int earliestEnd = subject.end;
+    for (int offset = startOffsets.nextSetBit(position - subject.start);
+        offset >= 0;
+        offset = startOffsets.nextSetBit(offset + 1)) {
+      Cancellation.checkCancellation();
+      int start = subject.start + offset;
+      if (start > earliestEnd) {
+        // Five bytes reach into a second code point, if there is one.
+        if (TextPaths.countCodePoints(
+                subject.bytes, earliestEnd, Math.min(subject.end, earliestEnd + 5))
+            == 1) {
+          return false;
+        }
+        earliestEnd = subject.end;
+      }
+      int length = root.findLengths(subject, start, earliestEnd).nextSetBit(0);
+      earliestEnd = length < 0 ? earliestEnd : start + length;
+    }
+    return true;
   }
 }

@@ -10,9 +10,9 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 
 /**
- * Dates (days since 1970) and timestamps (microseconds since 1970). Values lie between 4714 BC and
- * the year 290000, or are infinite. The range leaves room in a long for adding a bounded offset
- * without a check.
+ * Dates (days since 1970) and timestamps (microseconds since 1970). Values are infinite, or lie
+ * between 4714 BC and the year 5874897 for a date or 294000 for a timestamp. That leaves room in a
+ * long for adding two centuries before the range is checked.
  */
 public final class Timestamps {
   public static final long MICROSECONDS_PER_SECOND = 1_000_000;
@@ -20,9 +20,10 @@ public final class Timestamps {
   public static final long MICROSECONDS_PER_HOUR = 60 * MICROSECONDS_PER_MINUTE;
   public static final long MICROSECONDS_PER_DAY = Interval.MICROSECONDS_PER_DAY;
   public static final long MIN_DATE = LocalDate.of(-4713, 11, 24).toEpochDay();
-  public static final long MAX_DATE = LocalDate.of(290_000, 12, 31).toEpochDay();
+  public static final long MAX_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
   public static final long MIN_TIMESTAMP = MIN_DATE * MICROSECONDS_PER_DAY;
-  public static final long MAX_TIMESTAMP = (MAX_DATE + 1) * MICROSECONDS_PER_DAY - 1;
+  public static final long MAX_TIMESTAMP =
+      LocalDate.of(294_001, 1, 1).toEpochDay() * MICROSECONDS_PER_DAY - 1;
 
   /** The date {@code infinity}; its negation is {@code -infinity}. */
   public static final long INFINITE_DATE = Integer.MAX_VALUE;
@@ -97,10 +98,15 @@ public final class Timestamps {
     return time;
   }
 
+  /** Raises 22008 for a date after the last timestamp, with a day's room for a zone's offset. */
   public static long fromDate(long date) {
-    return isInfiniteDate(date)
-        ? Long.signum(date) * INFINITE_TIMESTAMP
-        : date * MICROSECONDS_PER_DAY;
+    if (isInfiniteDate(date)) {
+      return Long.signum(date) * INFINITE_TIMESTAMP;
+    }
+    if (Math.abs(date) > MAX_TIMESTAMP / MICROSECONDS_PER_DAY + 1) {
+      throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date out of range for timestamp");
+    }
+    return date * MICROSECONDS_PER_DAY;
   }
 
   public static long toDate(long timestamp) {

@@ -1,0 +1,52 @@
+package dev.convoy.optimizer.index;
+
+import dev.convoy.plan.catalog.IndexDescriptor;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/**
+ * Recognizes the partial indexes of an earlier release whose predicate may now select other rows
+ * than they hold. The text is examined, because binding folds the calls on constants.
+ */
+final class ChangedPredicates {
+  private static final Pattern CHANGED_OPERATION =
+      Pattern.compile(
+          """
+          (?ix)
+            \\b(?:to_char|to_date|to_timestamp|date_part|width_bucket|quote_ident|format|pg_typeof
+                  |pow|power|cbrt|exp|ln|log|log10|a?sinh?|a?cosh?|a?tan[h2]?|cot
+                  |array_\\w+|regexp_\\w+)"?\\s*\\(
+          | \\^ | \\|\\| | @> | <@ | && | \\\\[1-9] | "char" | '\\s*\\{
+          | (?:::|\\bAS\\s)\\s*(?:name|date|timestamp|timestamptz|interval)\\b
+          | \\b(?:MSK|SGT)\\b
+          """);
+
+  /** A cast of such a literal has kept its value. */
+  private static final Pattern PLAIN_TIME_LITERAL =
+      Pattern.compile(
+          """
+          (?ix)
+          '(?:\\d{4}-\\d\\d-\\d\\d(?:[\\ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?
+                                    (?:Z|[+-]\\d\\d(?::?\\d\\d)?)?)?
+             |-?\\d+\\ [a-z]+)'
+          (?:::\\w+)?
+          """);
+
+  private static final Pattern STRING = Pattern.compile("'[^']*+'");
+  private static final Pattern TIME_TEXT = Pattern.compile("\\d[-:. ]\\d|\\.\\d");
+
+  private ChangedPredicates() {}
+
+  static boolean mayHaveChanged(IndexDescriptor index) {
+    if (index.predicateSql() == null
+        || Objects.equals(index.predicateVersion(), IndexDescriptor.PREDICATE_VERSION)) {
+      return false;
+    }
+    String sql = PLAIN_TIME_LITERAL.matcher(index.predicateSql()).replaceAll("''");
+    return CHANGED_OPERATION.matcher(sql).find()
+        || STRING
+            .matcher(sql)
+            .results()
+            .anyMatch(string -> TIME_TEXT.matcher(string.group()).find());
+  }
+}
