@@ -13,4 +13,11 @@ for an expression with a parameter in both `GROUP BY` and the select list.
 
 **Test.** `RepeatedParameterTest`. In a comparison of 30 statements with PostgreSQL 15, only `text` beside `varchar` differs in being accepted.
 
-**Cost.** Such a statement is bound three times when it is prepared. Window definitions are still read with their calls, not last.
+**Cost.** Such a statement is bound three times when it is prepared.
+
+## access-2: a regression of the first fix
+
+Another independent tester (a model) showed that `OVER (PARTITION BY due_on <= $1) ... WHERE delivered_at <= $1` had been right, and now lost rows: the first fix read
+windows with the select list, whereas PostgreSQL reads them last. So two references were put into every pair of positions of 33 statement templates, and the 193 inferred
+types were compared with PostgreSQL 15. Windows, an aggregate's `FILTER`, the subquery of `IN` or of a row comparison, `CASE` results, `MERGE` actions and a comparison with
+`text` differed. All now follow PostgreSQL's order, and are in `RepeatedParameterTest`. A reference in a named window that no call uses is still ignored.

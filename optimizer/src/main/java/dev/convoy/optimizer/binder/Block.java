@@ -3,6 +3,7 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.parser.syntax.WindowDefinition;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.SortKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,12 @@ final class Block {
   List<SortKey> catalogOrder = List.of();
 
   Map<String, WindowDefinition> namedWindows = Map.of();
+
+  /**
+   * The windows of the calls so far, in a pass that {@linkplain Parameters#isOrderedInference binds
+   * them last}.
+   */
+  final List<WindowDefinition> unboundWindows = new ArrayList<>();
 
   Block(BindingContext context) {
     grouping = new Grouping(context);

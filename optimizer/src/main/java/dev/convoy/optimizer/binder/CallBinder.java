@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -188,9 +189,12 @@ final class CallBinder {
     // The direct arguments of an ordered-set aggregate do not decide its level.
     int aggregatedReferenceIndex =
         call.isWithinGroup() ? context.referencedBlocks.size() : firstReferenceIndex;
-    List<Ordering> order =
-        call.orderBy().stream().map(item -> bindOrdering(item, call, arguments)).toList();
+    // PostgreSQL types parameters in this order: WITHIN GROUP, FILTER, ORDER BY.
+    Supplier<List<Ordering>> bindOrder =
+        () -> call.orderBy().stream().map(item -> bindOrdering(item, call, arguments)).toList();
+    List<Ordering> groupOrder = call.isWithinGroup() ? bindOrder.get() : null;
     Expression filter = expressions.bindCondition("FILTER", call.filter());
+    List<Ordering> order = Objects.requireNonNullElseGet(groupOrder, bindOrder);
     List<Expression> orderValues = order.stream().map(Ordering::value).toList();
     if (call.isDistinct() && !arguments.containsAll(orderValues)) {
       throw new SqlException(

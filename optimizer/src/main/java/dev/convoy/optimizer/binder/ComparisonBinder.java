@@ -112,9 +112,14 @@ final class ComparisonBinder {
     if (right.equals(new Term.NumberLiteral("0")) && isFunctionNameColumn(left)) {
       return bindInfix(symbol, left, new Term.StringLiteral("-"));
     }
-    return isWholeRow(left) || isWholeRow(right)
-        ? compareRecords(OPERATORS.get(symbol), left, right)
-        : compareRows(symbol, bindRow(left), bindRightRow(left, right));
+    if (isWholeRow(left) || isWholeRow(right)) {
+      return compareRecords(OPERATORS.get(symbol), left, right);
+    }
+    if (left instanceof Term.Row && right instanceof Term.Subquery) {
+      List<Expression> subqueryRow = bindRightRow(left, right);
+      return compareRows(symbol, bindRow(left), subqueryRow);
+    }
+    return compareRows(symbol, bindRow(left), bindRow(right));
   }
 
   /**
@@ -321,8 +326,9 @@ final class ComparisonBinder {
     if (!(quantified.right() instanceof Term.Subquery(Query query))) {
       return bindQuantifiedArray(quantified);
     }
-    List<Expression> left = bindSharedRow(quantified.left());
+    // As in PostgreSQL, the subquery is the first to give a parameter its type.
     PlanNode plan = QueryBinder.bindQuery(scope, query).createUnorderedPlan(context);
+    List<Expression> left = bindSharedRow(quantified.left());
     List<Expression> right = List.copyOf(plan.getOutputColumns());
     if (left.size() != right.size()) {
       throw new SqlException(

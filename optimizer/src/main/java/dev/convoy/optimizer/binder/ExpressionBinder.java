@@ -194,17 +194,18 @@ final class ExpressionBinder {
             ? null
             : context.deferredValues.shareValue(
                 context.resolveUnknown(bindTerm(caseWhen.operand())));
-    List<Expression> conditions =
-        caseWhen.conditions().stream()
-            .map(
-                condition ->
-                    operand == null
-                        ? bindCondition("CASE/WHEN", condition)
-                        : context.factory.createComparison(
-                            ComparisonOperator.EQUAL, operand, bindTerm(condition)))
-            .toList();
+    List<Expression> conditions = new ArrayList<>();
+    List<Expression> branches = new ArrayList<>();
+    for (Term condition : caseWhen.conditions()) {
+      conditions.add(
+          operand == null
+              ? bindCondition("CASE/WHEN", condition)
+              : context.parameters.inferTypes(
+                  context.factory.createComparison(
+                      ComparisonOperator.EQUAL, operand, bindTerm(condition))));
+      branches.add(bindTerm(caseWhen.results().get(branches.size())));
+    }
     // PostgreSQL gives the ELSE branch priority in choosing the result type.
-    List<Expression> branches = new ArrayList<>(bindTerms(caseWhen.results()));
     branches.addFirst(bindTerm(caseWhen.otherwise()));
     List<Expression> results = context.factory.unify("CASE", branches);
     List<Expression> operands = new ArrayList<>();

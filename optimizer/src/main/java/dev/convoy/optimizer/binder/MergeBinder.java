@@ -70,6 +70,12 @@ final class MergeBinder {
                     matchedScope
                         .enterClause(Clause.JOIN_CONDITION)
                         .bindCondition("JOIN/ON", merge.condition())));
+    if (context.parameters.isOrderedInference()) {
+      for (MergeClause clause : merge.clauses()) {
+        var _ = bindCondition(clause, getScope.apply(clause));
+        var _ = bindAction(clause, getScope.apply(clause));
+      }
+    }
     Column clauseIndex = builder.computeColumn(bindClauseIndex(getScope));
     builder.addFilter(hasAction(clauseIndex, action -> !(action instanceof MergeClause.DoNothing)));
     rejectRepeatedTargets(builder);
@@ -111,10 +117,7 @@ final class MergeBinder {
       operands.add(
           PlanBuilder.createGuarded(
               clause.isMatched() ? new Not(new IsNull(rowId)) : new IsNull(rowId),
-              getScope
-                  .apply(clause)
-                  .enterClause(Clause.WHERE)
-                  .bindCondition("WHEN", clause.condition())));
+              bindCondition(clause, getScope.apply(clause))));
       operands.add(createIndex(index));
     }
     operands.add(new Constant(SqlType.INTEGER, null));
@@ -166,14 +169,7 @@ final class MergeBinder {
     List<Expression> row = new ArrayList<>(writes.getRow(scan));
     for (int index = 0; index < merge.clauses().size(); index++) {
       MergeClause clause = merge.clauses().get(index);
-      List<Expression> values =
-          switch (clause.action()) {
-            case MergeClause.Update update ->
-                writes.target.bindAssignments(
-                    getScope.apply(clause), update.assignments(), writes.getRow(scan));
-            case MergeClause.Insert insert -> bindInsertedRow(insert, getScope.apply(clause));
-            case MergeClause.Delete _, MergeClause.DoNothing _ -> List.of();
-          };
+      List<Expression> values = bindAction(clause, getScope.apply(clause));
       Expression isChosen =
           new Comparison(ComparisonOperator.EQUAL, clauseIndex, createIndex(index));
       for (int ordinal = 0; ordinal < values.size(); ordinal++) {
@@ -181,6 +177,20 @@ final class MergeBinder {
       }
     }
     return row;
+  }
+
+  private static Expression bindCondition(MergeClause clause, Scope scope) {
+    return scope.enterClause(Clause.WHERE).bindCondition("WHEN", clause.condition());
+  }
+
+  /** Returns the row that {@code clause} writes, or no values. */
+  private List<Expression> bindAction(MergeClause clause, Scope scope) {
+    return switch (clause.action()) {
+      case MergeClause.Update update ->
+          writes.target.bindAssignments(scope, update.assignments(), writes.getRow(scan));
+      case MergeClause.Insert insert -> bindInsertedRow(insert, scope);
+      case MergeClause.Delete _, MergeClause.DoNothing _ -> List.of();
+    };
   }
 
   private List<Expression> bindInsertedRow(MergeClause.Insert insert, Scope scope) {

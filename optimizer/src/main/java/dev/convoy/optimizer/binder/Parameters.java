@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
@@ -117,7 +118,13 @@ final class Parameters {
           && typedReferences.add(column)) {
         setType(-column.id(), TypeCoercion.removeModifiers(type));
       }
-      expression.getOperands().forEach(this::inferTypes);
+      for (Expression operand : expression.getOperands()) {
+        // A comparison with text needs no cast.
+        inferTypes(
+            expression instanceof Comparison && operand.type().kind() == TypeKind.UNKNOWN
+                ? new Cast(operand, SqlType.TEXT, false)
+                : operand);
+      }
     }
     return expression;
   }

@@ -183,6 +183,7 @@ final class SelectBinder {
     select.distinctOn().forEach(term -> items.bindSortKey("DISTINCT ON", term));
     var _ = bindRowCount("OFFSET", query.offset());
     var _ = bindRowCount("LIMIT", query.limit());
+    new WindowBinder(scope, new ExpressionBinder(scope)).inferParameterTypes();
     return new Relation(
         builder.getPlan(),
         items.getNames(),

@@ -7,6 +7,7 @@ import dev.convoy.parser.syntax.WindowDefinition;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -84,6 +85,12 @@ final class WindowBinder {
     List<Expression> arguments = expressions.bindTerms(call.arguments());
     Signature signature = resolveSignature(call.name(), arguments);
     Expression filter = expressions.bindCondition("FILTER", call.filter());
+    if (context.parameters.isOrderedInference()) {
+      var _ = CallBinder.coerceArguments(context, arguments, signature.argumentTypes());
+      block.unboundWindows.add(over);
+      block.clause = Clause.SELECT;
+      return context.ids.createColumn(call.name(), signature.resultType());
+    }
     WindowCalls.Invocation invocation =
         bindInvocation(
             call.name(),
@@ -95,6 +102,24 @@ final class WindowBinder {
             resolveDefinition(over, block.namedWindows.size()));
     block.clause = Clause.SELECT;
     return block.windows.addCall(invocation, signature.resultType());
+  }
+
+  /** Binds the WINDOW clause and then the windows of the calls, only to type their parameters. */
+  void inferParameterTypes() {
+    Block block = scope.block();
+    block.clause = Clause.WINDOW;
+    for (WindowDefinition own :
+        ImmutableLists.concatenate(block.namedWindows.values(), block.unboundWindows)) {
+      List<Ordering> order =
+          expressions.bindOrderings(resolveDefinition(own, block.namedWindows.size()).orderBy());
+      var _ = expressions.bindTerms(own.partitionBy());
+      WindowDefinition.Frame syntax = own.frame();
+      if (syntax != null) {
+        WindowFrame frame = translateFrame(syntax, order);
+        var _ = bindBound(frame, syntax.start(), true, order);
+        var _ = bindBound(frame, syntax.end(), false, order);
+      }
+    }
   }
 
   private Signature resolveSignature(String name, List<Expression> arguments) {

@@ -37,6 +37,14 @@ class RepeatedParameterTest {
           INSERT INTO shipments (lane_id) VALUES (1) ON CONFLICT (shipment_id) DO UPDATE SET shipped_at = $1 WHERE shipments.ship_date < $1 | timestamp without time zone
           SELECT lane_id FROM shipments WHERE $1 BETWEEN ship_date AND shipped_at AND shipped_at > $1 | date
           SELECT date_trunc($1, shipped_at) + interval '1 day', grouping(date_trunc($1, shipped_at)) FROM shipments GROUP BY ROLLUP (date_trunc($1, shipped_at)) | text
+          SELECT count(*) OVER (PARTITION BY ship_date < $1) FROM shipments WHERE shipped_at < $1 | timestamp without time zone
+          SELECT count(*) OVER (PARTITION BY ship_date < $1 ORDER BY shipped_at < $1) FROM shipments | timestamp without time zone
+          SELECT array_agg(1 ORDER BY ship_date < $1) FILTER (WHERE shipped_at < $1) FROM shipments | timestamp without time zone
+          SELECT (ship_date < $1) IN (SELECT shipped_at < $1 FROM shipments) FROM shipments | timestamp without time zone
+          SELECT (ship_date < $1, 1) = (SELECT shipped_at < $1, 1 FROM shipments) FROM shipments | timestamp without time zone
+          SELECT CASE WHEN cost > 0 THEN ship_date < $1 WHEN shipped_at < $1 THEN true END FROM shipments | date
+          MERGE INTO shipments USING (SELECT 1) s ON true WHEN MATCHED AND cost > 0 THEN UPDATE SET lane_id = (ship_date < $1)::int WHEN MATCHED AND shipped_at < $1 THEN DELETE | date
+          SELECT 1 FROM lanes WHERE origin = $1 OR region::char(3) = $1 | text
           SELECT cost + $1 FROM shipments WHERE lane_id > $1 UNION SELECT $1 ORDER BY 1 | numeric
           """)
   void takesTypeFromFirstReferenceInClauseOrder(String sql, String expectedType) {
