@@ -24,7 +24,7 @@ list by value with the snapshot's. Nothing said whether a name still denoted the
   A view must be readable by its owner in the snapshot and by its newest owner.
 - A statement that searches all lists for a role must notice a list that starts to name the role before its commit. Each new mention of a role
   increments the property `references/ROLE`, and such statements require that count. Increments commute, so concurrent grants do not conflict.
-  `GRANT ... ON ALL TABLES` likewise requires the count of created relations.
+  The statements are `DROP ROLE`, `DROP OWNED`, `REASSIGN OWNED` and `ALTER DEFAULT PRIVILEGES`.
 
 ## Tests
 
@@ -49,6 +49,16 @@ A stricter oracle, which demanded the order in which the statements ran, was wro
 | `GRANT` on those 3,000 | 3.0 | 12.5 | 1.7 |
 | 200 more `CREATE TABLE`, each committed | 3.5 | 7.8 | 4.5 |
 | `DROP OWNED` of all | 17.1 | 79.1 | 2.7 |
+
+## Faults of the first version
+
+An independent tester (a model) found these.
+
+- access-10: `GRANT` and `REVOKE ... ON ALL TABLES` also required that no relation was created, so a role that created ten views a second made them fail for good.
+  Alone they need no such check, because they can be ordered before the creation. It moved to `ALTER DEFAULT PRIVILEGES`, which in the same transaction rules that order out
+  (`commitsAChangeOfAllTablesBesideNewRelations`). `DROP OWNED` and `REASSIGN OWNED` still conflict with the role's own creations; revoke its `CREATE` first.
+- access-8: every pair of table and grantee added two steps, so a grant to 400 users on 40 tables took 32 s.
+- access-9: the privileges in a retained snapshot counted against the catalog's limit; see `tools-4_retained_snapshots.md`.
 
 ## Rejected without building
 

@@ -106,6 +106,32 @@ class SchemaRaceTest {
   }
 
   @Test
+  void commitsAChangeOfAllTablesBesideNewRelations() throws SQLException {
+    otherAdministrator.execute(
+        "BEGIN; REVOKE ALL ON ALL TABLES IN SCHEMA public FROM anna; GRANT SELECT ON ALL TABLES IN SCHEMA public TO ben");
+    anna.execute("CREATE VIEW report AS SELECT 1");
+    otherAdministrator.execute("COMMIT");
+    assertThat(anna.queryValue("SELECT has_table_privilege('ben', 'salaries', 'SELECT')"))
+        .isEqualTo("t");
+  }
+
+  @Test
+  void failsAChangeOfDefaultAndCurrentPrivilegesThatMissesANewTable() throws SQLException {
+    otherAdministrator.execute(
+        "BEGIN; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO ben; GRANT SELECT ON ALL TABLES IN SCHEMA public TO ben");
+    administrator.execute("CREATE TABLE rates (id integer)");
+    otherAdministrator.assertFails("40001", "COMMIT");
+  }
+
+  @Test
+  void repeatsThePreconditionsThatARollbackHasDiscarded() throws SQLException {
+    otherAdministrator.execute(
+        "BEGIN; SAVEPOINT start; GRANT SELECT ON salaries TO ben; ROLLBACK TO start; GRANT SELECT ON salaries TO ben");
+    administrator.execute("DROP ROLE ben");
+    otherAdministrator.assertFails("40001", "COMMIT");
+  }
+
+  @Test
   void commitsAGrantBesideChangesThatKeepTheTable() throws SQLException {
     otherAdministrator.execute("BEGIN; GRANT SELECT ON salaries TO anna");
     administrator.execute(

@@ -170,7 +170,9 @@ class ViewMeaningTest {
         """
         CREATE VIEW meaning_logins (oid, rolname, rolsuper, rolcanlogin, rolcanwrite, rolconfig, rolinherit, rolcreaterole,
           rolcreatedb, rolreplication, rolbypassrls, rolconnlimit, rolpassword, rolvaliduntil) AS SELECT * FROM pg_roles;
-        CREATE VIEW meaning_swapped (oid, rolname) AS SELECT rolname, oid FROM meaning_logins""");
+        CREATE VIEW meaning_swapped (oid, rolname) AS SELECT rolname, oid FROM meaning_logins;
+        CREATE VIEW meaning_inner_star (oid, rolname) AS SELECT rolname, oid FROM (TABLE pg_roles) r""");
+    assertThat(client.queryRows("SELECT oid FROM meaning_inner_star")).contains("convoy");
     assertThat(
             client.queryValue(
                 "SELECT rolcanwrite, rolconnlimit, rolinherit FROM meaning_logins WHERE rolname = 'convoy'"))

@@ -80,8 +80,8 @@ final class BindingContext {
   /** The fields of the system relations that FROM clauses name, by identity. */
   final Set<Namespace.Field> systemFields = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** The columns of {@link #systemFields} that a {@code *} denotes, until a view names them. */
-  final Set<Expression> systemStarColumns = new HashSet<>();
+  /** For each {@code *}, its columns among {@link #systemFields}, until a view names them. */
+  final List<List<Column>> systemStars = new ArrayList<>();
 
   /**
    * The result column name of each bound scalar subquery, which its syntax does not show if it

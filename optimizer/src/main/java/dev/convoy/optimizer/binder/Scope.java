@@ -84,11 +84,14 @@ record Scope(
   /** Returns the fields of {@code qualifier.*}, or of {@code *} for an empty qualifier. */
   List<Namespace.Field> resolveTable(List<String> qualifier) {
     List<Namespace.Field> fields = getFields(qualifier);
-    for (Namespace.Field field : fields) {
-      context.usedColumns.add(field.column());
-      if (context.systemFields.contains(field)) {
-        context.systemStarColumns.add(field.column());
-      }
+    fields.forEach(field -> context.usedColumns.add(field.column()));
+    List<Column> systemColumns =
+        fields.stream()
+            .filter(context.systemFields::contains)
+            .map(Namespace.Field::column)
+            .toList();
+    if (!systemColumns.isEmpty()) {
+      context.systemStars.add(systemColumns);
     }
     return fields;
   }

@@ -41,12 +41,17 @@ public final class StoredViews {
     return tryBinding(() -> getTypes(bindView(createContext(catalog), view).values()));
   }
 
-  /** Returns whether {@code view} is valid, and selects its columns from more of its query's. */
-  public boolean omitsColumns(ViewDescriptor view) {
-    return tryBinding(() -> ViewBinder.bindStoredText(createContext(catalog), view))
-            .filter(query -> query.names().size() > view.columnNames().size())
-            .isPresent()
-        && findColumnTypes(view).isPresent();
+  /**
+   * Returns the names that the columns of {@code view} have in its query, if the view is valid and
+   * omits other columns of that query.
+   */
+  public Optional<List<String>> findSelectedNames(ViewDescriptor view) {
+    List<String> names = view.columnNames();
+    return tryBinding(() -> ViewBinder.bindStoredText(createContext(catalog), view).names())
+        .filter(queryNames -> queryNames.size() > names.size() && findColumnTypes(view).isPresent())
+        .map(
+            queryNames ->
+                queryNames.containsAll(names) ? names : queryNames.subList(0, names.size()));
   }
 
   /** Returns the other views that read one of the named relations, directly or through views. */

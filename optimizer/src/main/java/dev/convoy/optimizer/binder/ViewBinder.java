@@ -41,8 +41,9 @@ final class ViewBinder {
       return applyColumnNames(context, relation, view.name(), names);
     }
     // An earlier release, or an upgrade, has changed the columns below a view with *.
-    context.systemStarColumns.removeAll(relation.values());
+    var _ = removeSystemStars(context, relation);
     return selectByName(relation, names)
+        .or(() -> selectPrefix(relation, names))
         .orElseThrow(
             () ->
                 new SqlException(
@@ -58,11 +59,28 @@ final class ViewBinder {
    */
   private static Relation applyColumnNames(
       BindingContext context, Relation relation, String viewName, List<String> names) {
-    boolean hasSystemStar = context.systemStarColumns.removeAll(relation.values());
+    boolean hasSystemStar = removeSystemStars(context, relation);
     boolean isPositional =
         !hasSystemStar || Collections.indexOfSubList(relation.names(), names) == 0;
     return (isPositional ? Optional.<Relation>empty() : selectByName(relation, names))
         .orElseGet(() -> relation.renameColumns(viewName, names));
+  }
+
+  /** Returns whether {@code relation} has all columns of a {@code *} on a system relation. */
+  private static boolean removeSystemStars(BindingContext context, Relation relation) {
+    return context.systemStars.removeIf(relation.values()::containsAll);
+  }
+
+  /** Returns nothing unless the last of {@code names} has kept its position. */
+  private static Optional<Relation> selectPrefix(Relation relation, List<String> names) {
+    return !names.isEmpty() && relation.names().indexOf(names.getLast()) == names.size() - 1
+        ? Optional.of(
+            new Relation(
+                relation.plan(),
+                names,
+                relation.values().subList(0, names.size()),
+                relation.order()))
+        : Optional.empty();
   }
 
   /** Returns nothing unless each of {@code names} is that of exactly one column. */

@@ -73,6 +73,20 @@ class StoredViewsTest {
   }
 
   @Test
+  void keepsTheAliasesOfAViewWhoseQueryHasGainedALastColumn() {
+    ViewDescriptor view =
+        new ViewDescriptor(
+            "public",
+            "v",
+            List.of("label", "id"),
+            "SELECT 'a' AS note, * FROM staff",
+            List.of("staff"));
+    assertThat(createViews(view).findColumnTypes(view))
+        .contains(List.of(SqlType.TEXT, SqlType.INTEGER));
+    assertThat(createViews(view).findSelectedNames(view)).contains(List.of("note", "id"));
+  }
+
+  @Test
   void reportsAViewThatNoLongerBindsAsInvalid() {
     ViewDescriptor renamed =
         new ViewDescriptor("public", "renamed", List.of("number"), "TABLE staff", List.of("staff"));

@@ -15,10 +15,8 @@ import java.util.TreeSet;
  * 40001 if another one changes an entry that it has changed or relied on.
  */
 public record AccessStore(Transaction transaction) {
-  /** Counts the times that a role became an owner, a grantee or a group of another role. */
+  /** Increases whenever a role becomes an owner, a grantee or a group of another role. */
   private static final String REFERENCE_COUNT_KEY_PREFIX = "references/";
-
-  private static final String CREATION_COUNT_KEY = "created relations";
 
   /** Returns the newest state, with the changes made so far. */
   public AccessCatalog readCatalog() {
@@ -63,11 +61,6 @@ public record AccessStore(Transaction transaction) {
     transaction.requireUnchangedProperty(REFERENCE_COUNT_KEY_PREFIX + roleName);
   }
 
-  /** Fails the commit if another transaction creates a table or view. */
-  public void requireNoNewRelation() {
-    transaction.requireUnchangedProperty(CREATION_COUNT_KEY);
-  }
-
   /**
    * Fails the statement, or else the commit, unless the name of {@code relation} still denotes the
    * relation that it denotes in {@code snapshot}.
@@ -95,7 +88,6 @@ public record AccessStore(Transaction transaction) {
     Securable defaults = Securable.ofFutureRelations(ownerName);
     requireUnchangedList(defaults);
     putRelation(relation, RelationIdentity.create(uniqueId), readCatalog().getList(defaults));
-    transaction.incrementProperty(CREATION_COUNT_KEY);
   }
 
   public void renameRelation(Securable relation, String newName) {

@@ -30,18 +30,15 @@ record PrivilegeWriter(
     StatementContext context, Authorizer authorizer, AccessStore store, RoleNames names) {
   void grantPrivileges(Statement.Grant grant) {
     List<String> granteeNames = grant.grantees().stream().map(names::getGranteeName).toList();
-    if (grant.target() instanceof GrantTarget.AllRelations) {
-      if (grant.isRevoke()) {
-        granteeNames.forEach(store::requireNoNewReference);
-      } else {
-        store.requireNoNewRelation();
-      }
-    }
     AccessCatalog catalog = store.readCatalog();
     for (Securable object : listObjects(grant.target())) {
       context.session().getCanceller().checkCancellation();
       Set<Privilege> privileges = getPrivileges(grant.privileges(), object);
       authorizer.checkOwner(object);
+      if (object.kind() == Securable.Kind.FUTURE_RELATIONS) {
+        // With ON ALL TABLES in the same transaction, a concurrent table would get neither change.
+        store.requireNoNewReference(object.name());
+      }
       AccessControlList list = catalog.getList(object);
       for (String granteeName : granteeNames) {
         list = list.withChange(granteeName, privileges, grant.isRevoke());

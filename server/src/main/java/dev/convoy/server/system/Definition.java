@@ -43,7 +43,10 @@ record Definition(int creationOrder, String kind, String name, String sql) {
               "view",
               view.name(),
               SchemaFormatter.formatCreateView(
-                  views.omitsColumns(view) ? addSelectList(view) : view)));
+                  views
+                      .findSelectedNames(view)
+                      .map(names -> addSelectList(view, names))
+                      .orElse(view))));
     }
     if (context.authorizer().isSuperuser()) {
       new AccessFormatter(context.getAccessCatalog())
@@ -56,11 +59,9 @@ record Definition(int creationOrder, String kind, String name, String sql) {
   }
 
   /** CREATE VIEW would add the columns beyond the view's list of names. */
-  private static ViewDescriptor addSelectList(ViewDescriptor view) {
+  private static ViewDescriptor addSelectList(ViewDescriptor view, List<String> names) {
     String columns =
-        view.columnNames().stream()
-            .map(SchemaFormatter::quoteName)
-            .collect(Collectors.joining(", "));
+        names.stream().map(SchemaFormatter::quoteName).collect(Collectors.joining(", "));
     return new ViewDescriptor(
         view.schema(),
         view.name(),
