@@ -8,8 +8,9 @@ Found by an independent tester (a model), after `accept-data-loss` of the metada
 the new era starts 10,000 above it. The catalog records the first id of the era, and `ADD COLUMN` rewrites any older table, once.
 All this depends on a new component of `BeginTerm`; a larger constant would have changed the ids that a replay of an old log computes.
 
-**Not covered.** Rows that were written after a lost `DROP COLUMN` or `DROP NOT NULL` can have NULL in a column that the restored catalog declares `NOT NULL`.
+Rows that were written after a lost `DROP COLUMN` or `DROP NOT NULL` have NULL in a column that the restored catalog declares `NOT NULL`. After the loss,
+the metadata leader searches each such column, and drops the constraints that do not hold. Until it has, plans still rely on them.
 
 **Test.** `MetadataStateTest.reusesNoNumberOfALostEra`, `RecoveryScenarioTest.showsNoValuesOfALostColumnInANewOne`.
 
-**Cost.** That one rewrite per table, after a loss.
+**Cost.** After a loss: that one rewrite per table, which a dependent view prevents, and one scan per `NOT NULL` column.

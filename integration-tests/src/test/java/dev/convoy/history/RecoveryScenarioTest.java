@@ -276,10 +276,13 @@ class RecoveryScenarioTest {
   void showsNoValuesOfALostColumnInANewOne() throws Exception {
     try (Scenario scenario = new Scenario(directory, "metadata data", 2)) {
       FaultyCluster cluster = scenario.getCluster();
+      scenario.execute(2, "CREATE TABLE lanes (id int NOT NULL, miles int NOT NULL)");
       cluster.stopNodes(List.of(1));
       cluster.saveBackup(1);
       scenario.startNodes(1);
       scenario.waitUntilUp(1, 2);
+      scenario.execute(2, "ALTER TABLE lanes DROP COLUMN miles");
+      scenario.execute(2, "INSERT INTO lanes SELECT generate_series(1, 20)");
       scenario.execute(2, "ALTER TABLE t ADD COLUMN salary int");
       scenario.execute(2, "UPDATE t SET salary = 1000");
       // Only a resolved update outlasts the loss of its commit record.
@@ -295,6 +298,12 @@ class RecoveryScenarioTest {
           () -> catchThrowableOfType(SQLException.class, () -> scenario.countRows(2)) == null);
       scenario.execute(2, "ALTER TABLE t ADD COLUMN accident_count int");
       assertThat(scenario.queryLong(2, "SELECT count(accident_count) FROM t")).isZero();
+      String nullableCount =
+          "SELECT count(*) FROM information_schema.columns WHERE table_name = 'lanes' AND is_nullable = 'YES'";
+      Scenario.waitUntil(
+          "the restored column is nullable", () -> scenario.queryLong(2, nullableCount) == 1);
+      assertThat(scenario.queryLong(2, "SELECT count(*) FROM lanes WHERE miles IS NULL"))
+          .isEqualTo(20);
       scenario.assertServes(2);
     }
   }

@@ -163,7 +163,7 @@ public final class MetadataState implements ReplicatedState {
           getTopology().withVersion(getTopology().version() + eraCount * SKIPPED_VERSION_COUNT);
     }
     if (isLossAccepted && registrationNumber != null) {
-      commitChanges(List.of(LostColumns.planBoundary(catalog.allocateTableId())));
+      commitChanges(LostColumns.planBoundary(catalog.allocateTableId()));
     }
     if (isLossAccepted) {
       acceptLoss(IntStream.range(0, getTopology().getShardCount()).boxed().toList());

@@ -14,6 +14,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
+import dev.convoy.cluster.gateway.NullabilityRepair;
 import dev.convoy.cluster.gateway.ReplicatedTableRepair;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.cluster.gateway.TopologyCache;
@@ -255,7 +256,10 @@ public final class ClusterNode implements Cluster {
     repeatOnMetadataLeader(
         "table-repair",
         COMPACTION_INTERVAL,
-        _ -> new ReplicatedTableRepair(gateway).repairTables());
+        _ -> {
+          new ReplicatedTableRepair(gateway).repairTables();
+          new NullabilityRepair(gateway).repairTables();
+        });
     repeatOnMetadataLeader(
         "statistics",
         STATISTICS_INTERVAL,
