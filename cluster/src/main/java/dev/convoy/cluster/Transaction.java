@@ -6,6 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
+import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +138,12 @@ public interface Transaction extends AutoCloseable {
    * only the failed statement would then deadlock again.
    */
   boolean isDeadlockVictim();
+
+  /**
+   * Makes each later wait for a locked or reserved row fail with 55P03 after {@code timeout}. With
+   * zero, the default, a wait for a lock fails with 40001 after 60 s.
+   */
+  void setLockTimeout(Duration timeout);
 
   /** Returns the time so far during which a write has waited for a locked row. */
   long getLockWaitNanos();

@@ -18,6 +18,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -69,6 +70,7 @@ final class GatewayTransaction implements Transaction {
 
   private ViewReader.@Nullable PinnedView repeatableView;
   private volatile @Nullable Participants participants;
+  private volatile Duration lockTimeout = Duration.ZERO;
   private int statementNumber = 1;
   private boolean isCommitSent;
   private volatile boolean isCatalogLimitRaised;
@@ -503,7 +505,8 @@ final class GatewayTransaction implements Transaction {
     if (participants == null) {
       // Prepares carry the gateway's view, which must have the commits that precede this one.
       var _ = getView();
-      participants = new Participants(gateway, gateway.getLease().beginTransaction());
+      participants =
+          new Participants(gateway, gateway.getLease().beginTransaction(), () -> lockTimeout);
     }
     return participants;
   }
@@ -514,6 +517,11 @@ final class GatewayTransaction implements Transaction {
     savepoints.add(
         new Savepoint(++statementNumber, schemaChanges.size(), Map.copyOf(tableChanges)));
     return savepoints.size() - 1;
+  }
+
+  @Override
+  public void setLockTimeout(Duration timeout) {
+    lockTimeout = timeout;
   }
 
   @Override

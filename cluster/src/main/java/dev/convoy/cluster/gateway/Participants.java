@@ -13,6 +13,7 @@ import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +23,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +35,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A write that meets a lock is sent again until the holder has finished.
  */
 final class Participants {
-  private static final long LOCK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(60);
 
   private static final long MAX_BACKOFF_MILLIS = 50;
 
   private final Gateway gateway;
   private final TransactionId transaction;
+  private final Supplier<Duration> lockTimeout;
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
   private final PendingRequests requests = new PendingRequests();
@@ -82,7 +84,8 @@ final class Participants {
     }
   }
 
-  Participants(Gateway gateway, TransactionId transaction) {
+  Participants(Gateway gateway, TransactionId transaction, Supplier<Duration> lockTimeout) {
+    this.lockTimeout = lockTimeout;
     this.gateway = gateway;
     this.transaction = transaction;
   }
@@ -341,6 +344,20 @@ final class Participants {
     return isDeadlockVictim;
   }
 
+  /**
+   * Returns whether a wait since {@code startNanos} has exceeded {@code defaultTimeout}. If the
+   * transaction has a lock timeout, raises 55P03 after that instead.
+   */
+  boolean hasWaitExpired(long startNanos, Duration defaultTimeout) {
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+    Duration timeout = lockTimeout.get();
+    if (timeout.isPositive() && elapsed.compareTo(timeout) > 0) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+    }
+    return timeout.isZero() && elapsed.compareTo(defaultTimeout) > 0;
+  }
+
   synchronized long getLockWaitNanos() {
     return lockWaitNanos;
   }
@@ -408,7 +425,7 @@ final class Participants {
     private void retryLater(TransactionId holder) {
       if (backoffMillis == 0) {
         firstBlockedNanos = System.nanoTime();
-      } else if (System.nanoTime() - firstBlockedNanos > LOCK_TIMEOUT_NANOS) {
+      } else if (hasWaitExpired(firstBlockedNanos, DEFAULT_LOCK_TIMEOUT)) {
         throw createConflict(
             "a row of \"" + write.table().name() + "\" that another transaction has locked");
       }

@@ -79,20 +79,19 @@ final class RowReservations {
     if (nodeId != null) {
       Check check = new Check(tableId, hashKeys(shardKeys.get()));
       long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos < MAX_WAIT.toNanos()) {
-        List<TransactionId> holders = listHolders(Integer.parseInt(nodeId), check);
-        if (holders.isEmpty()
-            || holders.stream()
-                .anyMatch(
-                    holder ->
-                        gateway
-                            .getDeadlockBreaker()
-                            .reportReservationWait(writer.getTransaction(), holder))) {
-          return;
-        }
+      while (mustWait(Integer.parseInt(nodeId), check, writer.getTransaction())
+          && !writer.hasWaitExpired(startNanos, MAX_WAIT)) {
         writer.await(Futures.delay(CHECK_INTERVAL.toMillis()));
       }
     }
+  }
+
+  private boolean mustWait(int nodeId, Check check, TransactionId waiter) {
+    List<TransactionId> holders = listHolders(nodeId, check);
+    return !holders.isEmpty()
+        && holders.stream()
+            .noneMatch(
+                holder -> gateway.getDeadlockBreaker().reportReservationWait(waiter, holder));
   }
 
   private List<TransactionId> listHolders(int nodeId, Check check) {

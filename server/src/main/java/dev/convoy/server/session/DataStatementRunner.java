@@ -465,6 +465,10 @@ final class DataStatementRunner {
 
   private StatementContext createContext(
       Snapshot snapshot, Authorizer authorizer, StatementTrace trace) {
+    transactions
+        .getTransaction()
+        .setLockTimeout(
+            Duration.ofMillis(transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT)));
     return new StatementContext(
         node,
         transactions.getTransaction(),
