@@ -44,10 +44,11 @@ public final class TestCluster implements AutoCloseable {
                 "" + shardCount,
                 "--port",
                 "" + ports.getFirstPort(),
-                "--memory",
-                "1g",
                 "--cores",
                 "2"));
+    if (!List.of(options).contains("--memory")) {
+      arguments.addAll(List.of("--memory", "1g"));
+    }
     arguments.addAll(List.of(options));
     DeadNodeReporter.watchDirectory(directory);
     startNodes(arguments.toArray(String[]::new));
