@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,16 @@ final class LongDefaultTest {
       shard.store.restoreCheckpoint(checkpoint);
       assertThat(shard.store.estimateWriteHeapBytes()).isLessThan(DEFAULT_BYTES / 20);
       checkRows(shard);
+    }
+  }
+
+  @Test
+  void countsDigitsOfNumericDefaultInSample() {
+    TableDescriptor altered =
+        TestShard.addColumn(ORIGINAL, SqlType.NUMERIC, new BigDecimal("7".repeat(20_000)));
+    try (TestShard shard = new TestShard(directory)) {
+      shard.write(ORIGINAL, createRows(0, 3000, id -> createRow((long) id)));
+      assertThat(RecordCodec.encode(shard.store.summarizeTable(altered))).hasSizeLessThan(2 << 20);
     }
   }
 

@@ -60,7 +60,7 @@ public final class BoxedValues {
       case null -> Integer.BYTES;
       case String text -> OBJECT_BYTES + text.length();
       case PaddedText padded -> OBJECT_BYTES + estimateBytes(padded.text());
-      case BigDecimal decimal -> OBJECT_BYTES + decimal.precision() / 2;
+      case BigDecimal decimal -> OBJECT_BYTES + countDigitBytes(decimal);
       case List<?> elements -> {
         long byteCount = OBJECT_BYTES;
         for (Object element : elements) {
@@ -72,11 +72,17 @@ public final class BoxedValues {
     };
   }
 
+  /** Returns about the size of the digits of {@code decimal} in binary. */
+  public static long countDigitBytes(BigDecimal decimal) {
+    return decimal.unscaledValue().bitLength() / Byte.SIZE;
+  }
+
   /** Returns about how many bytes {@code value} takes in a flat vector. */
   public static long estimateFlatBytes(@Nullable Object value) {
     return Long.BYTES
         + switch (value) {
           case String text -> text.length();
+          case BigDecimal decimal -> Math.max(0, countDigitBytes(decimal) - Long.BYTES);
           case PaddedText _, List<?> _ -> estimateBytes(value);
           case null, default -> 0;
         };

@@ -7,6 +7,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.write.PayloadEncoder;
+import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
@@ -36,7 +37,13 @@ final class TableWriter {
   // Larger buffers of an UPDATE lengthen the pauses of the collector, and of the shards that apply
   // them.
   private static final int MAX_DELETED_ROW_COUNT = 1 << 14;
-  private static final long MAX_BUFFER_BYTES = 32 << 20;
+
+  /** Every core may be encoding a buffer, and then holds its decoded values and their encoding. */
+  private static final long MAX_BUFFER_BYTES =
+      Math.clamp(
+          HeapShare.UNRESERVED.getBytes() / 2 / Runtime.getRuntime().availableProcessors(),
+          4 << 20,
+          32 << 20);
 
   /** Smaller buffers are encoded faster than another thread wakes. */
   private static final long MAX_INLINE_BYTES = 32 << 10;

@@ -42,11 +42,10 @@ public final class Compaction implements AutoCloseable {
   private static final int MAX_ROW_ID_RANGE_COUNT = 256;
   private static final int DROPPED = -1;
 
-  /**
-   * A job leaves the rows and inputs beyond this size to later ones. A flush has no other limit,
-   * and the headers of older segments may understate their size.
-   */
-  private static final long MAX_DECODED_BYTES = CompactionPlanner.MAX_MERGED_BYTES / 4 * 5;
+  // A job leaves the rows and inputs beyond these sizes to later ones. They are equal on all
+  // replicas. The leader plans smaller merges, but an older header may understate a segment's size.
+  private static final long MAX_FLUSH_BYTES = 16 << 20;
+  private static final long MAX_MERGE_BYTES = 40 << 20;
 
   private final CompactionJob job;
   private final StoredTable table;
@@ -98,7 +97,8 @@ public final class Compaction implements AutoCloseable {
   private int[] appendRecentRows(RecentRows recent, int[] survivors) {
     RecentValues values = recent.getValues(descriptor.columns().size());
     int count = 0;
-    while (count < survivors.length && tryAddBytes(values.estimateDecodedBytes(survivors[count]))) {
+    while (count < survivors.length
+        && tryAddBytes(values.estimateDecodedBytes(survivors[count]), count == 0)) {
       count++;
     }
     int[] taken = Arrays.copyOf(survivors, count);
@@ -109,9 +109,10 @@ public final class Compaction implements AutoCloseable {
     return taken;
   }
 
-  /** Counts a further row or input, unless it is not the first and exceeds the job's limit. */
-  private boolean tryAddBytes(long byteCount) {
-    if (decodedBytes > 0 && decodedBytes + byteCount > MAX_DECODED_BYTES) {
+  /** Counts a further row or input, unless it is optional and exceeds the job's limit. */
+  private boolean tryAddBytes(long byteCount, boolean isRequired) {
+    long maxBytes = inputs.isEmpty() ? MAX_FLUSH_BYTES : MAX_MERGE_BYTES;
+    if (!isRequired && decodedBytes + byteCount > maxBytes) {
       return false;
     }
     decodedBytes += byteCount;
@@ -201,7 +202,10 @@ public final class Compaction implements AutoCloseable {
                     IntStream.of(Segment.ROW_ID_ORDINAL, Segment.VERSION_ORDINAL))
                 .boxed()
                 .toList());
-    if (!tryAddBytes(SegmentWriter.estimateDecodedBytes(batch))) {
+    // A large input is rewritten alone, unless the initial values of added columns make it large.
+    boolean isRequired =
+        decodedBytes == 0 && input.segment().getColumnCount() >= descriptor.columns().size();
+    if (!tryAddBytes(SegmentWriter.estimateDecodedBytes(batch), isRequired)) {
       return false;
     }
     long[] versions = ((LongVector) batch.getVector(types.size() - 1)).getValues();

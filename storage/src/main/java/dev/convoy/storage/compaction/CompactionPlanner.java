@@ -8,6 +8,7 @@ import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.ReplicaState;
+import dev.convoy.types.HeapShare;
 import dev.convoy.types.Interval;
 import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
@@ -23,11 +24,17 @@ import java.util.stream.IntStream;
  * clock.
  */
 public final class CompactionPlanner {
+  /** The jobs that may run at once in one process. */
+  public static final int MAX_RUNNING_JOB_COUNT =
+      Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+
   private static final int FLUSH_ROW_COUNT = 2048;
   private static final long FLUSH_BYTES = 2 << 20;
   // The limits of one job, which bound its memory, its duration and its extra disk space.
   private static final int MAX_MERGED_ROW_COUNT = 3 * StoredSegment.SMALL_ROW_COUNT;
-  static final long MAX_MERGED_BYTES = 32 << 20;
+  // A running job holds its values about four times.
+  private static final long MAX_MERGED_BYTES =
+      Math.clamp(HeapShare.UNRESERVED.getBytes() / 4 / MAX_RUNNING_JOB_COUNT, 4 << 20, 32 << 20);
   private static final int MAX_INPUT_COUNT = 64;
   // A segment is small while it has less than this share of either limit.
   private static final double SMALL_FILL = 0.33;

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -62,6 +63,10 @@ public final class ReplicaStore implements AutoCloseable {
 
   // Beyond this multiple of the limit, commands wait for the logged flushes.
   private static final int STALL_FACTOR = 4;
+
+  // Commands that wait for flushes run jobs themselves, possibly on all replicas at once.
+  private static final Semaphore JOB_PERMITS =
+      new Semaphore(CompactionPlanner.MAX_RUNNING_JOB_COUNT, true);
 
   private final SegmentFiles files;
   private final DiskSpace diskSpace;
@@ -349,6 +354,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Runs the next job. Returns false if there is none, or if it fails or lacks disk space. */
   private boolean tryRunCompaction() {
+    JOB_PERMITS.acquireUninterruptibly();
     try {
       synchronized (compactionLock) {
         return runNextCompaction();
@@ -357,6 +363,8 @@ public final class ReplicaStore implements AutoCloseable {
       corruptionListener.accept(e);
     } catch (UncheckedIOException e) {
       LOGGER.warn("compaction failed", e);
+    } finally {
+      JOB_PERMITS.release();
     }
     return false;
   }

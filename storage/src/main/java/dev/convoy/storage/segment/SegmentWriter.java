@@ -17,9 +17,6 @@ import java.util.stream.IntStream;
 
 /** Encodes segments. Equal input gives equal bytes. */
 public final class SegmentWriter {
-  // A BigDecimal, its BigInteger and their share of the vector's arrays for wide rows.
-  private static final int BOXED_NUMERIC_BYTES = 112;
-
   private SegmentWriter() {}
 
   /**
@@ -42,20 +39,9 @@ public final class SegmentWriter {
       case ObjectVector arrays when arrays.getType().kind() == TypeKind.ARRAY ->
           BatchSizes.measureRows(arrays, start, end);
       case ObjectVector _, IntervalVector _ -> 48 * rowCount;
-      case NumericVector numerics -> 8 * rowCount + estimateBoxedBytes(numerics, start, end);
+      case NumericVector numerics -> BatchSizes.measureRows(numerics, start, end);
       case FlatVector _ -> 8 * rowCount;
     };
-  }
-
-  private static long estimateBoxedBytes(NumericVector numerics, int start, int end) {
-    long byteCount = 0;
-    for (int row = start; row < end && !numerics.isCompact(); row++) {
-      if (!numerics.isNull(row) && numerics.getWideScale(row) == NumericVector.WIDE) {
-        byteCount +=
-            BOXED_NUMERIC_BYTES + numerics.getDecimal(row).unscaledValue().bitLength() / Byte.SIZE;
-      }
-    }
-    return byteCount;
   }
 
   /**

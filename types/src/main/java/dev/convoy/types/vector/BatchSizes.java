@@ -29,11 +29,14 @@ public final class BatchSizes {
     if (vector instanceof TextVector text) {
       return byteCount + text.getOffsets()[end] - text.getOffsets()[start];
     }
-    if (!hasVariableWidth(vector.getType())) {
-      return byteCount;
+    if (vector instanceof NumericVector numerics) {
+      return byteCount + numerics.estimateBoxedBytes(start, end);
     }
     if (vector instanceof ConstantVector constant) {
       return (end - start) * measureRows(constant.getSingleRow(), 0, 1);
+    }
+    if (!hasVariableWidth(vector.getType())) {
+      return byteCount;
     }
     if (vector instanceof DictionaryVector encoded
         && encoded.getDictionary() instanceof TextVector entries) {

@@ -1,5 +1,6 @@
 package dev.convoy.types.vector;
 
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.numeric.Decimal128;
 import java.math.BigDecimal;
@@ -28,6 +29,7 @@ public final class NumericVector extends FlatVector {
   private byte[] wideScales = new byte[0];
   private BigDecimal[] boxedValues = new BigDecimal[0];
   private boolean hasWideRows;
+  private long boxedDigitBytes;
 
   public NumericVector(SqlType type) {
     super(type);
@@ -78,6 +80,17 @@ public final class NumericVector extends FlatVector {
   public long getHighHalf(int row) {
     long sign = unscaled[row] >> 63;
     return sign ^ ((sign ^ highHalves[row]) & (scales[row] >> 31));
+  }
+
+  /** Returns the heap of the boxed values among the rows {@code [start, end)}. */
+  public long estimateBoxedBytes(int start, int end) {
+    long byteCount = 0;
+    for (int row = start; row < Math.min(end, boxedValues.length); row++) {
+      if (!isNull(row) && getWideScale(row) == WIDE) {
+        byteCount += BOXED_VALUE_BYTES + BoxedValues.countDigitBytes(boxedValues[row]);
+      }
+    }
+    return byteCount;
   }
 
   /** Returns the value of {@code scales[0, count)}, or {@link #WIDE} if they differ. */
@@ -154,6 +167,7 @@ public final class NumericVector extends FlatVector {
       boxedValues = Arrays.copyOf(boxedValues, scales.length);
     }
     boxedValues[row] = value;
+    boxedDigitBytes += BoxedValues.countDigitBytes(value);
     setWide(row, 0, WIDE);
   }
 
@@ -185,6 +199,7 @@ public final class NumericVector extends FlatVector {
     if (hasWideRows) {
       hasWideRows = false;
       boxedValues = new BigDecimal[0];
+      boxedDigitBytes = 0;
       Arrays.fill(scales, (byte) 0);
     }
   }
@@ -249,6 +264,8 @@ public final class NumericVector extends FlatVector {
 
   @Override
   long getValueBytes() {
-    return 9L * (scales.length + highHalves.length) + (long) BOXED_VALUE_BYTES * boxedValues.length;
+    return 9L * (scales.length + highHalves.length)
+        + (long) BOXED_VALUE_BYTES * boxedValues.length
+        + boxedDigitBytes;
   }
 }
