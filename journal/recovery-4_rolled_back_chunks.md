@@ -10,6 +10,9 @@ Bugs recovery-4 and stress-9, found by an independent tester (a model).
 It also drops the descriptors that their writes kept for added columns. Dropping chunks at a rejection would be wrong: a prepare that is
 blocked, or whose reply is lost, is sent again without them.
 
-**Test.** `RollbackCleanupTest.dropsChunksOfRolledBackStatementOnly`.
+Rolled-back rows also kept counting toward a transaction's limit of 64 MB, so retries could end in 54000. A rollback now releases them, but only if it has an appended
+flag: that count decides prepares, and older logs must keep their results.
+
+**Test.** `RollbackCleanupTest`.
 
 **Cost.** A few bytes for each chunk of 1 MiB.

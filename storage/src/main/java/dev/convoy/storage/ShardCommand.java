@@ -69,9 +69,20 @@ public sealed interface ShardCommand {
   /**
    * Discards the prepares of the statements in the inclusive range, and rejects those that arrive
    * later.
+   *
+   * @param releasesHeapBytes null in the entries of earlier releases, whose discarded rows still
+   *     count toward the limit on a transaction's small writes
    */
-  record Rollback(TransactionId transaction, int firstStatementNumber, int lastStatementNumber)
-      implements ShardCommand {}
+  record Rollback(
+      TransactionId transaction,
+      int firstStatementNumber,
+      int lastStatementNumber,
+      @Appended @Nullable Boolean releasesHeapBytes)
+      implements ShardCommand {
+    public Rollback(TransactionId transaction, int firstStatementNumber, int lastStatementNumber) {
+      this(transaction, firstStatementNumber, lastStatementNumber, true);
+    }
+  }
 
   /**
    * Applies {@code outcomes}, then raises the resolved version and the horizon. Lower values change

@@ -66,6 +66,27 @@ final class RollbackCleanupTest {
     assertThat(reloadState() / CHUNK_BYTES).isEqualTo(1);
   }
 
+  /** The limit is 64 MB, at two bytes for each byte of a small write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsRolledBackRowsOnlyInLogsOfEarlierReleases(boolean isEarlierRelease)
+      throws IOException {
+    TableDescriptor notes = createTable(List.of(), List.of(), SqlType.TEXT);
+    List<List<Object>> rows = List.of(createRow("x".repeat(200_000)));
+    TransactionId transaction = shard.begin();
+    CommandResult result = CommandResult.ACCEPTED;
+    for (int statement = 0; statement < 200; statement++) {
+      result = shard.apply(shard.createPrepare(transaction, statement, notes, rows));
+      if (statement % 4 == 0) {
+        var _ = reloadState();
+      }
+      shard.apply(
+          new ShardCommand.Rollback(
+              transaction, statement, statement, isEarlierRelease ? null : true));
+    }
+    assertThat(result instanceof CommandResult.Failed).isEqualTo(isEarlierRelease);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, 600})
   void removesTableOfRolledBackStatement(int rowCount) {

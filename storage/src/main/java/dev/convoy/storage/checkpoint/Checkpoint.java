@@ -88,7 +88,8 @@ public final class Checkpoint implements AutoCloseable {
             transaction.heapBytes,
             List.copyOf(transaction.rollbacks),
             new TreeMap<>(transaction.firstSegmentIds),
-            new TreeMap<>(transaction.markCounts)));
+            new TreeMap<>(transaction.markCounts),
+            new TreeMap<>(transaction.rowBytesByStatement)));
     transaction
         .chunksByWriteNumber
         .values()

@@ -88,6 +88,8 @@ public final class CheckpointLoader {
         transaction.rollbacks.addAll(stored.rollbacks());
         transaction.firstSegmentIds.putAll(stored.firstSegmentIds());
         transaction.markCounts.putAll(stored.markCounts());
+        transaction.rowBytesByStatement.putAll(
+            requireNonNullElse(stored.rowBytesByStatement(), Map.of()));
       }
       case ManifestEntry.Write write -> {
         WriteStamp stamp =

@@ -74,7 +74,8 @@ record Manifest(
               entry.heapBytes(),
               entry.rollbacks(),
               entry.segmentTableIds().stream().collect(Collectors.toMap(id -> id, _ -> 0L)),
-              markCounts));
+              markCounts,
+              null));
       entry.chunks().forEach(chunk -> consumer.accept(new ManifestEntry.Chunk(chunk)));
       for (Map.Entry<Integer, Integer> write : entry.stampsByWriteNumber().entrySet()) {
         StampEntry stamp = stamps.get(write.getValue());

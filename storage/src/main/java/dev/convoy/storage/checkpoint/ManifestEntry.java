@@ -34,7 +34,8 @@ sealed interface ManifestEntry {
       long heapBytes,
       List<ShardCommand.Rollback> rollbacks,
       Map<Long, Long> firstSegmentIds,
-      Map<Long, Long> markCounts)
+      Map<Long, Long> markCounts,
+      @Appended @Nullable Map<Integer, Long> rowBytesByStatement)
       implements ManifestEntry {}
 
   record Write(

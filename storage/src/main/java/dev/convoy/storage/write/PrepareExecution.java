@@ -103,7 +103,7 @@ final class PrepareExecution {
     }
     if (result instanceof CommandResult.Accepted) {
       transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
-      transaction.heapBytes = heapBytes;
+      transaction.addHeapBytes(prepare.statementNumber(), payload);
       transaction.markCounts.merge(
           prepare.table().tableId(), (long) prepare.deletedRowIds().length, Long::sum);
       transaction.removeChunks(chunk -> chunk.writeNumber() == prepare.writeNumber());

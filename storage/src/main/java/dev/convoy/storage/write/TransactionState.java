@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -54,6 +55,9 @@ public final class TransactionState {
   /** An estimate of the heap that the accepted writes take. */
   public volatile long heapBytes;
 
+  /** The part of {@link #heapBytes} that rows take, by statement number. */
+  public final NavigableMap<Integer, Long> rowBytesByStatement = new TreeMap<>();
+
   // Unlike heapBytes, these decide no command.
   private final AtomicLong chunkBytes = new AtomicLong();
   private final AtomicLong widerSegmentBytes = new AtomicLong();
@@ -61,6 +65,16 @@ public final class TransactionState {
   static long estimateHeapBytes(byte[] payload) {
     return WRITE_OVERHEAD_BYTES
         + (payload.length == 0 || PayloadEncoder.isSegment(payload) ? 0 : 2L * payload.length);
+  }
+
+  /** Counts an accepted write. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time applies commands.
+  void addHeapBytes(int statementNumber, byte[] payload) {
+    long byteCount = estimateHeapBytes(payload);
+    heapBytes += byteCount;
+    if (byteCount > WRITE_OVERHEAD_BYTES) {
+      rowBytesByStatement.merge(statementNumber, byteCount - WRITE_OVERHEAD_BYTES, Long::sum);
+    }
   }
 
   public boolean isPending() {
@@ -80,8 +94,17 @@ public final class TransactionState {
   }
 
   /** Aborts the writes of the statements in {@code rollback}, and releases what they hold. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time applies commands.
   void rollBack(ShardCommand.Rollback rollback) {
     rollbacks.add(rollback);
+    if (rollback.releasesHeapBytes() != null) {
+      Map<Integer, Long> released =
+          rowBytesByStatement.subMap(
+              rollback.firstStatementNumber(), true, rollback.lastStatementNumber(), true);
+      long releasedBytes = released.values().stream().mapToLong(Long::longValue).sum();
+      heapBytes -= releasedBytes;
+      released.clear();
+    }
     stampsByWriteNumber.forEach(
         (writeNumber, stamp) -> {
           if (stamp.getStatementNumber() >= rollback.firstStatementNumber()
