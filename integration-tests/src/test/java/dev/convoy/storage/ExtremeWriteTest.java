@@ -31,15 +31,40 @@ class ExtremeWriteTest {
 
   private static final List<ColumnKind> KINDS =
       List.of(
-          new ColumnKind("text", "'" + "x".repeat(3900) + "'", List.of("md5(i::text)", "repeat(md5(i::text), 60)", "''", "repeat(chr(128512), i % 300)")),
-          new ColumnKind("numeric", "7".repeat(9000), List.of("i * 7e-200", "i * 1e1000 + 1", "i / 3.0", "i")),
-          new ColumnKind("date", "'290000-12-31'", List.of("DATE '290000-12-31' + i", "DATE '4713-01-01 BC' + i - 5", "DATE 'infinity'")),
-          new ColumnKind("timestamptz", "'-infinity'", List.of("TIMESTAMPTZ '290000-12-31 00:00+00' - i * INTERVAL '1 day'", "TIMESTAMPTZ '4713-01-02 00:00+00 BC' + i * INTERVAL '1 second'")),
-          new ColumnKind("bigint", "-9223372036854775808", List.of("9223372036854775807 - i", "(9223372036854775807 - i) * (1 - i % 2 * 2)")),
-          new ColumnKind("float8", "'NaN'", List.of("i * 1e300", "'-0'::float8", "'-Infinity'::float8")),
-          new ColumnKind("interval", "'178000000 years'", List.of("i * INTERVAL '1000 years -5 days'")),
+          new ColumnKind(
+              "text",
+              "'" + "x".repeat(3900) + "'",
+              List.of(
+                  "md5(i::text)",
+                  "repeat(md5(i::text), 60)",
+                  "''",
+                  "repeat(chr(128512), i % 300)")),
+          new ColumnKind(
+              "numeric", "7".repeat(9000), List.of("i * 7e-200", "i * 1e1000 + 1", "i / 3.0", "i")),
+          new ColumnKind(
+              "date",
+              "'290000-12-31'",
+              List.of(
+                  "DATE '290000-12-31' + i", "DATE '4713-01-01 BC' + i - 5", "DATE 'infinity'")),
+          new ColumnKind(
+              "timestamptz",
+              "'-infinity'",
+              List.of(
+                  "TIMESTAMPTZ '290000-12-31 00:00+00' - i * INTERVAL '1 day'",
+                  "TIMESTAMPTZ '4713-01-02 00:00+00 BC' + i * INTERVAL '1 second'")),
+          new ColumnKind(
+              "bigint",
+              "-9223372036854775808",
+              List.of("9223372036854775807 - i", "(9223372036854775807 - i) * (1 - i % 2 * 2)")),
+          new ColumnKind(
+              "float8", "'NaN'", List.of("i * 1e300", "'-0'::float8", "'-Infinity'::float8")),
+          new ColumnKind(
+              "interval", "'178000000 years'", List.of("i * INTERVAL '1000 years -5 days'")),
           new ColumnKind("char(10000)", "'x'", List.of("i::text")),
-          new ColumnKind("numeric[]", "'{" + "7".repeat(2000) + ",NULL}'", List.of("ARRAY[i * 7e-200, NULL, 1e1000 + 1]", "'{}'::numeric[]")));
+          new ColumnKind(
+              "numeric[]",
+              "'{" + "7".repeat(2000) + ",NULL}'",
+              List.of("ARRAY[i * 7e-200, NULL, 1e1000 + 1]", "'{}'::numeric[]")));
 
   private final Random random = new Random(SEED);
 
@@ -63,7 +88,12 @@ class ExtremeWriteTest {
         }
       }
       assertThat(Files.readString(cluster.getDirectory().resolve("node-1.log")))
-          .doesNotContain("out of memory", "Cannot apply entry", "OutOfMemoryError", "Restarting the replica", " ERROR ");
+          .doesNotContain(
+              "out of memory",
+              "Cannot apply entry",
+              "OutOfMemoryError",
+              "Restarting the replica",
+              " ERROR ");
     }
   }
 
@@ -85,13 +115,19 @@ class ExtremeWriteTest {
     }
 
     long runStatements() throws SQLException {
-      client.execute("CREATE TABLE %s (id bigint, c0 %s%s)".formatted(name, columns.getFirst().type(), random.nextBoolean() ? " PRIMARY KEY" : ""));
+      client.execute(
+          "CREATE TABLE %s (id bigint, c0 %s%s)"
+              .formatted(
+                  name, columns.getFirst().type(), random.nextBoolean() ? " PRIMARY KEY" : ""));
       for (int statement = 0; statement < STATEMENT_COUNT; statement++) {
         switch (random.nextInt(8)) {
           case 0, 1 -> insertRows(chooseFrom(List.of(1, 700, 20_000)), 1);
           case 2 -> insertRows(800, chooseFrom(List.of(5, 60)));
           case 3, 4 -> addColumn();
-          case 5 -> rowCount -= tryExecute("DELETE FROM %s WHERE id %% 7 = %d".formatted(name, random.nextInt(7)));
+          case 5 ->
+              rowCount -=
+                  tryExecute(
+                      "DELETE FROM %s WHERE id %% 7 = %d".formatted(name, random.nextInt(7)));
           case 6 -> tryExecute("UPDATE %s SET id = id + 1 WHERE id %% 500 = 3".formatted(name));
           default -> tryExecute("ANALYZE " + name);
         }
@@ -101,7 +137,9 @@ class ExtremeWriteTest {
 
     private void addColumn() throws SQLException {
       ColumnKind kind = chooseFrom(KINDS);
-      String sql = "ALTER TABLE %s ADD COLUMN c%d %s DEFAULT %s".formatted(name, columns.size(), kind.type(), kind.defaultValue());
+      String sql =
+          "ALTER TABLE %s ADD COLUMN c%d %s DEFAULT %s"
+              .formatted(name, columns.size(), kind.type(), kind.defaultValue());
       if (tryExecuteAll(List.of(sql)) >= 0) {
         columns.add(kind);
         insertRows(20, 1);
@@ -110,11 +148,14 @@ class ExtremeWriteTest {
 
     /** Some inserts repeat the first values, and so their keys. */
     private void insertRows(int batchRowCount, int batchCount) throws SQLException {
-      String values = columns.stream().map(kind -> chooseFrom(kind.values())).collect(Collectors.joining(", "));
+      String values =
+          columns.stream().map(kind -> chooseFrom(kind.values())).collect(Collectors.joining(", "));
       List<String> inserts = new ArrayList<>();
       for (int batch = 0; batch < batchCount; batch++) {
         long firstId = batchCount == 1 && random.nextInt(4) == 0 ? 0 : nextId;
-        inserts.add("INSERT INTO %s SELECT i, %s FROM generate_series(%d, %d) i".formatted(name, values, firstId, firstId + batchRowCount - 1));
+        inserts.add(
+            "INSERT INTO %s SELECT i, %s FROM generate_series(%d, %d) i"
+                .formatted(name, values, firstId, firstId + batchRowCount - 1));
         nextId += batchRowCount;
       }
       rowCount += Math.max(0, tryExecuteAll(inserts));
@@ -137,7 +178,8 @@ class ExtremeWriteTest {
         return changedCount;
       } catch (SQLException e) {
         if (!REFUSAL_CLASSES.contains(e.getSQLState().substring(0, 2))) {
-          throw new SQLException("seed %d: %.200s".formatted(SEED, statements.getFirst()), e.getSQLState(), e);
+          throw new SQLException(
+              "seed %d: %.200s".formatted(SEED, statements.getFirst()), e.getSQLState(), e);
         }
         client.execute("ROLLBACK");
         return -1;
