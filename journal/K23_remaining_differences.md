@@ -10,6 +10,10 @@ PostgreSQL calls the C library, so `LibraryMath` does too. `ExpressionTest` comp
 **Cost.** A call takes 1 to 6 ns longer (`sin` 10 instead of 8, `cbrt` 15 instead of 9; a loop of five million on a busy machine). As in PostgreSQL, `cbrt(27)` is `3.0000000000000004` with
 glibc, and machines with different C libraries can differ in the last digit.
 
+## The precision of computed numerics
+
+The binder derives a precision for `cost * 2` to choose its representation, and the protocol reported it. A result now has the modifiers that `CREATE TABLE AS` would keep (`ResultModifierTest`).
+
 ## Partial indexes of earlier releases
 
 Such an index holds the rows that the old functions and parsers selected. `IndexDescriptor` now records a predicate version. A query does not read an older index whose predicate names a

@@ -80,7 +80,6 @@ final class UnsupportedClauses {
           new Rule(" IS (?:NOT )?@(NORMALIZED|NFK?[CD]|DOCUMENT) ", "IS $1"),
           new Rule(" (XML[A-Z]+|TREAT) \\( .*@", "$1"),
           new Rule("SUBSTRING \\( .* SIMILAR @", "SUBSTRING with SIMILAR"),
-          new Rule("SUBSTRING \\( .* FOR .*@FROM ", "SUBSTRING with FOR before FROM"),
           new Rule("(?:SELECT|WHERE|[,(]) OPERATOR @\\( ", "OPERATOR() as a prefix operator"),
           new Rule("@: = ", "a named argument"),
           new Rule("\\) (?:AS )?\\w+ \\( \\w+ @\\w+ [\\w,)(\\[]", "a column definition list"),

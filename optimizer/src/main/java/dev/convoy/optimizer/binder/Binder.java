@@ -78,14 +78,14 @@ public final class Binder {
               parameters.getInferredOids(),
               true,
               query.columnNames(),
-              query.getColumnTypes());
+              query.declaredTypes());
       case BoundStatement.Write write ->
           new StatementDescription(
               parameters.getTypes(),
               parameters.getInferredOids(),
               !write.returningNames().isEmpty(),
               write.returningNames(),
-              write.getReturningTypes());
+              write.getDeclaredReturningTypes());
       default ->
           new StatementDescription(
               parameters.getTypes(), parameters.getInferredOids(), false, List.of(), List.of());
@@ -212,7 +212,9 @@ public final class Binder {
             || (top instanceof Limit limit && limit.order().equals(relation.order()));
     Relation sorted =
         isSorted ? relation : relation.withPlan(new Sort(relation.plan(), relation.order()));
-    return new BoundQuery(sorted.createUnorderedPlan(context), relation.names(), context.ids);
+    PlanNode plan = sorted.createUnorderedPlan(context);
+    return new BoundQuery(
+        plan, relation.names(), DeclaredModifiers.getDeclaredTypes(context, plan), context.ids);
   }
 
   private static void checkDepth(PlanNode plan, int depth) {

@@ -89,8 +89,8 @@ final class BindingContext {
    */
   final IdentityHashMap<Query, String> subqueryNames = new IdentityHashMap<>();
 
-  /** The constants that are the results of explicit casts, by identity. */
-  final Set<Expression> castConstants = Collections.newSetFromMap(new IdentityHashMap<>());
+  /** The values whose modifiers count as declared, such as folded explicit casts, by identity. */
+  final Set<Expression> declaredValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** How many rows have been turned into text so far. */
   int printedRowCount;

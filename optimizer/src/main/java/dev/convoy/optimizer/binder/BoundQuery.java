@@ -6,8 +6,13 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlType;
 import java.util.List;
 
-/** A logical plan whose output columns are the result, in order. */
-public record BoundQuery(PlanNode plan, List<String> columnNames, IdAllocator ids)
+/**
+ * A logical plan whose output columns are the result, in order.
+ *
+ * @param declaredTypes the types of the columns without the modifiers that the binder derived
+ */
+public record BoundQuery(
+    PlanNode plan, List<String> columnNames, List<SqlType> declaredTypes, IdAllocator ids)
     implements BoundStatement {
   public List<SqlType> getColumnTypes() {
     return plan.getOutputColumns().stream().map(Column::type).toList();

@@ -72,6 +72,11 @@ public sealed interface BoundStatement
           - (kind == WriteKind.DELETE ? 0 : table.columns().size());
     }
 
+    public List<SqlType> getDeclaredReturningTypes() {
+      List<SqlType> types = query.declaredTypes();
+      return types.subList(types.size() - returningNames.size(), types.size());
+    }
+
     public List<SqlType> getReturningTypes() {
       List<SqlType> types = query.getColumnTypes();
       return types.subList(types.size() - returningNames.size(), types.size());

@@ -20,6 +20,7 @@ import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,26 +42,39 @@ final class DeclaredModifiers {
     collectColumns(plan);
   }
 
+  /** Returns the types of the output of {@code plan}, without a numeric's derived precision. */
+  static List<SqlType> getDeclaredTypes(BindingContext context, PlanNode plan) {
+    DeclaredModifiers modifiers = new DeclaredModifiers(context, plan);
+    return plan.getOutputColumns().stream()
+        .map(
+            column ->
+                column.type().kind() != TypeKind.NUMERIC || modifiers.isDeclared(column)
+                    ? column.type()
+                    : SqlType.NUMERIC)
+        .toList();
+  }
+
   boolean isDeclared(Expression value) {
     List<Expression> operands = value.getOperands();
-    return switch (value) {
-      case Column column ->
-          declaredColumns.contains(column) && !column.type().equals(SqlType.CATALOG_CHAR);
-      case Constant _ -> context.castConstants.contains(value);
-      case Cast cast -> cast.isExplicit();
-      case Coalesce _ -> operands.stream().allMatch(this::isDeclared);
-      case Case _ ->
-          IntStream.range(0, operands.size() / 2)
-                  .allMatch(pair -> isDeclared(operands.get(2 * pair + 1)))
-              && isDeclared(operands.getLast());
-      case Call call ->
-          switch (call.function().name()) {
-            case "greatest", "least", "array" -> operands.stream().allMatch(this::isDeclared);
-            case "nullif", "array_element", "array_slice" -> isDeclared(operands.getFirst());
-            default -> false;
-          };
-      case Comparison _, And _, Or _, Not _, IsNull _, InList _ -> false;
-    };
+    return context.declaredValues.contains(value)
+        || switch (value) {
+          case Column column ->
+              declaredColumns.contains(column) && !column.type().equals(SqlType.CATALOG_CHAR);
+
+          case Cast cast -> cast.isExplicit();
+          case Coalesce _ -> operands.stream().allMatch(this::isDeclared);
+          case Case _ ->
+              IntStream.range(0, operands.size() / 2)
+                      .allMatch(pair -> isDeclared(operands.get(2 * pair + 1)))
+                  && isDeclared(operands.getLast());
+          case Call call ->
+              switch (call.function().name()) {
+                case "greatest", "least", "array" -> operands.stream().allMatch(this::isDeclared);
+                case "nullif", "array_element", "array_slice" -> isDeclared(operands.getFirst());
+                default -> false;
+              };
+          case Constant _, Comparison _, And _, Or _, Not _, IsNull _, InList _ -> false;
+        };
   }
 
   private void collectColumns(PlanNode node) {

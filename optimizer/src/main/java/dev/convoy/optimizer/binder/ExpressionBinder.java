@@ -260,7 +260,7 @@ final class ExpressionBinder {
     }
     Expression result = context.coerce(value, type, CoercionContext.EXPLICIT);
     if (result instanceof Constant) {
-      context.castConstants.add(result);
+      context.declaredValues.add(result);
     }
     return result;
   }

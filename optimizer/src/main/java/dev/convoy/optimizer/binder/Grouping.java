@@ -350,7 +350,13 @@ final class Grouping {
     List<PlanNode> branches = new ArrayList<>();
     for (Set<Column> set : sets) {
       List<Expression> values = new ArrayList<>();
-      keys.forEach(key -> values.add(set.contains(key) ? key : new Constant(key.type(), null)));
+      for (Column key : keys) {
+        values.add(set.contains(key) ? key : new Constant(key.type(), null));
+        if (!set.contains(key)) {
+          // The sets that have the key decide about its modifiers.
+          context.declaredValues.add(values.getLast());
+        }
+      }
       values.addAll(aggregates.keySet());
       groupingCalls.values().forEach(arguments -> values.add(createGroupingMask(arguments, set)));
       PlanBuilder reader = new PlanBuilder(context, sharedInput.createReader());

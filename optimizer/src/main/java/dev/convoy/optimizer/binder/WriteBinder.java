@@ -468,6 +468,9 @@ final class WriteBinder {
               isWritten == null
                   ? value
                   : PlanBuilder.createGuarded(isWritten, context.resolveUnknown(value))));
+      if (insertedRow.contains(value)) {
+        context.declaredValues.add(values.getLast());
+      }
     }
     names.addAll(items.getNames());
     Relation rows =

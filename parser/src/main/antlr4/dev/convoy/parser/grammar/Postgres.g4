@@ -271,8 +271,8 @@ primary
     | CAST OPEN expression AS typeName CLOSE_PAREN # castCall
     | EXTRACT OPEN (identifier | string) FROM expression CLOSE_PAREN # extract
     | POSITION OPEN valueExpression IN valueExpression CLOSE_PAREN # position
-    | (SUBSTRING | OVERLAY) OPEN expressions (PLACING placing=expression)? (FROM from=expression)?
-      (FOR length=expression)? CLOSE_PAREN # substring
+    | (SUBSTRING | OVERLAY) OPEN expressions (PLACING placing=expression)?
+      ((FROM from=expression)? (FOR length=expression)? | FOR length=expression FROM from=expression) CLOSE_PAREN # substring
     | TRIM open (BOTH | LEADING | TRAILING)? characters=expressions? (FROM source=expressions)? CLOSE_PAREN # trim
     | ( CURRENT_DATE | CURRENT_TIME | CURRENT_TIMESTAMP | LOCALTIME | LOCALTIMESTAMP | CURRENT_USER | CURRENT_ROLE
       | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA (OPEN CLOSE_PAREN)? | (CURRENT_TIMESTAMP | LOCALTIMESTAMP) OPEN NUMBER CLOSE_PAREN ) # keywordFunction

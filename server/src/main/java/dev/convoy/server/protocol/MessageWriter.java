@@ -145,7 +145,7 @@ final class MessageWriter {
     int start = startMessage('T');
     writeShort(binaryColumns.size());
     for (int column = 0; column < binaryColumns.size(); column++) {
-      SqlType type = columns.types().get(column);
+      SqlType type = columns.declaredTypes().get(column);
       writeString(columns.names().get(column));
       writeInt(0); // table OID
       writeShort(0); // column number

@@ -96,7 +96,10 @@ public record RowWriter(StatementContext context) {
     return returningColumns.length == 0
         ? new StatementResult.Command(tag)
         : new StatementResult.Rows(
-            new ResultColumns(write.returningNames(), write.getReturningTypes()),
+            new ResultColumns(
+                write.returningNames(),
+                write.getReturningTypes(),
+                write.getDeclaredReturningTypes()),
             Concatenation.defer(() -> BatchSource.of(returning), reservation::close),
             _ -> tag);
   }

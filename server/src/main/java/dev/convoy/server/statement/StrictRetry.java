@@ -54,7 +54,9 @@ final class StrictRetry implements BatchSource {
     for (PlanNode plan :
         StrictPlans.listPlans(bound.plan(), failure.getState(), bound.ids(), evaluation)) {
       source.close();
-      source = openQuery.apply(new BoundQuery(plan, bound.columnNames(), bound.ids()));
+      source =
+          openQuery.apply(
+              new BoundQuery(plan, bound.columnNames(), bound.declaredTypes(), bound.ids()));
       try {
         return source.readBatch();
       } catch (SqlException nextFailure) {

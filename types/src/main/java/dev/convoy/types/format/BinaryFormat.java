@@ -30,7 +30,7 @@ public final class BinaryFormat {
   private static final long EPOCH_TIMESTAMP = EPOCH_DATE * Timestamps.MICROSECONDS_PER_DAY;
   private static final int NUMERIC_NEGATIVE = 0x4000;
   private static final int GROUP_DIGITS = 4;
-  private static final BigInteger GROUP_BASE = BigInteger.valueOf(10_000);
+  private static final int GROUP_BASE = 10_000;
 
   private BinaryFormat() {}
 
@@ -165,12 +165,19 @@ public final class BinaryFormat {
     if (sign != 0 && sign != NUMERIC_NEGATIVE) {
       throw SqlException.createUnsupported("a numeric NaN or infinity");
     }
-    BigInteger digits = BigInteger.ZERO;
+    StringBuilder digits = new StringBuilder("0");
     for (int i = 0; i < groupCount; i++) {
-      digits = digits.multiply(GROUP_BASE).add(BigInteger.valueOf(input.getShort()));
+      int group = input.getShort();
+      if (group < 0 || group >= GROUP_BASE) {
+        throw new SqlException(
+            SqlState.INVALID_BINARY_REPRESENTATION,
+            "invalid digit " + group + " in a binary numeric");
+      }
+      digits.append(Integer.toString(GROUP_BASE + group), 1, 1 + GROUP_DIGITS);
     }
+    BigInteger magnitude = Decimals.parseDigits(digits.toString());
     return new BigDecimal(
-            sign == 0 ? digits : digits.negate(), (groupCount - 1 - weight) * GROUP_DIGITS)
+            sign == 0 ? magnitude : magnitude.negate(), (groupCount - 1 - weight) * GROUP_DIGITS)
         .setScale(scale, RoundingMode.DOWN);
   }
 
@@ -222,6 +229,11 @@ public final class BinaryFormat {
     int elementCount = input.getInt();
     if (dimensionCount != 1 || input.getInt() != 1) {
       throw SqlException.createUnsupported("an array with several dimensions or explicit bounds");
+    }
+    if (elementCount < 0) {
+      throw new SqlException(
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "invalid length " + elementCount + " of a binary array");
     }
     for (int i = 0; i < elementCount; i++) {
       int length = input.getInt();

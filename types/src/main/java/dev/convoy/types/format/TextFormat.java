@@ -33,12 +33,6 @@ public final class TextFormat {
     long tryParse(byte[] bytes, int offset, int length);
   }
 
-  /**
-   * A Julian day, a day of the year, "allballs", and the alternative interval format of ISO 8601.
-   */
-  private static final Pattern UNSUPPORTED_TIME_FORMAT =
-      Pattern.compile("(?i)(?:J\\d+|\\d{4}[.-]\\d{3})(?:[ T].*)?|.* allballs|P\\d{4}-\\d\\d.*");
-
   private TextFormat() {}
 
   /** Returns the boxed value of {@code text}, within the modifiers of {@code type}. */
@@ -147,7 +141,7 @@ public final class TextFormat {
           default -> SqlState.INVALID_TEXT_REPRESENTATION;
         };
     if (state == SqlState.INVALID_DATETIME_FORMAT
-        && UNSUPPORTED_TIME_FORMAT.matcher(text).matches()) {
+        && UnsupportedTimeFormats.containsText(type, text)) {
       return SqlException.createUnsupported("the format of the " + type + " \"" + text + "\"");
     }
     return new SqlException(state, "invalid input syntax for type " + type + ": \"" + text + "\"");

@@ -53,7 +53,8 @@ public final class Decimals {
         .scaleByPowerOfTen(exponentIndex < 0 ? 0 : Integer.parseInt(text.substring(end + 1)));
   }
 
-  private static BigInteger parseDigits(String digits) {
+  /** Parses decimal digits in less than quadratic time. */
+  public static BigInteger parseDigits(String digits) {
     if (digits.length() <= MAX_DIRECT_LENGTH) {
       Cancellation.checkCancellation();
       return new BigInteger(digits);
