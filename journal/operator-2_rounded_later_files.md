@@ -9,6 +9,8 @@ review (by a model) had found that exponents, `1.0`, date serials, `$` and Parqu
 truncate, unless `--round` is given. Exponents and `.0` no longer change the type; signed codes and IP addresses stay text; currency signs
 and date serials are refused.
 
+`DumpValueChecker` applies the same checks to a dump of only data (`DumpImportTest.roundsNoValueIntoAnExistingTable`), which is then read once more.
+
 **Test.** `ValueOptionsTest`; in `ImportFidelityTest`, `infersTypesFromAllFiles`, `infersTypesFromAllParquetFiles`,
 `keepsCodesAsTextAndReadsEverySpellingOfANumber` and `roundsIntoAnExistingTableOnlyOnRequest`.
 

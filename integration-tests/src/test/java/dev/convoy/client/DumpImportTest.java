@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import of a dump keeps its meaning, or says what it has left out. */
 class DumpImportTest {
@@ -122,6 +123,20 @@ class DumpImportTest {
   void refusesADumpThatItWouldMisread(String dump, String expectedMessage) throws Exception {
     client.execute("CREATE TABLE dumped (note text)");
     assertNothingLoaded(importDump(dump), expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COPY public.dumped (price, note, day) FROM stdin;\n\\N\t0.04\t\\N\n%s\t\\N\t2026-01-01\n\\.\n",
+        "INSERT INTO public.dumped VALUES ('it''s (0.04), ', NULL, NULL), (NULL, '2026-01-01', %s);\n"
+      })
+  void roundsNoValueIntoAnExistingTable(String dumpPattern) throws Exception {
+    client.execute("CREATE TABLE dumped (note text, day date, price numeric(9, 1))");
+    assertNothingLoaded(
+        importDump(dumpPattern.formatted("-0.04")), "column price, value \"-0.04\"");
+    assertThat(importDump(dumpPattern.formatted("-0.40")).getCheckedOutput())
+        .contains("2 rows loaded");
   }
 
   @Test

@@ -61,7 +61,7 @@ final class DumpImporter {
     this.client = client;
   }
 
-  void importDump(KeyOptions keys, ParallelLoader loader)
+  void importDump(KeyOptions keys, ValueOptions valueOptions, ParallelLoader loader)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     try (DumpScanner scanner = new DumpScanner(path)) {
       for (var statement = scanner.readStatement();
@@ -85,6 +85,7 @@ final class DumpImporter {
     parentByPartition.keySet().forEach(this::reportPartitionOmissions);
     tables.keySet().removeAll(parentByPartition.keySet());
     keys.checkTableNames(tables.keySet());
+    Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
     client.execute(
         tables.entrySet().stream()
             .map(
@@ -107,7 +108,14 @@ final class DumpImporter {
             .stream()
             .map(
                 rows ->
-                    new DumpedRows(path, rows.getKey(), rows.getValue(), definitions).createLoad())
+                    new DumpedRows(
+                            path,
+                            rows.getKey(),
+                            rows.getValue(),
+                            definitions,
+                            existingTables.getOrDefault(rows.getKey(), List.of()),
+                            valueOptions)
+                        .createLoad())
             .toList());
   }
 

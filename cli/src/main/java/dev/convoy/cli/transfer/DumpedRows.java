@@ -10,6 +10,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -19,9 +20,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a dump that go into one table, including those of its partitions. They are loaded in
  * one transaction.
+ *
+ * @param existingColumns the columns of the table if the dump does not create it, else none
  */
 record DumpedRows(
-    Path path, String table, List<Section> sections, Map<String, DumpedTable> definitions)
+    Path path,
+    String table,
+    List<Section> sections,
+    Map<String, DumpedTable> definitions,
+    List<TableColumn> existingColumns,
+    ValueOptions valueOptions)
     implements ParallelLoader.Task {
   private static final String CONFLICT_CLAUSE = " ON CONFLICT DO NOTHING";
   private static final int INSERT_BATCH_LENGTH = 1 << 20;
@@ -43,22 +51,29 @@ record DumpedRows(
     client.execute("BEGIN");
     long rowCount = 0;
     for (Section section : sections) {
-      try (FileChannel file = FileChannel.open(path);
-          InputStream input =
-              progress.trackInput(
-                  BoundedInputStream.builder()
-                      .setInputStream(Channels.newInputStream(file.position(section.offset())))
-                      .setMaxCount(section.length())
-                      .get())) {
+      String copyClause = section.copyClause();
+      if (copyClause != null && !existingColumns.isEmpty()) {
+        try (InputStream input = openSection(section)) {
+          new DumpValueChecker(existingColumns, copyClause, valueOptions).checkCopyRows(input);
+        }
+      }
+      try (InputStream input = progress.trackInput(openSection(section))) {
         rowCount +=
-            section.copyClause() == null
+            copyClause == null
                 ? runInserts(client, new DumpScanner(input))
                 : client.copyIn(
-                    "COPY " + SchemaFormatter.qualifyName(table) + " " + section.copyClause(),
+                    "COPY " + SchemaFormatter.qualifyName(table) + " " + copyClause,
                     input::transferTo);
       }
     }
     return rowCount;
+  }
+
+  private InputStream openSection(Section section) throws IOException {
+    return BoundedInputStream.builder()
+        .setInputStream(Channels.newInputStream(FileChannel.open(path).position(section.offset())))
+        .setMaxCount(section.length())
+        .get();
   }
 
   /** Runs the statements of {@code pg_dump --inserts}, merging neighbours with the same columns. */
@@ -66,6 +81,7 @@ record DumpedRows(
     StringBuilder batch = new StringBuilder();
     String batchPrefix = "";
     String batchSuffix = "";
+    Map<String, DumpValueChecker> checkers = new HashMap<>();
     long rowCount = 0;
     for (var statement = scanner.readStatement();
         statement != null;
@@ -85,6 +101,12 @@ record DumpedRows(
                 ? definition.formatColumnList()
                 : columnList;
         rows = definition.convertRows(rows);
+      }
+      if (!existingColumns.isEmpty()) {
+        checkers
+            .computeIfAbsent(
+                columnList, names -> new DumpValueChecker(existingColumns, names, valueOptions))
+            .checkInsertRows(rows);
       }
       String prefix =
           "INSERT INTO " + SchemaFormatter.qualifyName(table) + " " + columnList + " VALUES ";

@@ -80,7 +80,7 @@ public final class ImportCommand implements Callable<Integer> {
         throw new IllegalArgumentException("--upsert does not apply to a pg_dump file");
       } else if (files.size() == 1) {
         new DumpImporter(files.getFirst(), client)
-            .importDump(keys, new ParallelLoader(connector, jobCount));
+            .importDump(keys, valueOptions, new ParallelLoader(connector, jobCount));
       } else {
         throw new IllegalArgumentException("a pg_dump file must be the only FILE");
       }
@@ -91,7 +91,7 @@ public final class ImportCommand implements Callable<Integer> {
   /** Checks all headers, and then creates the missing tables. */
   private List<ParallelLoader.Load> prepareLoads(Client client)
       throws IOException, SQLException, ExecutionException, InterruptedException {
-    Map<String, List<TableColumn>> tables = readTables(client);
+    Map<String, List<TableColumn>> tables = TableColumn.readTables(client);
     Map<String, List<TableFile>> filesByTable = new LinkedHashMap<>();
     for (Path path : files) {
       String baseName =
@@ -196,22 +196,6 @@ public final class ImportCommand implements Callable<Integer> {
                           .collect(Collectors.joining(", "))),
               data);
         });
-  }
-
-  private static Map<String, List<TableColumn>> readTables(Client client) throws SQLException {
-    Map<String, List<TableColumn>> tables = new HashMap<>();
-    for (List<String> row :
-        client.queryRows(
-            """
-            SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod)
-            FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
-              JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-            WHERE n.nspname = 'public' AND c.relkind <> 'i' ORDER BY a.attnum""")) {
-      tables
-          .computeIfAbsent(row.get(0), _ -> new ArrayList<>())
-          .add(new TableColumn(row.get(1), row.get(2)));
-    }
-    return tables;
   }
 
   private Format getFormat(Path file) {

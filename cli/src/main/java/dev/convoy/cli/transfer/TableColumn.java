@@ -1,8 +1,11 @@
 package dev.convoy.cli.transfer;
 
+import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -73,6 +76,23 @@ record TableColumn(String name, String type, String constraints) {
       resolved.add(column);
     }
     return resolved;
+  }
+
+  /** Returns the columns of the users' tables and views, by their names. */
+  static Map<String, List<TableColumn>> readTables(Client client) throws SQLException {
+    Map<String, List<TableColumn>> tables = new HashMap<>();
+    for (List<String> row :
+        client.queryRows(
+            """
+            SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod)
+            FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
+              JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+            WHERE n.nspname = 'public' AND c.relkind <> 'i' ORDER BY a.attnum""")) {
+      tables
+          .computeIfAbsent(row.get(0), _ -> new ArrayList<>())
+          .add(new TableColumn(row.get(1), row.get(2)));
+    }
+    return tables;
   }
 
   boolean isInteger() {
