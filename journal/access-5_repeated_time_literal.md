@@ -1,9 +1,9 @@
-# access-5: a repeated time literal breaks a view, and with it a restore
+# access-5, access-7: a repeated time literal breaks a view, and with it a restore
 
 Found by an independent tester (a model).
 
 **Symptom.** A view with one `timestamptz` literal in both its select list and `GROUP BY` failed with 42803 in another time zone, and so did
-`restore`. Since the fix of clients-19, a prepared statement did too.
+`restore`. In `ORDER BY` it silently gave another order (access-7). Since the fix of clients-19, a prepared statement did too.
 
 **Cause.** Literals are made absolute while they are bound. The second expression is matched by its syntax and never bound, so only one copy was
 rewritten.

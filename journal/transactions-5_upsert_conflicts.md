@@ -17,7 +17,7 @@ Two alternatives were rejected without trying them. Deleting the skipped rows an
 the same keys could deadlock. Checking on every retry would starve a large `DO NOTHING` beside steady updates; so the third attempt trusts its snapshot,
 which is newer than the deletes that the first two waited for.
 
-**Test.** `UpsertTest`.
+**Test.** `UpsertTest`. The shard's check was lost once, when the code around it moved to `PrepareExecution`; the reproduction showed that.
 
 **Cost.** An upsert that skips rows now logs a prepare on their shards and a commit. If one of those rows is updated meanwhile, it runs up to three
 times, or fails with 40001 under `REPEATABLE READ`, as in PostgreSQL. An upsert that assigns another key still reports a concurrent insert as 23505 after

@@ -237,6 +237,22 @@ class StatementOutcomeTest extends WireProtocolFixture {
   }
 
   @Test
+  void describesASchemaChangeWithoutResolvingItsNames() throws IOException {
+    sendParse("ALTER TABLE outcomes ADD COLUMN spare text");
+    sendMessage('D', "S\0");
+    assertThat(synchronize()).isEqualTo("1tnZ");
+  }
+
+  @Test
+  void readsTheParameterNowAsTheStartOfTheTransaction() throws IOException {
+    runQuery("BEGIN");
+    sendParse("SELECT $1::timestamptz = now()");
+    assertThat(synchronize()).isEqualTo("1Z");
+    assertThat(runUnnamed("now")).isEqualTo("2DCZ");
+    assertThat(getLastValue()).isEqualTo("t");
+  }
+
+  @Test
   void describesAStatementInTheRetainedSnapshot() throws Exception {
     other.execute("SELECT convoy_retain_snapshot(4711)");
     try {

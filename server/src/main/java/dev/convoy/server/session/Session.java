@@ -86,7 +86,10 @@ public final class Session implements AutoCloseable {
   /** Returns the context for converting values from and to text. */
   public EvaluationContext getFormatContext() {
     long now = SessionActivity.toMicroseconds(Instant.now());
-    return new EvaluationContext(getSettings().getValue(Setting.TIME_ZONE), now, now);
+    return new EvaluationContext(
+        getSettings().getValue(Setting.TIME_ZONE),
+        transactions.isOpen() ? transactions.getStartMicroseconds() : now,
+        now);
   }
 
   /** Returns how long the session may wait for its client; 0 for no limit. */
@@ -411,6 +414,9 @@ public final class Session implements AutoCloseable {
 
   private Optional<ResultColumns> describeStatement(Statement statement, PreparedQuery query) {
     return switch (statement) {
+      // A schema change may depend on earlier statements of its batch, which have not run yet.
+      case Statement.Bindable _ when !query.isAnalyzedAtParse() && query.getParameterCount() == 0 ->
+          Optional.empty();
       case Statement.Bindable bindable -> {
         StatementDescription description =
             withBinder(binder -> binder.describe(bindable, query.getParameterTypes()));

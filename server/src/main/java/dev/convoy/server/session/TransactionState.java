@@ -71,6 +71,10 @@ final class TransactionState {
     return settings;
   }
 
+  boolean isOpen() {
+    return isOpen;
+  }
+
   long getStartMicroseconds() {
     return startMicroseconds;
   }

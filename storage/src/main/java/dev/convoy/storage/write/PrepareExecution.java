@@ -96,8 +96,10 @@ final class PrepareExecution {
     if (table.isDamaged()) {
       corruption = StoredTable.createDamageError(prepare.table());
     }
-    CommandResult result =
-        runReadingSegments(() -> deleteRows(table), new CommandResult.Conflict());
+    CommandResult result = runReadingSegments(() -> checkRows(table), new CommandResult.Conflict());
+    if (result instanceof CommandResult.Accepted) {
+      result = runReadingSegments(() -> deleteRows(table), new CommandResult.Conflict());
+    }
     if (result instanceof CommandResult.Accepted && payload.length > 0) {
       result = insertPayload(table, payload);
     }
@@ -125,6 +127,13 @@ final class PrepareExecution {
       corruption = e;
       return resultIfCorrupt;
     }
+  }
+
+  private CommandResult checkRows(StoredTable table) {
+    long[] rowIds = prepare.checkedRowIds();
+    return rowIds == null
+        ? CommandResult.ACCEPTED
+        : ConflictChecks.checkRowsExist(table, rowIds, prepare.transaction());
   }
 
   private CommandResult deleteRows(StoredTable table) {
