@@ -57,7 +57,7 @@ An independent tester (a model) found these.
 - access-10: `GRANT` and `REVOKE ... ON ALL TABLES` also required that no relation was created, so a role that created ten views a second made them fail for good.
   Alone they need no such check, because they can be ordered before the creation. It moved to `ALTER DEFAULT PRIVILEGES`, which in the same transaction rules that order out
   (`commitsAChangeOfAllTablesBesideNewRelations`). `DROP OWNED` and `REASSIGN OWNED` still conflict with the role's own creations; revoke its `CREATE` first.
-- access-8: every pair of table and grantee added two steps, so a grant to 400 users on 40 tables took 32 s.
+- access-8: every pair of table and grantee added two steps, so a grant to 400 users on 40 tables took 32 s. A transaction now compares or increments each key once (`PropertyCounterTest`).
 - access-9: the privileges in a retained snapshot counted against the catalog's limit; see `tools-4_retained_snapshots.md`.
 
 ## Rejected without building

@@ -106,7 +106,10 @@ public interface Transaction extends AutoCloseable {
    */
   void requireUnchangedProperty(String key);
 
-  /** Adds 1 to the entry {@code key}. Concurrent increments do not conflict. */
+  /**
+   * Increases the entry {@code key}, at least once per transaction. Concurrent increments do not
+   * conflict.
+   */
   void incrementProperty(String key);
 
   /** Makes the commit fail with 40001 unless a table or view has {@code name}. */

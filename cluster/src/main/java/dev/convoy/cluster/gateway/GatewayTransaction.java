@@ -55,6 +55,13 @@ final class GatewayTransaction implements Transaction {
 
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
+
+  /**
+   * Keys that {@link #schemaChanges} already compares or increments. Repeating that adds nothing.
+   */
+  private final Set<String> requiredKeys = new HashSet<>();
+
+  private final Set<String> incrementedKeys = new HashSet<>();
   private final Truncations truncations = new Truncations();
   private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
   private final SchemaOverlay latestOverlay = new SchemaOverlay();
@@ -401,17 +408,24 @@ final class GatewayTransaction implements Transaction {
   public void setProperty(String key, @Nullable String value) {
     requireUnchangedProperty(key);
     changeSchema(new SchemaChange.SetProperty(key, value));
+    incrementedKeys.remove(key);
   }
 
   @Override
   public void requireUnchangedProperty(String key) {
-    addPrecondition(
-        new SchemaChange.RequireProperty(key, readLatestSchema().properties().get(key)));
+    if (!requiredKeys.contains(key)) {
+      addPrecondition(
+          new SchemaChange.RequireProperty(key, readLatestSchema().properties().get(key)));
+      requiredKeys.add(key);
+    }
   }
 
   @Override
   public void incrementProperty(String key) {
-    changeSchema(new SchemaChange.IncrementProperty(key));
+    if (!incrementedKeys.contains(key)) {
+      changeSchema(new SchemaChange.IncrementProperty(key));
+      incrementedKeys.add(key);
+    }
   }
 
   @Override
@@ -623,6 +637,8 @@ final class GatewayTransaction implements Transaction {
     schemaChanges.subList(count, schemaChanges.size()).clear();
     snapshotOverlay.discardChanges();
     latestOverlay.discardChanges();
+    requiredKeys.clear();
+    incrementedKeys.clear();
   }
 
   private void discardBuffers() {
