@@ -256,6 +256,31 @@ class BackupFidelityTest {
     }
   }
 
+  @Test
+  void leavesOutOnlyWhatHasALiteralThatIsNoLongerValid() throws Exception {
+    Files.writeString(
+        directory.resolve("manifest.properties"),
+        """
+        format=2
+        snapshot_version=7
+        part_count=0
+        statement_count=3
+        statement.0=CREATE TABLE "jobs" ("id" integer NOT NULL DEFAULT 4, "started" timestamp DEFAULT '2026-01-05 10') WITH (shard_key = 'id')
+        statement.0.kind=table
+        statement.0.table=jobs
+        statement.1=CREATE INDEX "late" ON public."jobs" USING btree ("id") WHERE started > '2026-01-05T10'
+        statement.1.kind=index
+        statement.1.table=jobs
+        statement.2=CREATE VIEW "delay" ("length") AS SELECT interval '1-13'
+        statement.2.kind=view
+        statement.2.table=
+        """);
+    assertThat(runCommand(cluster, "restore", "--directory", directory).getCheckedOutput())
+        .contains("left out: ALTER TABLE", "left out: CREATE INDEX", "left out: CREATE VIEW");
+    assertThat(client.queryValue("INSERT INTO jobs DEFAULT VALUES RETURNING *"))
+        .isEqualTo("4|null");
+  }
+
   private void assertRestoredEqual(String query) throws SQLException {
     List<String> expectedDefinitions = client.queryRows(DEFINITIONS_QUERY);
     List<String> expectedRows = client.queryRows(query);

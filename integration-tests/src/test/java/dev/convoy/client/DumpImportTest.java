@@ -140,12 +140,21 @@ class DumpImportTest {
   }
 
   @Test
+  void loadsAColumnWhoseNameHasAKeyword() throws Exception {
+    importDump(
+            formatTable("public.dumped", "\"VALUES x)\" integer")
+                + "INSERT INTO public.dumped (\"VALUES x)\") VALUES (7);\n")
+        .getCheckedOutput();
+    assertThat(client.queryRows("TABLE dumped")).containsExactly("7");
+  }
+
+  @Test
   void loadsAllPartitionsOrNone() throws Exception {
     assertNothingLoaded(
         importDump(
             PARTITIONED_TABLE
                 + "COPY public.dumped_1 (id, day) FROM stdin;\n1\t2026-05-05\n\\.\n"
-                + "COPY public.dumped_2 (id, day) FROM stdin;\n11\t300000-01-01\n\\.\n"),
+                + "COPY public.dumped_2 (id, day) FROM stdin;\n11\t2026-02-30\n\\.\n"),
         "dumped: not loaded");
   }
 

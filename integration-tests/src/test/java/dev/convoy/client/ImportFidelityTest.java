@@ -176,6 +176,37 @@ class ImportFidelityTest {
   }
 
   @Test
+  void upsertsAFileThatOmitsARequiredColumn() throws Exception {
+    client.execute(
+        "CREATE TABLE fidelity (id integer PRIMARY KEY, customer text NOT NULL, cost integer); INSERT INTO fidelity VALUES (1, 'Berg', 5)");
+    importFiles(List.of("cost,id\n7,1\n"), "--upsert").getCheckedOutput();
+    assertThat(importFiles(List.of("cost,id\n8,1\n9,2\n"), "--upsert").output())
+        .contains("not-null");
+    assertThat(client.queryRows("TABLE fidelity")).containsExactly("1|Berg|7");
+  }
+
+  @Test
+  void keepsLeadingSpacesThatTheHeaderLacks() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer, code text)");
+    importFiles(List.of("id,code\n1,  7\n2, 12\n3,  9\n")).getCheckedOutput();
+    assertThat(client.queryRows("SELECT code FROM fidelity ORDER BY id"))
+        .containsExactly("  7", " 12", "  9");
+  }
+
+  @Test
+  void roundsNoElementOfAnArray() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer, rates numeric(5, 2)[])");
+    assertRefused(importFiles(List.of("id,rates\n1,{1.234}\n")), "--round");
+  }
+
+  @Test
+  void needsNoOptionForADatedTitleOrADailyCost() throws Exception {
+    importFiles(List.of("Generated,2026-01-05\nid,lane,cost_per_day\n1,a,35000\n"))
+        .getCheckedOutput();
+    assertThat(client.queryRows("TABLE fidelity")).containsExactly("1|a|35000");
+  }
+
+  @Test
   void upsertsFilesInTheirOrder() throws Exception {
     client.execute("CREATE TABLE fidelity (id integer PRIMARY KEY, status text)");
     String firstDay =

@@ -30,7 +30,6 @@ public record Client(Connection connection) implements AutoCloseable {
           "idle_in_transaction_session_timeout = 0",
           "convoy.query_memory_limit = 0",
           "convoy.snapshot_id = 0",
-          "convoy.allow_large_catalog = on",
           "default_transaction_read_only = off",
           "default_transaction_isolation = 'read committed'",
           "TimeZone = 'UTC'");
@@ -56,14 +55,7 @@ public record Client(Connection connection) implements AutoCloseable {
       throws SQLException {
     Client client = connect(options, hostIndex);
     for (String setting : FIXED_SETTINGS) {
-      try {
-        client.execute("SET " + setting);
-      } catch (SQLException failure) {
-        if (!SqlState.INSUFFICIENT_PRIVILEGE.getCode().equals(failure.getSQLState())) {
-          client.close();
-          throw failure;
-        }
-      }
+      client.changeSettingIfAllowed(setting);
     }
     return client;
   }
@@ -74,6 +66,18 @@ public record Client(Connection connection) implements AutoCloseable {
     String zone = client.queryRows("SHOW convoy.default_time_zone").getFirst().getFirst();
     client.execute("SET TimeZone = " + SchemaFormatter.quoteLiteral(zone));
     return client;
+  }
+
+  /** Any failure other than a missing privilege closes the connection. */
+  void changeSettingIfAllowed(String assignment) throws SQLException {
+    try {
+      execute("SET " + assignment);
+    } catch (SQLException failure) {
+      if (!SqlState.INSUFFICIENT_PRIVILEGE.getCode().equals(failure.getSQLState())) {
+        close();
+        throw failure;
+      }
+    }
   }
 
   public void execute(String sql) throws SQLException {

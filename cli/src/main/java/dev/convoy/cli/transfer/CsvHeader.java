@@ -55,7 +55,10 @@ record CsvHeader(
       boolean resemblesData = isWide && filledCount > 1 && 2 * filledCount > width;
       if (switch (evidence) {
         case TABLE_NAMES -> resemblesData;
-        case TYPES -> resemblesData || filledCount >= Math.max(2, width - 1);
+        case TYPES ->
+            resemblesData
+                || (filledCount >= Math.max(2, width - 1)
+                    && names.stream().allMatch(name -> name.matches("(?s).*\\p{L}.*")));
         case NONE -> !isWide || names.size() > 1 || width <= 2;
       }) {
         throw new IllegalArgumentException(
@@ -116,21 +119,38 @@ record CsvHeader(
   }
 
   /**
-   * Returns the candidates. A comma or semicolon may have a space after it, but then usually has.
+   * Returns the candidates. A comma or semicolon may have a space after it, but then usually has,
+   * also in the header.
    */
   private static List<String> listDelimiters(Path path, CsvOptions options) throws IOException {
     String sample =
         CsvRecords.readFirstLines(path, options, SAMPLE_ROW_COUNT).replaceAll("\"[^\"]*+\"", "_");
-    ToLongFunction<String> counter =
-        text -> Pattern.compile(text, Pattern.LITERAL).matcher(sample).results().count();
     return DELIMITERS.stream()
         .map(
-            delimiter ->
-                ",;".contains(delimiter)
-                        && 2 * counter.applyAsLong(delimiter + " ") > counter.applyAsLong(delimiter)
-                    ? delimiter + " "
-                    : delimiter)
+            delimiter -> {
+              // The header is the first of the widest lines.
+              String header =
+                  sample
+                      .lines()
+                      .reduce(
+                          BinaryOperator.maxBy(
+                              Comparator.comparingLong(line -> countOccurrences(line, delimiter))))
+                      .orElse("");
+              return ",;".contains(delimiter)
+                      && isSpaced(sample, delimiter)
+                      && isSpaced(header, delimiter)
+                  ? delimiter + " "
+                  : delimiter;
+            })
         .toList();
+  }
+
+  private static boolean isSpaced(String text, String delimiter) {
+    return 2 * countOccurrences(text, delimiter + " ") > countOccurrences(text, delimiter);
+  }
+
+  private static long countOccurrences(String text, String part) {
+    return Pattern.compile(part, Pattern.LITERAL).matcher(text).results().count();
   }
 
   private static void rejectTie(

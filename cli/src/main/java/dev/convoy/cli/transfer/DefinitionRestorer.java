@@ -7,6 +7,7 @@ import dev.convoy.types.SqlState;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +28,10 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
    * The errors of a view that an earlier release has left invalid: wrong names, types or literals,
    * or too many levels. They exclude wrong syntax, a missing privilege and a name in use.
    */
-  private static final Pattern INVALID_VIEW = Pattern.compile("42(?!501|601|P07)...|22P02|54001");
+  private static final Pattern INVALID_VIEW = Pattern.compile("42(?!501|601|P07)...|22...|54001");
+
+  /** The errors of a literal that only an earlier release accepted. */
+  private static final Pattern INVALID_LITERAL = Pattern.compile("22...");
 
   /**
    * Creates everything but the default settings, in the open transaction of {@code client}, which
@@ -54,8 +58,12 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
           || tableNames.contains(definition.table())) {
         Matcher relation = CREATE_RELATION.matcher(definition.sql());
         boolean isRelation = relation.lookingAt();
-        if (!isRelation || !definition.kind().equals("view")) {
+        if (definition.kind().equals("index")) {
+          var _ = tryStatement(client, definition.sql(), INVALID_LITERAL);
+        } else if (!isRelation) {
           client.execute(definition.sql());
+        } else if (definition.kind().equals("table")) {
+          createTable(client, definition);
         } else if (!tryStatement(client, definition.sql(), INVALID_VIEW)) {
           omittedViews.add(relation.group(1));
           continue;
@@ -63,6 +71,18 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
         if (isRelation) {
           revokeGrants(client, relation.group(1), defaultGrantees);
         }
+      }
+    }
+  }
+
+  /** Leaves out a default with an invalid literal, so that it does not cost the table. */
+  private static void createTable(Client client, BackupManifest.Definition table)
+      throws SQLException {
+    if (findFailure(client, table.sql(), INVALID_LITERAL).isPresent()) {
+      List<String> statements = DefinitionUpgrade.separateDefaults(table.sql(), table.table());
+      client.execute(statements.getFirst());
+      for (String alteration : statements.subList(1, statements.size())) {
+        var _ = tryStatement(client, alteration, INVALID_LITERAL);
       }
     }
   }
@@ -98,6 +118,13 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
   /** Prints the statement and returns false if it fails with one of {@code toleratedStates}. */
   private static boolean tryStatement(Client client, String sql, Pattern toleratedStates)
       throws SQLException {
+    Optional<String> failure = findFailure(client, sql, toleratedStates);
+    failure.ifPresent(message -> System.out.println("left out: " + sql + " (" + message + ")"));
+    return failure.isEmpty();
+  }
+
+  private static Optional<String> findFailure(Client client, String sql, Pattern toleratedStates)
+      throws SQLException {
     client.execute("SAVEPOINT before_statement");
     try {
       client.execute(sql);
@@ -106,10 +133,9 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
         throw failure;
       }
       client.execute("ROLLBACK TO before_statement; RELEASE before_statement");
-      System.out.println("left out: " + sql + " (" + failure.getMessage() + ")");
-      return false;
+      return Optional.of(String.valueOf(failure.getMessage()));
     }
     client.execute("RELEASE before_statement");
-    return true;
+    return Optional.empty();
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.cli.transfer;
 
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
+import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
@@ -61,6 +62,29 @@ final class DefinitionUpgrade {
     return table.group(1)
         + String.join(", ", elements)
         + upgradeOptions(table.group(3), columnNames);
+  }
+
+  /** Returns CREATE TABLE without defaults, followed by an ALTER TABLE for each of them. */
+  static List<String> separateDefaults(String sql, String tableName) {
+    List<String> statements =
+        new ArrayList<>(SqlParser.parseStatements(sql).stream().map(ParsedStatement::sql).toList());
+    Matcher table = CREATE_TABLE.matcher(statements.getFirst());
+    if (table.matches()) {
+      List<String> elements = new ArrayList<>();
+      for (String element : splitElements(table.group(2))) {
+        Matcher column = COLUMN.matcher(element);
+        boolean hasDefault = column.matches() && column.group(3) != null;
+        elements.add(hasDefault ? column.group(1) + column.group(2) : element);
+        if (hasDefault) {
+          statements.add(
+              "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
+                  .formatted(
+                      SchemaFormatter.qualifyName(tableName), column.group(1), column.group(3)));
+        }
+      }
+      statements.set(0, table.group(1) + String.join(", ", elements) + table.group(3));
+    }
+    return statements;
   }
 
   private static String upgradeOptions(String options, List<String> columnNames) {

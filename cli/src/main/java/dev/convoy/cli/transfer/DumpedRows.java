@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ record DumpedRows(
     ValueOptions valueOptions)
     implements ParallelLoader.Task {
   private static final String CONFLICT_CLAUSE = " ON CONFLICT DO NOTHING";
+
+  /** Captures the column list, which may be empty, and the rows. */
+  private static final Pattern INSERT_PARTS =
+      DumpSyntax.compilePattern(
+          "((?:\\((?:[^\")]++|\"[^\"]*+\")*+\\))?)\\s*(?:OVERRIDING SYSTEM VALUE )?VALUES\\s*(.*)");
+
   private static final int INSERT_BATCH_LENGTH = 1 << 20;
 
   /**
@@ -87,12 +94,14 @@ record DumpedRows(
         statement != null;
         statement = scanner.readStatement()) {
       Matcher matcher = DumpSyntax.INSERT.matcher(statement.sql());
-      if (!matcher.matches()) {
-        throw new IOException(path + " has changed during the import");
+      Matcher parts = INSERT_PARTS.matcher(matcher.matches() ? matcher.group(3) : "");
+      if (!parts.matches()) {
+        throw new IOException(
+            "not an INSERT in the form that pg_dump writes: "
+                + statement.sql().lines().findFirst().orElse(""));
       }
-      String[] parts = matcher.group(3).split("(?:OVERRIDING SYSTEM VALUE )?\\bVALUES\\s", 2);
-      String columnList = parts[0];
-      String rows = parts[parts.length - 1];
+      String columnList = parts.group(1);
+      String rows = parts.group(2);
       DumpedTable definition = definitions.get(unquoteName(matcher.group(2)));
       if (definition != null) {
         // The target may be a partitioned table whose columns are in another order.

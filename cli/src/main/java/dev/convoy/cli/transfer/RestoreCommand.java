@@ -72,7 +72,11 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     DefinitionRestorer definitions = new DefinitionRestorer(manifest.definitions(), tableNames);
     ParallelLoader.Connector connector =
-        hostIndex -> Client.connectWithFixedSettings(connection, hostIndex);
+        hostIndex -> {
+          Client client = Client.connectWithFixedSettings(connection, hostIndex);
+          client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
+          return client;
+        };
     try (Client client = connector.openClient(0)) {
       boolean isInterrupted =
           !client

@@ -29,7 +29,7 @@ final class TypeInference {
 
   private static final Pattern CODE = Pattern.compile("0\\d+");
   private static final Pattern DATE_COLUMN_NAME =
-      Pattern.compile("(.*_)?(date|day)|date_.*|.*_(on|at)");
+      Pattern.compile("(.*_)?date|day|date_.*|.*_(on|at)");
 
   /**
    * With this many more untyped than typed values, a column is text and the rest is not examined.
@@ -129,18 +129,8 @@ final class TypeInference {
     hasExponent |= isScientific;
     if (!exceedsDoublePrecision
         && (isScientific || number.precision() >= MathContext.DECIMAL64.getPrecision())) {
-      exceedsDoublePrecision = !fitsDouble(number);
+      exceedsDoublePrecision = !ValueOptions.fitsFloatingPoint(number, false);
     }
-  }
-
-  private static boolean fitsDouble(BigDecimal number) {
-    double approximation = number.doubleValue();
-    return Double.isFinite(approximation)
-        && (BigDecimal.valueOf(approximation).compareTo(number) == 0
-            || new BigDecimal(approximation)
-                    .round(new MathContext(number.precision()))
-                    .compareTo(number)
-                == 0);
   }
 
   /** Adds what {@code later} has found in another file. */

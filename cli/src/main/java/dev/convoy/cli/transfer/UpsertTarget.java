@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Loads rows into a staging table, and merges them into {@code table} by its primary key. */
 record UpsertTarget(String table, List<String> columnNames) {
@@ -43,11 +44,41 @@ record UpsertTarget(String table, List<String> columnNames) {
       throw new IllegalArgumentException(
           "several rows have the key " + keyNames + " = " + duplicates.getFirst());
     }
+    // The proposed row must satisfy NOT NULL even if it becomes an update.
+    List<String> requiredNames = listOmittedRequiredColumns(client);
+    String source =
+        requiredNames.isEmpty()
+            ? "TABLE convoy_staging"
+            : "SELECT %s, %s FROM convoy_staging staged LEFT JOIN %s stored USING (%s)"
+                .formatted(
+                    formatNames("staged.%s", columnNames),
+                    formatNames("stored.%s", requiredNames),
+                    target,
+                    key);
     client.execute("BEGIN");
     return Sql.executeStatement(
         client.connection(),
-        "INSERT INTO %s (%s) TABLE convoy_staging ON CONFLICT (%s) DO UPDATE SET %s"
-            .formatted(target, columns, key, formatNames("%1$s = excluded.%1$s", columnNames)));
+        "INSERT INTO %s (%s) %s ON CONFLICT (%s) DO UPDATE SET %s"
+            .formatted(
+                target,
+                formatNames(
+                    "%s", Stream.concat(columnNames.stream(), requiredNames.stream()).toList()),
+                source,
+                key,
+                formatNames("%1$s = excluded.%1$s", columnNames)));
+  }
+
+  private List<String> listOmittedRequiredColumns(Client client) throws SQLException {
+    return client
+        .queryRows(
+            """
+            SELECT column_name FROM information_schema.columns
+            WHERE table_schema = 'public' AND table_name = %s AND is_nullable = 'NO' AND column_default IS NULL"""
+                .formatted(SchemaFormatter.quoteLiteral(table)))
+        .stream()
+        .map(List::getFirst)
+        .filter(name -> !columnNames.contains(name))
+        .toList();
   }
 
   private static String formatNames(String format, List<String> names) {

@@ -1,6 +1,7 @@
 package dev.convoy.cli.transfer;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,6 +11,8 @@ import picocli.CommandLine.Option;
 /** Refuses the values of any file that the server would round, truncate or have to guess at. */
 final class ValueOptions {
   private static final String ROUND_HINT = "; change the column's type, or use --round";
+  private static final int EXACT_REAL_DIGIT_COUNT = 6;
+  private static final int EXACT_DOUBLE_DIGIT_COUNT = 15;
   private static final int ISO_DATE_LENGTH = 10;
   private static final int MAX_FRACTION_DIGIT_COUNT = 6;
 
@@ -20,7 +23,7 @@ final class ValueOptions {
   private static final Pattern BARE_NUMBER = Pattern.compile("[+-]?[\\d.]*[1-9][\\d.]*([eE].*)?");
   private static final Pattern MIDNIGHT =
       Pattern.compile(
-          "(?i)(\\s+bc)?([t,\\s]+(0[0:.]*|12:00[0:.]*\\s*am))?\\s*([+-][\\d:]+|[a-z][\\w/+:-]*)?(?<!pm)(\\s*(bc|ad))?");
+          "(?i)(\\s+bc)?([t,\\s]+(0[0:.]*|12:00[0:.]*\\s*am))?\\s*([+-][\\d:]+|(?!t\\d)[a-z][\\w/+:-]*)?(?<!pm)(\\s*(bc|ad))?");
   private static final Pattern LOCAL_OR_UTC_TIME =
       Pattern.compile(
           "(?i)(\\s+bc)?([t,\\s]+[\\d:.]+\\s*([ap]m)?)?\\s*(z|utc|gmt)?([+-][0:]+)?(\\s*(bc|ad))?");
@@ -53,6 +56,9 @@ final class ValueOptions {
     }
     if (type.equals("interval")) {
       return this::checkInterval;
+    }
+    if (!roundsValues && (type.equals("real") || type.equals("double precision"))) {
+      return value -> checkDigits(value, type);
     }
     Matcher numeric = NUMERIC_TYPE.matcher(type);
     if (numeric.matches() && !roundsValues) {
@@ -132,6 +138,36 @@ final class ValueOptions {
     if (!roundsValues && NANOSECONDS.matcher(value).find()) {
       throw new IllegalArgumentException("times are stored in whole microseconds; use --round");
     }
+  }
+
+  private static String checkDigits(String value, String type) {
+    boolean isReal = type.equals("real");
+    if (value.length() <= (isReal ? EXACT_REAL_DIGIT_COUNT : EXACT_DOUBLE_DIGIT_COUNT)) {
+      return value;
+    }
+    try {
+      if (fitsFloatingPoint(new BigDecimal(value.strip()), isReal)) {
+        return value;
+      }
+    } catch (NumberFormatException _) {
+      return value;
+    }
+    throw new IllegalArgumentException(
+        "the type " + type + " cannot hold all of these digits" + ROUND_HINT);
+  }
+
+  /** Returns whether the nearest {@code real} or {@code double precision} has the same digits. */
+  static boolean fitsFloatingPoint(BigDecimal number, boolean isReal) {
+    double nearest = isReal ? number.floatValue() : number.doubleValue();
+    if (!Double.isFinite(nearest)) {
+      return false;
+    }
+    String shortestText = isReal ? Float.toString((float) nearest) : Double.toString(nearest);
+    return new BigDecimal(shortestText).compareTo(number) == 0
+        || new BigDecimal(nearest)
+                .round(new MathContext(number.stripTrailingZeros().precision()))
+                .compareTo(number)
+            == 0;
   }
 
   private static String checkScale(String value, int scale, String type) {

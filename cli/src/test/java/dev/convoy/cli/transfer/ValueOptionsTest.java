@@ -31,6 +31,10 @@ class ValueOptionsTest {
         "numeric(9,2) | 1.2500 | 1.2500",
         "numeric(9,2) | 1.255e1 | 1.255e1",
         "interval | 0 | 0",
+        "real | 1234.50000000 | 1234.50000000",
+        "real | -Infinity | -Infinity",
+        "double precision | 0.30000000000000004 | 0.30000000000000004",
+        "double precision | 0.10000000000000001 | 0.10000000000000001",
       })
   void convertsValuesThatTheColumnHolds(String type, String value, String expected) {
     options.dateOrder = DateNormalizer.DateOrder.DMY;
@@ -65,6 +69,10 @@ class ValueOptionsTest {
         "numeric(9,2)[] | {\"0.004\"}",
         "date | 2026-01-02 18:30:00",
         "date | 2026-01-02 00:00:01",
+        "date | 2026-01-05T10:30:00",
+        "date | 2026-01-05T23:30:00-08:00",
+        "real | 1234567.89",
+        "double precision | 9007199254740993",
         "date | 2026-01-02 12:00 PM",
         "timestamp without time zone | 2026-01-02 18:30:00+05:00",
         "timestamp | 2026-01-02 18:30+05",

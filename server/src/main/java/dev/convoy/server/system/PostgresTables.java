@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,12 @@ final class PostgresTables {
         .addColumn("attnum", SMALLINT, Attribute::number)
         .addColumn("atttypid", OID, attribute -> PostgresTypes.getOid(attribute.column().type()))
         .addColumn(
-            "atttypmod", INTEGER, attribute -> PostgresTypes.getModifier(attribute.column().type()))
+            "atttypmod",
+            INTEGER,
+            attribute ->
+                PostgresTypes.getModifier(
+                    Objects.requireNonNullElse(
+                        attribute.column().type().elementType(), attribute.column().type())))
         .addColumn(
             "attlen", SMALLINT, attribute -> PostgresTypes.getSize(attribute.column().type()))
         .addColumn(
