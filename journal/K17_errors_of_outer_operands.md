@@ -11,6 +11,7 @@ a real error would then appear only after comparing all earlier pairs. An overfl
 
 **Test.** `rewrite_semantics.slt`, and the failing operands of `RewriteGenerator`.
 
-**Cost.** A statement with a real error in such an operand runs twice.
+**Cost.** A statement that has such an operand runs twice after a real data error. An operand that can only overflow counts only after an overflow.
 
-**What remains.** The operand in an `ON` clause, below a `WITH` or above another subquery inside the subquery; and an error after the first row (see K16).
+**What remains.** An operand that is compared with the rows of a recursion, of a stored `WITH` query of the same subquery, or of two further levels of
+subqueries, which the test would have to copy; and an error after the first row (see K16).

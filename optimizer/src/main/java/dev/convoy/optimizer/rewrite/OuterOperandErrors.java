@@ -1,4 +1,8 @@
 package dev.convoy.optimizer.rewrite;
+import java.util.function.Predicate;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.Join;
+import java.util.HashSet;
 
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -32,56 +36,93 @@ final class OuterOperandErrors {
 
   private final RewriteContext context;
   private final Set<Column> outerColumns;
+  private final Predicate<Expression> isSuspect;
+  private final Set<Integer> innerSpoolIds = new HashSet<>();
   private final List<Comparand> comparands = new ArrayList<>();
 
-  private OuterOperandErrors(RewriteContext context, Set<Column> outerColumns) {
+  private OuterOperandErrors(RewriteContext context, Set<Column> outerColumns, Predicate<Expression> isSuspect) {
+    this.isSuspect = isSuspect;
     this.context = context;
     this.outerColumns = outerColumns;
   }
 
-  static PlanNode deferErrors(PlanNode node, RewriteContext context) {
+  /** {@code isSuspect} selects the expressions that can raise the error that has occurred. */
+  static PlanNode deferErrors(PlanNode node, Predicate<Expression> isSuspect, RewriteContext context) {
     if (!(node instanceof Apply apply)) {
       return node;
     }
-    OuterOperandErrors errors =
-        new OuterOperandErrors(context, context.properties.getFreeColumns(apply.right()));
+    Set<Column> outerColumns = new HashSet<>(context.properties.getFreeColumns(apply));
+    outerColumns.addAll(apply.left().getOutputColumns());
+    OuterOperandErrors errors = new OuterOperandErrors(context, outerColumns, isSuspect);
     PlanNode right = errors.catchErrors(apply.right());
+    Mark mark = apply.mark();
+    if (mark != null && errors.canCopy(right)) {
+      mark = new Mark(mark.output(), errors.catchErrors(mark.test(), right));
+    }
     PlanNode left = apply.left();
     for (Comparand comparand : errors.comparands) {
       left = errors.raiseIfReached(left, comparand, apply.guard());
     }
     return errors.comparands.isEmpty()
         ? node
-        : Plans.selectColumns(apply.withInputs(List.of(left, right)), apply.getOutputColumns());
+        : Plans.selectColumns(
+            new Apply(apply.kind(), left, right, apply.condition(), mark, apply.guard()), apply.getOutputColumns());
   }
 
-  /** Skips the subtrees that read columns or spools which do not exist outside the subquery. */
+  /** Skips the subtrees that read columns or a work table which do not exist outside the subquery. */
   private PlanNode catchErrors(PlanNode node) {
-    if (node instanceof With || node instanceof RecursiveUnion) {
+    if (node instanceof RecursiveUnion) {
       return node;
     }
     if (node instanceof Apply nested) {
       return Plans.replaceFirstInput(nested, catchErrors(nested.left()));
     }
-    PlanNode rewritten = Plans.mapInputs(node, this::catchErrors);
-    if (!(rewritten instanceof Filter filter)
-        || context.properties.isVolatile(filter)
-        || Plans.containsMatch(filter, Apply.class::isInstance)) {
-      return rewritten;
+    if (node instanceof With with) {
+      innerSpoolIds.add(with.spoolId());
     }
-    List<Expression> conjuncts = Expressions.getConjuncts(filter.predicate());
-    PlanNode rows =
-        Plans.createFilter(filter.input(), conjuncts.stream().filter(Predicates::isPure).toList());
-    return Plans.createFilter(
-        filter.input(),
-        conjuncts.stream()
+    return switch (Plans.mapInputs(node, this::catchErrors)) {
+      case Filter filter when canCopy(filter) ->
+          new Filter(
+              filter.input(),
+              catchErrors(filter.predicate(), Plans.createFilter(filter.input(), listPureConjuncts(filter.predicate()))));
+      case Join join when canCopy(join) ->
+          new Join(
+              join.kind(),
+              join.left(),
+              join.right(),
+              catchErrors(
+                  join.condition(),
+                  Plans.createJoin(JoinKind.SEMI, join.left(), join.right(), listPureConjuncts(join.condition()))),
+              join.mark());
+      case PlanNode other -> other;
+    };
+  }
+
+  /** Copies of subqueries that contain subqueries would grow exponentially with the depth. */
+  private boolean canCopy(PlanNode rows) {
+    return !context.properties.isVolatile(rows)
+        && !Plans.containsMatch(
+            rows,
+            node ->
+                (node instanceof SpoolScan scan && innerSpoolIds.contains(scan.spoolId()))
+                    || (node instanceof Apply apply && Plans.containsMatch(apply.right(), Apply.class::isInstance)));
+  }
+
+  private static List<Expression> listPureConjuncts(Expression predicate) {
+    return Expressions.getConjuncts(predicate).stream().filter(Predicates::isPure).toList();
+  }
+
+  private Expression catchErrors(Expression predicate, PlanNode rows) {
+    if (Expressions.isVolatile(predicate) || !isSuspect.test(predicate)) {
+      return predicate;
+    }
+    return Expressions.createConjunction(
+        Expressions.getConjuncts(predicate).stream()
             .map(
                 conjunct ->
                     conjunct instanceof Comparison
                         ? conjunct.withOperands(
-                            conjunct.getOperands().stream()
-                                .map(operand -> catchError(operand, rows))
-                                .toList())
+                            conjunct.getOperands().stream().map(operand -> catchError(operand, rows)).toList())
                         : conjunct)
             .toList());
   }
@@ -90,7 +131,7 @@ final class OuterOperandErrors {
     Set<Column> columns = Expressions.getColumns(operand);
     if (columns.isEmpty()
         || !outerColumns.containsAll(columns)
-        || !ExpressionFailures.canFail(operand)) {
+        || !isSuspect.test(operand)) {
       return operand;
     }
     comparands.add(new Comparand(operand, rows));

@@ -1,4 +1,5 @@
 package dev.convoy.optimizer.rewrite;
+import java.util.function.Predicate;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Call;
@@ -78,11 +79,17 @@ public final class StrictPlans {
     }
     RewriteContext context = new RewriteContext(ids, evaluation);
     StrictPlans plans = new StrictPlans(context, false);
+    boolean isOverflow = state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW;
+    Predicate<Expression> isSuspect =
+        value ->
+            isOverflow
+                ? ExpressionFailures.canFail(value)
+                : state != SqlState.CARDINALITY_VIOLATION && !ExpressionFailures.canOnlyOverflow(value);
     PlanNode shared =
         Plans.rewriteBottomUp(
             plans.moveSpoolsToReaders(boundPlan),
-            node -> OuterOperandErrors.deferErrors(node, context));
-    if (state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW) {
+            node -> OuterOperandErrors.deferErrors(node, isSuspect, context));
+    if (isOverflow) {
       shared = Plans.rewriteBottomUp(shared, plans::exposeOverflows);
     }
     PlanNode copied =
