@@ -1,11 +1,6 @@
 package dev.convoy.optimizer.rewrite;
-import java.util.function.Predicate;
-import dev.convoy.plan.node.SpoolScan;
-import dev.convoy.plan.node.Join;
-import java.util.HashSet;
 
 import dev.convoy.plan.evaluation.DeferredErrors;
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -14,16 +9,20 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RecursiveUnion;
+import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Makes the outer operand of a correlation, as in {@code p.k = 100 / s.x}, raise its error only if
@@ -40,14 +39,16 @@ final class OuterOperandErrors {
   private final Set<Integer> innerSpoolIds = new HashSet<>();
   private final List<Comparand> comparands = new ArrayList<>();
 
-  private OuterOperandErrors(RewriteContext context, Set<Column> outerColumns, Predicate<Expression> isSuspect) {
+  private OuterOperandErrors(
+      RewriteContext context, Set<Column> outerColumns, Predicate<Expression> isSuspect) {
     this.isSuspect = isSuspect;
     this.context = context;
     this.outerColumns = outerColumns;
   }
 
   /** {@code isSuspect} selects the expressions that can raise the error that has occurred. */
-  static PlanNode deferErrors(PlanNode node, Predicate<Expression> isSuspect, RewriteContext context) {
+  static PlanNode deferErrors(
+      PlanNode node, Predicate<Expression> isSuspect, RewriteContext context) {
     if (!(node instanceof Apply apply)) {
       return node;
     }
@@ -66,10 +67,13 @@ final class OuterOperandErrors {
     return errors.comparands.isEmpty()
         ? node
         : Plans.selectColumns(
-            new Apply(apply.kind(), left, right, apply.condition(), mark, apply.guard()), apply.getOutputColumns());
+            new Apply(apply.kind(), left, right, apply.condition(), mark, apply.guard()),
+            apply.getOutputColumns());
   }
 
-  /** Skips the subtrees that read columns or a work table which do not exist outside the subquery. */
+  /**
+   * Skips the subtrees that read columns or a work table which do not exist outside the subquery.
+   */
   private PlanNode catchErrors(PlanNode node) {
     if (node instanceof RecursiveUnion) {
       return node;
@@ -84,7 +88,9 @@ final class OuterOperandErrors {
       case Filter filter when canCopy(filter) ->
           new Filter(
               filter.input(),
-              catchErrors(filter.predicate(), Plans.createFilter(filter.input(), listPureConjuncts(filter.predicate()))));
+              catchErrors(
+                  filter.predicate(),
+                  Plans.createFilter(filter.input(), listPureConjuncts(filter.predicate()))));
       case Join join when canCopy(join) ->
           new Join(
               join.kind(),
@@ -92,7 +98,11 @@ final class OuterOperandErrors {
               join.right(),
               catchErrors(
                   join.condition(),
-                  Plans.createJoin(JoinKind.SEMI, join.left(), join.right(), listPureConjuncts(join.condition()))),
+                  Plans.createJoin(
+                      JoinKind.SEMI,
+                      join.left(),
+                      join.right(),
+                      listPureConjuncts(join.condition()))),
               join.mark());
       case PlanNode other -> other;
     };
@@ -105,7 +115,8 @@ final class OuterOperandErrors {
             rows,
             node ->
                 (node instanceof SpoolScan scan && innerSpoolIds.contains(scan.spoolId()))
-                    || (node instanceof Apply apply && Plans.containsMatch(apply.right(), Apply.class::isInstance)));
+                    || (node instanceof Apply apply
+                        && Plans.containsMatch(apply.right(), Apply.class::isInstance)));
   }
 
   private static List<Expression> listPureConjuncts(Expression predicate) {
@@ -122,16 +133,16 @@ final class OuterOperandErrors {
                 conjunct ->
                     conjunct instanceof Comparison
                         ? conjunct.withOperands(
-                            conjunct.getOperands().stream().map(operand -> catchError(operand, rows)).toList())
+                            conjunct.getOperands().stream()
+                                .map(operand -> catchError(operand, rows))
+                                .toList())
                         : conjunct)
             .toList());
   }
 
   private Expression catchError(Expression operand, PlanNode rows) {
     Set<Column> columns = Expressions.getColumns(operand);
-    if (columns.isEmpty()
-        || !outerColumns.containsAll(columns)
-        || !isSuspect.test(operand)) {
+    if (columns.isEmpty() || !outerColumns.containsAll(columns) || !isSuspect.test(operand)) {
       return operand;
     }
     comparands.add(new Comparand(operand, rows));

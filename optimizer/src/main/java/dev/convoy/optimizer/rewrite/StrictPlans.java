@@ -1,5 +1,4 @@
 package dev.convoy.optimizer.rewrite;
-import java.util.function.Predicate;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Call;
@@ -35,6 +34,7 @@ import dev.convoy.types.time.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -79,12 +79,14 @@ public final class StrictPlans {
     }
     RewriteContext context = new RewriteContext(ids, evaluation);
     StrictPlans plans = new StrictPlans(context, false);
-    boolean isOverflow = state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW;
+    boolean isOverflow =
+        state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW;
     Predicate<Expression> isSuspect =
         value ->
             isOverflow
                 ? ExpressionFailures.canFail(value)
-                : state != SqlState.CARDINALITY_VIOLATION && !ExpressionFailures.canOnlyOverflow(value);
+                : state != SqlState.CARDINALITY_VIOLATION
+                    && !ExpressionFailures.canOnlyOverflow(value);
     PlanNode shared =
         Plans.rewriteBottomUp(
             plans.moveSpoolsToReaders(boundPlan),
