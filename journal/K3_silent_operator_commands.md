@@ -13,7 +13,7 @@ accepting a loss, so nothing reported one, and indexes and replicated tables wer
 - All three commands print what they may discard.
 
 **What cannot be told apart.** A volume that was rolled back to an image, of which no reachable node has later evidence, equals the volume after a crash at
-that moment. `confirm-disks` accepts it, and names the nodes whose commits would then be discarded.
+that moment. `confirm-disks` accepts it, and names the nodes whose commits would then be discarded. `KnownRecoveryIssueTest` shows that.
 
 **Test.** `RestoredDisksTest`, `RecoveryTest.resumesOnceTheOperatorAbandonsLostNodes`, `RecoveryScenarioTest.needsACleanShutdownOrAConfirmationWhileOneOfThreeIsDead`,
 and a sequence in `RecoverySimulationTest`, whose generator used to exclude this loss.

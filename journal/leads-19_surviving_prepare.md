@@ -9,7 +9,7 @@ and the entry that accepts the loss carries the archived outcomes whose prepares
 names would have stored halves of transactions.
 
 The archive holds 65,536 outcomes, divided among the shards, and keeps the oldest. A transaction that was open when the survivor stopped, and committed
-after that many others, is still discarded.
+after that many others, is still discarded (`KnownArchiveIssueTest`).
 
 **Test.** `AbandonedShardTest.keepsTheCommitsWhosePreparesAreAllOnTheSurvivor`.
 

@@ -78,7 +78,9 @@ final class RestoredDisksTest {
   @Test
   void trustsACleanShutdownOfAMajorityOnlyInItsOriginalDirectories() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts earlier = Accounts.create(cluster, "earlier");
       cluster.stop(3);
+      earlier.commitInsert(1, 0, 10);
       for (int nodeId : new int[] {1, 2}) {
         cluster.stopCleanly(nodeId);
         cluster.backUpDisk(nodeId);
@@ -94,6 +96,8 @@ final class RestoredDisksTest {
       assertThat(cluster.getNode(1).confirmDisks(true))
           .contains("any commit that only the nodes [3] hold is discarded");
       cluster.waitUntilUp();
+      earlier.commitInsert(2, 10, 20);
+      assertThat(earlier.read(1)).hasSize(20);
     }
   }
 
