@@ -5,7 +5,7 @@ Found by independent testers (models), except K23 and K66, which were documented
 | Symptom | Cause | Fix |
 |---|---|---|
 | A cast to `"char"` or `name` kept the whole text | Both were aliases of `text` | The casts truncate. A non-ASCII `"char"`, a cast to it from an integer and a column of that type raise `0A000`. |
-| `'t'::regclass` printed its OID | The cast gives a `bigint` | A result column or a cast to text prints the name. |
+| `'t'::regclass` printed its OID | The cast gives a `bigint` | A result column, a cast to text, `concat`, `format` and the concatenation operator print the name. Elsewhere that needs OID types. |
 | `quote_ident('select')` and `%I` added no quotes | No list of key words | The words that `pg_get_keywords()` of PostgreSQL 15 restricts are quoted. |
 | `format('%*s')` raised 22023, `SET (a, b) = ROW(n.*)` 42601 | Not implemented | Implemented |
 | Valid rare dates and intervals raised 22007, and `substring(s FOR n FROM i)` 42601 | Not implemented | The spellings raise `0A000` (`RefusedInputTest`), and `substring` works. |

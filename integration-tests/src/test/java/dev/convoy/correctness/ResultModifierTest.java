@@ -22,7 +22,7 @@ final class ResultModifierTest {
   @ValueSource(
       strings = {
         "SELECT cost, cost * 2, cost::numeric(5, 1), 1.50, round(cost, 1) FROM modifier_costs ORDER BY 1",
-        "SELECT cost, sum(cost), max(cost) FROM modifier_costs GROUP BY cost",
+        "SELECT cost, sum(cost), max(cost), array_agg(cost) FROM modifier_costs GROUP BY cost",
         "SELECT DISTINCT c.cost, (SELECT cost FROM modifier_costs) FROM modifier_costs c LIMIT 3",
         "SELECT cost FROM modifier_costs UNION SELECT cost FROM modifier_costs",
         "SELECT cost, count(*) FROM modifier_costs GROUP BY ROLLUP (cost)",

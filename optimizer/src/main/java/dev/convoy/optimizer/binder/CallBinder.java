@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  */
 final class CallBinder {
   private static final Set<String> ORDER_SENSITIVE_AGGREGATES = Set.of("array_agg", "string_agg");
+  private static final Set<String> PRINTING_FUNCTIONS = Set.of("concat", "concat_ws", "format");
 
   private final Scope scope;
   private final BindingContext context;
@@ -67,7 +68,12 @@ final class CallBinder {
           : new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
-    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    List<Expression> arguments =
+        PRINTING_FUNCTIONS.contains(name)
+            ? call.arguments().stream()
+                .map(new CompositeValues(scope, expressions)::bindNamed)
+                .toList()
+            : expressions.bindTerms(call.arguments());
     Expression result =
         SetFunctions.containsFunction(name)
             ? bindSetCall(name, arguments)

@@ -106,6 +106,11 @@ final class ComparisonBinder {
   }
 
   Expression bindInfix(String symbol, Term left, Term right) {
+    if (symbol.equals("||")) {
+      CompositeValues values = new CompositeValues(scope, expressions);
+      return context.factory.createCall(
+          symbol, List.of(values.bindNamed(left), values.bindNamed(right)));
+    }
     if (!OPERATORS.containsKey(symbol)) {
       return context.factory.createCall(symbol, expressions.bindTerms(List.of(left, right)));
     }

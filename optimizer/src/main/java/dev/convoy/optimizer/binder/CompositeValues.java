@@ -75,15 +75,18 @@ final class CompositeValues {
       }
       case Term.Subquery(Query query) when !scope.block().grouping.isAggregated() ->
           expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
-      case Term.TypeCast(_, TypeName type) when TypeResolver.isObjectName(type) -> {
-        // A cast from a name gives the OID, which is printed as the name.
-        Expression value = expressions.bindTerm(term);
-        yield value.type().isInteger()
-            ? new CallBinder(scope, expressions).bindScalarCall(type.name() + "out", List.of(value))
-            : value;
-      }
-      default -> expressions.bindTerm(term);
+      default -> bindNamed(term);
     };
+  }
+
+  /** Binds a term whose value becomes text. A cast to a type such as regclass then gives a name. */
+  Expression bindNamed(Term term) {
+    Expression value = expressions.bindTerm(term);
+    return term instanceof Term.TypeCast(_, TypeName type)
+            && TypeResolver.isObjectName(type)
+            && value.type().isInteger()
+        ? new CallBinder(scope, expressions).bindScalarCall(type.name() + "out", List.of(value))
+        : value;
   }
 
   /**

@@ -21,6 +21,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,15 +43,15 @@ final class DeclaredModifiers {
     collectColumns(plan);
   }
 
-  /** Returns the types of the output of {@code plan}, without a numeric's derived precision. */
+  /** Returns the types of the output of {@code plan}, without derived modifiers. */
   static List<SqlType> getDeclaredTypes(BindingContext context, PlanNode plan) {
     DeclaredModifiers modifiers = new DeclaredModifiers(context, plan);
     return plan.getOutputColumns().stream()
         .map(
             column ->
-                column.type().kind() != TypeKind.NUMERIC || modifiers.isDeclared(column)
+                !mayBeDerived(column.type()) || modifiers.isDeclared(column)
                     ? column.type()
-                    : SqlType.NUMERIC)
+                    : TypeCoercion.removeModifiers(column.type()))
         .toList();
   }
 
@@ -101,5 +102,10 @@ final class DeclaredModifiers {
         declaredColumns.add(outputs.get(index));
       }
     }
+  }
+
+  private static boolean mayBeDerived(SqlType type) {
+    return type.kind() == TypeKind.NUMERIC
+        || (type.elementType() != null && type.elementType().precision() > 0);
   }
 }

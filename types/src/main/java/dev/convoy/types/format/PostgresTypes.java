@@ -68,6 +68,9 @@ public final class PostgresTypes {
   }
 
   public static int getModifier(SqlType type) {
+    if (type.elementType() != null) {
+      return getModifier(type.elementType());
+    }
     if (type.precision() < 0) {
       return -1;
     }
