@@ -1,6 +1,7 @@
 package dev.convoy.correctness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -9,10 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,11 +52,53 @@ final class KnownIssueTest {
     assertDocumented(file);
     List<SqlLogicRecord> records = SqlLogicRecord.parseRecords(Files.readString(file));
     try (Connection connection = cluster.connect(1)) {
-      new SqlClient(connection).execute("DROP TABLE IF EXISTS loads");
       for (SqlLogicRecord record : records.subList(0, records.size() - 1)) {
         assertThat(record.findFailure(connection)).as("the set-up of %s", file).isEmpty();
       }
       assertThat(records.getLast().findFailure(connection)).as(UNEXPECTED_PASS, file).isPresent();
+    }
+  }
+
+  /** K8. PostgreSQL would offer LOCK TABLE, with which the insert waits for the new table. */
+  @Test
+  void leavesAConcurrentInsertInTheReplacedTable() throws SQLException {
+    try (SqlClient replacer = new SqlClient(cluster.connect(1));
+        SqlClient writer = new SqlClient(cluster.connect(2))) {
+      writer.execute("CREATE TABLE k8_loads (id integer)");
+      replacer.assertFails("0A000", "LOCK TABLE k8_loads");
+      replacer.execute("BEGIN; CREATE TABLE k8_copy AS TABLE k8_loads");
+      writer.execute("INSERT INTO k8_loads VALUES (1)");
+      replacer.execute(
+          "ALTER TABLE k8_loads RENAME TO k8_old; ALTER TABLE k8_copy RENAME TO k8_loads; COMMIT");
+      assertThat(writer.queryRows("TABLE k8_loads")).as(UNEXPECTED_PASS, "K8").isEmpty();
+    }
+  }
+
+  /** K58. In PostgreSQL the insert waits, and both commit. */
+  @Test
+  void failsARewriteBesideAWrite() throws SQLException {
+    try (SqlClient rewriter = new SqlClient(cluster.connect(1));
+        SqlClient writer = new SqlClient(cluster.connect(2))) {
+      writer.execute("CREATE TABLE k58_loads (id integer, weight integer)");
+      rewriter.execute("BEGIN; ALTER TABLE k58_loads ADD COLUMN sample float8 DEFAULT random()");
+      writer.execute("INSERT INTO k58_loads VALUES (1, 1)");
+      rewriter.assertFails("40001", "COMMIT");
+    }
+  }
+
+  /** K69. PostgreSQL stops at the first statement. */
+  @Test
+  void reportsADuplicateKeyForTheLastStatementOfABatch() throws SQLException {
+    try (Connection connection = cluster.connect(1);
+        Statement batch = connection.createStatement()) {
+      batch.execute("CREATE TABLE k69_loads (id integer PRIMARY KEY)");
+      batch.execute("INSERT INTO k69_loads VALUES (1)");
+      for (int id = 1; id <= 3; id++) {
+        batch.addBatch("INSERT INTO k69_loads VALUES (" + id + ")");
+      }
+      assertThatThrownBy(batch::executeBatch)
+          .as(UNEXPECTED_PASS, "K69")
+          .hasMessageContaining("Batch entry 2");
     }
   }
 

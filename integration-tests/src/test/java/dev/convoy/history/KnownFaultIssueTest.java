@@ -1,0 +1,64 @@
+package dev.convoy.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The README's known issues that need faults. Each scenario is expected to end badly. If one does
+ * not, make it a regular test, and remove its known issue.
+ */
+class KnownFaultIssueTest {
+  private static final String THREE_NODES = "all all all";
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  /** K1. No disk holds the last commit, and no node remembers it. */
+  @Test
+  void servesAnOlderStateAfterAllDisksAreRestored() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
+      FaultyCluster cluster = scenario.getCluster();
+      cluster.stopNodes(cluster.getNodeIds());
+      cluster.getNodeIds().forEach(cluster::saveBackup);
+      scenario.startNodes(1, 2, 3);
+      scenario.waitUntilUp(1, 2, 3);
+      scenario.insertRows(1);
+      scenario.killNodes(1, 2, 3);
+      cluster.getNodeIds().forEach(cluster::restoreBackup);
+      scenario.startNodes(1, 2, 3);
+      scenario.waitUntilUp(1, 2, 3);
+      assertThat(scenario.countRows(1)).as("rows, of 200 acknowledged").isEqualTo(100);
+    }
+  }
+
+  /** K29. */
+  @Test
+  void waitsAfterACrashBesideADeadNode() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
+      scenario.killNodes(3);
+      scenario.insertRows(1);
+      scenario.killNodes(2);
+      scenario.startNodes(2);
+      assertThat(scenario.getCluster().waitUntilUp(List.of(2), START_TIMEOUT)).containsExactly(2);
+    }
+  }
+
+  /** K62. */
+  @Test
+  void findsNoClusterWithoutARunningPeer() throws Exception {
+    try (Scenario scenario = new Scenario(directory, "all", 2)) {
+      scenario.removeNode(scenario.addNode("all"), 1);
+      scenario.killNodes(1);
+      int nodeId = scenario.getCluster().addNode("all");
+      assertThat(scenario.getCluster().waitUntilUp(List.of(nodeId), START_TIMEOUT))
+          .containsExactly(nodeId);
+    }
+  }
+}
