@@ -133,7 +133,7 @@ class ImportFidelityTest {
         "name,score\\nSmith,John,none\\nDoe,Jane,5 | quote the values",
         "code,\\nHAM,Hamburg\\nOSL,Oslo | give every column a name",
         "\uFEFFcity,code\\nBonn,DE\\n\uFEFFcity,code\\nOslo,NO | line 3 starts with a byte-order mark",
-        "city,code\\nBonn,DE\\nCode,City\\nNO,Oslo | line 3 repeats the header",
+        "city,code\\nBonn,DE\\ncode,city\\nNO,Oslo | line 3 repeats the header",
         "id,price\\n1,$5.00\\n2,$10.00 | line 2, column price, value \"$5.00\": the amounts have a currency sign",
         "id,due_on\\n1,46054 | serial numbers of dates"
       })
@@ -204,6 +204,12 @@ class ImportFidelityTest {
     importFiles(List.of("Generated,2026-01-05\nid,lane,cost_per_day\n1,a,35000\n"))
         .getCheckedOutput();
     assertThat(client.queryRows("TABLE fidelity")).containsExactly("1|a|35000");
+  }
+
+  @Test
+  void loadsTwoWordsThatResembleTheHeader() throws Exception {
+    importFiles(List.of("from,to\nTo,From\n")).getCheckedOutput();
+    assertThat(client.queryRows("TABLE fidelity")).containsExactly("To|From");
   }
 
   @Test

@@ -253,10 +253,17 @@ final class CsvFile implements TableFile {
     return row;
   }
 
-  /** With several columns, the names may also have another order or letter case. */
+  /** The names may have another order or letter case; with only two columns, not both. */
   private static boolean repeatsHeader(CsvRecords.Row row, CsvRecords.Row headerRow) {
     if (headerRow.fields().length == 1) {
       return Arrays.equals(row.fields(), headerRow.fields());
+    }
+    String firstName = headerRow.fields()[0];
+    if (headerRow.fields().length == 2
+        && firstName != null
+        && !firstName.equalsIgnoreCase(row.fields()[0])
+        && !firstName.equals(row.fields()[1])) {
+      return false;
     }
     for (String name : headerRow.fields()) {
       if (name != null && !containsName(row, name)) {
