@@ -15,4 +15,4 @@ flag: that count decides prepares, and older logs must keep their results.
 
 **Test.** `RollbackCleanupTest`.
 
-**Cost.** A few bytes for each chunk of 1 MiB.
+**Cost.** A few bytes for each chunk.

@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's log. Applying a command again has no further effect. */
 public sealed interface ShardCommand {
-  /** The most payload bytes in one command. */
-  int MAX_CHUNK_BYTES = 1 << 20;
+  /**
+   * The most payload bytes in one command. A node holds many copies of each, and the collector
+   * gives an array of 1 MiB or more a whole region of 2 MiB.
+   */
+  int MAX_CHUNK_BYTES = 7 << 17;
 
   /**
    * Marks rows as deleted and then inserts rows, atomically.

@@ -3,9 +3,7 @@ package dev.convoy.cluster.gateway;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all. */
@@ -16,20 +14,15 @@ record EncodedWrite(
     long[] deletedRowIds,
     byte[] payload,
     long @Nullable [] checkedRowIds) {
-  /** Returns the leading parts of a payload that is too large for one log entry. */
-  List<ShardCommand> createChunks(TransactionId transaction) {
-    List<ShardCommand> chunks = new ArrayList<>();
-    for (int chunkIndex = 0; chunkIndex < countChunks(); chunkIndex++) {
-      int offset = chunkIndex * ShardCommand.MAX_CHUNK_BYTES;
-      chunks.add(
-          new ShardCommand.PayloadChunk(
-              transaction,
-              writeNumber,
-              chunkIndex,
-              Arrays.copyOfRange(payload, offset, offset + ShardCommand.MAX_CHUNK_BYTES),
-              statementNumber));
-    }
-    return chunks;
+  /** Returns a leading part of a payload that is too large for one log entry. */
+  ShardCommand createChunk(TransactionId transaction, int chunkIndex) {
+    int offset = chunkIndex * ShardCommand.MAX_CHUNK_BYTES;
+    return new ShardCommand.PayloadChunk(
+        transaction,
+        writeNumber,
+        chunkIndex,
+        Arrays.copyOfRange(payload, offset, offset + ShardCommand.MAX_CHUNK_BYTES),
+        statementNumber);
   }
 
   ShardCommand createPrepare(TransactionId transaction) {
@@ -49,7 +42,7 @@ record EncodedWrite(
         checkedRowIds);
   }
 
-  private int countChunks() {
+  int countChunks() {
     return Math.max(0, payload.length - 1) / ShardCommand.MAX_CHUNK_BYTES;
   }
 }

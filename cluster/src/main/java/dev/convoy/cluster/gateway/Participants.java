@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -301,12 +302,12 @@ final class Participants {
     PendingRequests.Request request = startRequest();
     ShardChannel channel = gateway.getChannel(shardId);
     Attempts attempts = new Attempts(channel, shard, write, request);
-    List<CompletableFuture<ShardChannel.Result>> chunks =
-        write.createChunks(transaction).stream()
-            .map(
-                chunk ->
+    List<CompletableFuture<ShardReply.Applied>> chunks =
+        IntStream.range(0, write.countChunks())
+            .mapToObj(
+                index ->
                     channel
-                        .send(chunk, request.getResult())
+                        .sendChunk(() -> write.createChunk(transaction, index), request.getResult())
                         .whenComplete((_, cause) -> attempts.failIfPresent(cause)))
             .toList();
     var _ = Futures.collectAll(chunks).thenRun(() -> attempts.sendUnlessFailed(null));

@@ -12,6 +12,7 @@ import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * This node's writes to one shard. Small commands of all transactions share log entries. Every
@@ -50,6 +51,12 @@ final class ShardChannel {
       return append(List.of(command), cancellation).thenApply(List::getFirst);
     }
     return repeatAloneIfRefused(batcher.submit(command), command);
+  }
+
+  /** See {@link ShardClient#appendChunk}. */
+  CompletableFuture<ShardReply.Applied> sendChunk(
+      Supplier<ShardCommand> chunk, CompletableFuture<?> cancellation) {
+    return shards.appendChunk(shardId, chunk, cancellation);
   }
 
   static boolean isSmall(ShardCommand command) {

@@ -13,6 +13,11 @@ final class WriteMemory {
   /** What a transaction may use without counting as a large write. */
   static final long SMALL_WRITE_BYTES = 256 << 10;
 
+  /**
+   * The entries that a node is sending, logging and replicating, whichever write they belong to.
+   */
+  private static final long REPLICATION_BYTES = 48 << 20;
+
   private final MemoryPool pool;
   private final AtomicInteger largeWriteCount = new AtomicInteger();
 
@@ -38,8 +43,9 @@ final class WriteMemory {
     }
 
     private long getShareBytes() {
-      return Math.max(
-          2 * SMALL_WRITE_BYTES, pool.getBufferLimitBytes() / Math.max(1, largeWriteCount.get()));
+      long limitBytes = pool.getBufferLimitBytes();
+      long sharedBytes = limitBytes - Math.min(REPLICATION_BYTES, limitBytes / 2);
+      return Math.max(2 * SMALL_WRITE_BYTES, sharedBytes / Math.max(1, largeWriteCount.get()));
     }
 
     synchronized void addBufferedBytes(long byteCount) {

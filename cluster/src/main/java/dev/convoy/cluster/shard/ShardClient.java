@@ -9,11 +9,13 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leaders of shards. */
@@ -65,13 +67,7 @@ public final class ShardClient {
     byte[] bytes = RecordCodec.encodeSharing(entry);
     CompletableFuture<ShardReply> appended =
         bytes.length > MAX_CONTROL_BYTES
-            ? appendLarge(
-                new ShardProtocol.Append(
-                    shardId,
-                    ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
-                    hasInserts,
-                    bytes),
-                cancellation)
+            ? appendLarge(shardId, hasInserts, bytes.length, () -> bytes, cancellation)
             : leaders.callQueued(
                 shardId,
                 TIMEOUT,
@@ -80,16 +76,56 @@ public final class ShardClient {
                         ShardProtocol.APPEND,
                         new ShardProtocol.Append(shardId, 0, hasInserts, bytes),
                         REPLY_TIMEOUT));
-    return appended.thenApply(
-        reply ->
-            switch (reply) {
-              case ShardReply.Applied applied -> applied;
-              case ShardReply.Incomplete _ -> throw ShardState.createLossFailure(shardId);
-            });
+    return appended.thenApply(reply -> requireApplied(shardId, reply));
+  }
+
+  /**
+   * Logs a chunk of the greatest size. It is created only once it may be sent, so that the many
+   * chunks that wait take no memory.
+   */
+  public CompletableFuture<ShardReply.Applied> appendChunk(
+      int shardId, Supplier<ShardCommand> chunk, CompletableFuture<?> cancellation) {
+    Supplier<byte[]> entry =
+        () -> RecordCodec.encode(new ShardEntry(Resolution.NONE, List.of(), List.of(chunk.get())));
+    return appendLarge(shardId, true, ShardCommand.MAX_CHUNK_BYTES, entry, cancellation)
+        .thenApply(reply -> requireApplied(shardId, reply));
+  }
+
+  private static ShardReply.Applied requireApplied(int shardId, ShardReply reply) {
+    return switch (reply) {
+      case ShardReply.Applied applied -> applied;
+      case ShardReply.Incomplete _ -> throw ShardState.createLossFailure(shardId);
+    };
   }
 
   /** Waits for room on this node and then on the leader, so that overload cannot cause resends. */
   private CompletableFuture<ShardReply> appendLarge(
+      int shardId,
+      boolean hasInserts,
+      int byteCount,
+      Supplier<byte[]> entry,
+      CompletableFuture<?> cancellation) {
+    long ticketId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    CompletableFuture<Void> admission = window.request(ticketId, byteCount);
+    waitingAdmissions.put(ticketId, new Admission(shardId, admission));
+    var _ =
+        cancellation.whenComplete(
+            (_, _) -> {
+              if (!admission.isDone()) {
+                admission.completeExceptionally(createCancellationFailure());
+              }
+            });
+    return admission
+        .whenComplete((_, _) -> waitingAdmissions.remove(ticketId))
+        .thenCompose(
+            _ ->
+                sendLarge(
+                    new ShardProtocol.Append(shardId, ticketId, hasInserts, entry.get()),
+                    cancellation))
+        .whenComplete((_, _) -> window.release(ticketId));
+  }
+
+  private CompletableFuture<ShardReply> sendLarge(
       ShardProtocol.Append request, CompletableFuture<?> cancellation) {
     ShardProtocol.Reserve reservation =
         new ShardProtocol.Reserve(request.shardId(), request.ticketId(), request.entry().length);
@@ -101,24 +137,9 @@ public final class ShardClient {
                     .send(ShardProtocol.RESERVE, reservation, QUEUE_TIMEOUT)
                     .thenCompose(
                         _ -> attempt.send(ShardProtocol.BULK_APPEND, request, QUEUE_TIMEOUT));
-    CompletableFuture<Void> admission = window.request(request.ticketId(), request.entry().length);
-    waitingAdmissions.put(request.ticketId(), new Admission(request.shardId(), admission));
-    var _ =
-        cancellation.whenComplete(
-            (_, _) -> {
-              if (!admission.isDone()) {
-                admission.completeExceptionally(createCancellationFailure());
-              }
-            });
-    return admission
-        .whenComplete((_, _) -> waitingAdmissions.remove(request.ticketId()))
-        .thenCompose(
-            _ ->
-                leaders
-                    .callQueued(request.shardId(), BULK_TIMEOUT, requests)
-                    .whenComplete(
-                        (_, failure) -> rejectWaitingIfUnavailable(request.shardId(), failure)))
-        .whenComplete((_, _) -> window.release(request.ticketId()));
+    return leaders
+        .callQueued(request.shardId(), BULK_TIMEOUT, requests)
+        .whenComplete((_, failure) -> rejectWaitingIfUnavailable(request.shardId(), failure));
   }
 
   /** Each waiting entry of a shard without a leader would hold the window for another timeout. */

@@ -15,6 +15,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.EncodedBatchBuilder;
 import dev.convoy.types.vector.FlatVector;
@@ -40,6 +41,10 @@ final class ExchangeSender {
   // Wide rows are sent before they fill a batch.
   private static final long MAX_PENDING_BYTES = 4 << 20;
   private static final long MEASUREMENT_PERIOD_BYTES = 1 << 20;
+
+  // The stored block, its values, and their copies for the local and the remote streams.
+  private static final int BATCH_COPY_COUNT = 6;
+  private static final long MIN_RESERVED_BATCH_BYTES = 256 << 10;
 
   private final Fragment fragment;
   private final int senderIndex;
@@ -117,7 +122,16 @@ final class ExchangeSender {
     }
   }
 
+  /** Paused senders are not limited in number, because their query has left its admission slot. */
+  private void reserveCopies(Batch batch) {
+    long byteCount = Math.min(batch.getRetainedBytes(), BatchSizes.TARGET_BYTES);
+    if (byteCount >= MIN_RESERVED_BATCH_BYTES) {
+      reservation.resize(BATCH_COPY_COUNT * byteCount);
+    }
+  }
+
   private void broadcastBatch(Batch batch) {
+    reserveCopies(batch);
     encoded.clear();
     for (OutboundStream stream : streams.values()) {
       if (stream.isLocal()) {

@@ -39,7 +39,8 @@ public record RowWriter(StatementContext context) {
 
   private static final long MAX_RETURNING_BYTES = 64 << 20;
   // Every replica holds several copies of a row while it logs or compacts it, and cannot refuse to.
-  private static final long MAX_ROW_BYTES = 64 << 20;
+  private static final long MAX_ROW_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
 
   public StatementResult runWrite(BoundStatement.Write write) {
     QueryResources resources = context.node().resources().openQuery(0);
