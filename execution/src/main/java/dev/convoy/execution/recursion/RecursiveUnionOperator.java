@@ -1,7 +1,10 @@
-package dev.convoy.execution.operator;
+package dev.convoy.execution.recursion;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.execution.operator.MapOperator;
+import dev.convoy.execution.operator.Spool;
 import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.BatchSource;

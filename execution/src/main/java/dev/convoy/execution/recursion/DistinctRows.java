@@ -1,4 +1,4 @@
-package dev.convoy.execution.operator;
+package dev.convoy.execution.recursion;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +7,9 @@ import dev.convoy.execution.aggregate.AggregateOperator;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.hash.HashTables;
 import dev.convoy.execution.join.HashJoinOperator;
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.IdAllocator;
