@@ -14,5 +14,4 @@ Found by independent testers (models), except K23 and K66, which were documented
 
 **Test.** `single_values.slt`, `LongValueTest`. **Cost:** `CREATE TABLE` with a `"char"` column fails; existing columns are `text` and stay so.
 
-**Not changed.** PostgreSQL cuts identifiers to 63 bytes. Released builds have stored longer names of tables, columns and roles, also inside the text of views. Cutting
-them in the lexer would make those unreachable, and a migration would merge names that share 63 bytes. So a long name stays whole, and its cut form is an unknown name.
+What remains of drivers-7 is in [drivers-7_names.md](drivers-7_names.md).
