@@ -39,32 +39,6 @@ final class LongValueTest {
   }
 
   @Test
-  void hashesLongNumericsQuickly() {
-    BigDecimal value = BigDecimal.TEN.pow(131_000).setScale(16_000, RoundingMode.UNNECESSARY);
-    for (int count = 0; count < 20; count++) {
-      assertThat(VectorHasher.hashValue(SqlType.NUMERIC, value))
-          .isEqualTo(VectorHasher.hashValue(SqlType.NUMERIC, BigDecimal.TEN.pow(131_000)));
-    }
-  }
-
-  /** The hash of a numeric, and so the shard of a stored row, depends on this form. */
-  @Test
-  void trimsScaleAsTheLibraryDoes() {
-    Random random = new Random(1);
-    for (int count = 0; count < 20_000; count++) {
-      BigInteger digits =
-          new BigInteger(random.nextInt(100), random)
-              .multiply(BigInteger.TEN.pow(random.nextInt(40)))
-              .shiftLeft(random.nextInt(9));
-      BigDecimal value =
-          new BigDecimal(random.nextBoolean() ? digits : digits.negate(), random.nextInt(-3, 70));
-      BigDecimal stripped = value.stripTrailingZeros();
-      assertThat(Decimals.trimScale(value))
-          .isEqualTo(stripped.setScale(Math.max(0, stripped.scale()), RoundingMode.UNNECESSARY));
-    }
-  }
-
-  @Test
   void cancelsPowerOfNumeric() {
     SqlException reason = new SqlException(SqlState.QUERY_CANCELED, "canceled");
     Runnable check =

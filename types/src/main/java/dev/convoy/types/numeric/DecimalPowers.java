@@ -137,7 +137,7 @@ public final class DecimalPowers {
   /** Sums the Taylor series of {@code value / 2^k} and squares the sum k times. */
   private static BigDecimal computeExp(BigDecimal value, MathContext context) {
     int halvingCount = Math.max(0, Math.getExponent(value.doubleValue()) + 8);
-    // A division with a MathContext strips trailing zeros one by one, so these have a fixed scale.
+    // At a fixed scale, the terms get shorter until they are zero.
     int scale = context.getPrecision();
     BigDecimal reduced =
         value.divide(BigDecimal.TWO.pow(halvingCount), scale, RoundingMode.HALF_UP);

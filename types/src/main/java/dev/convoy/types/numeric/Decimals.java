@@ -116,37 +116,8 @@ public final class Decimals {
     return checkRange(value.setScale(clamped, mode));
   }
 
-  /**
-   * Returns {@code value} at its smallest non-negative scale. {@link BigDecimal#stripTrailingZeros}
-   * divides once for each zero, which takes seconds for a long number.
-   */
+  /** Returns {@code value} at its smallest non-negative scale. */
   public static BigDecimal trimScale(BigDecimal value) {
-    if (value.signum() == 0) {
-      return BigDecimal.ZERO;
-    }
-    if (value.scale() <= 0) {
-      return value.setScale(0, RoundingMode.UNNECESSARY);
-    }
-    if (value.precision() <= SqlType.MAX_LONG_PRECISION) {
-      return trimShortScale(value);
-    }
-    BigInteger digits = value.unscaledValue();
-    int scale = value.scale();
-    for (int step = Integer.highestOneBit(Math.min(scale, digits.getLowestSetBit()));
-        step > 0;
-        step /= 2) {
-      if (step <= scale) {
-        BigInteger[] division = digits.divideAndRemainder(BigInteger.TEN.pow(step));
-        if (division[1].signum() == 0) {
-          digits = division[0];
-          scale -= step;
-        }
-      }
-    }
-    return new BigDecimal(digits, scale);
-  }
-
-  private static BigDecimal trimShortScale(BigDecimal value) {
     BigDecimal stripped = value.stripTrailingZeros();
     return stripped.scale() < 0 ? stripped.setScale(0, RoundingMode.UNNECESSARY) : stripped;
   }
