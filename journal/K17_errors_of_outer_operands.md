@@ -13,5 +13,5 @@ a real error would then appear only after comparing all earlier pairs. An overfl
 
 **Cost.** A statement that has such an operand runs twice after a real data error. An operand that can only overflow counts only after an overflow.
 
-**What remains.** An operand that is compared with the rows of a recursion, of a stored `WITH` query of the same subquery, or of two further levels of
+**What remains.** An operand that is compared with volatile rows, or with the rows of a recursion, of a stored `WITH` query of the same subquery, or of two further levels of
 subqueries, which the test would have to copy; and an error after the first row (see K16).

@@ -21,4 +21,4 @@ which is newer than the deletes that the first two waited for.
 
 **Cost.** An upsert that skips rows now logs a prepare on their shards and a commit. If one of those rows is updated meanwhile, it runs up to three
 times, or fails with 40001 under `REPEATABLE READ`, as in PostgreSQL. An upsert that assigns another key still reports a concurrent insert as 23505 after
-eight retries.
+eight retries, or at once under `REPEATABLE READ`.

@@ -95,6 +95,15 @@ class UpsertTest {
         .containsExactly("2|2|2|text");
   }
 
+  /** Expected to fail: a known issue in README.md, since PostgreSQL raises 40001. */
+  @Test
+  void stillReportsConcurrentInsertAsDuplicateIfKeyIsAssigned() throws SQLException {
+    client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM upsert_tags");
+    other.execute("INSERT INTO upsert_tags VALUES (2, 'other')");
+    client.assertFails(
+        "23505", "INSERT INTO upsert_tags VALUES (2, 'new') ON CONFLICT (id) DO UPDATE SET id = 3");
+  }
+
   @Test
   void reportsDuplicateOfAssignedKey() throws SQLException {
     client.execute("INSERT INTO upsert_tags VALUES (2, 'other')");
