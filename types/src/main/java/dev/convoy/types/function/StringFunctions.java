@@ -429,10 +429,18 @@ final class StringFunctions {
     if (target.isEmpty()) {
       return text;
     }
+    int growth = call.getText(2).length() - target.length();
+    long length = text.length();
+    for (int index = growth > 0 ? findTarget(call, 0) : -1;
+        index >= 0;
+        index = findTarget(call, index + target.length())) {
+      length += growth;
+    }
+    call.reserveResult(length);
     StringBuilder result = new StringBuilder();
     int start = 0;
     for (int end = findTarget(call, 0); end >= 0; end = findTarget(call, start)) {
-      call.reserveResult((long) result.length() + call.getText(2).length() + text.length() - start);
+
       result.append(text, start, end).append(call.getText(2));
       start = end + target.length();
     }
