@@ -138,6 +138,19 @@ final class DamagedTableTest {
   }
 
   @Test
+  void keepsReplayedInsertWhoseCheckedRowsCannotBeFound() throws IOException {
+    corruptColumn(Segment.ROW_ID_ORDINAL);
+    TransactionId transaction = shard.begin();
+    byte[] payload = shard.encode(TABLE, NEW_ROW);
+    assertCorrupt(
+        shard.apply(
+            new ShardCommand.Prepare(
+                transaction, 0, 0, TABLE, new long[0], 0, payload, new long[] {1})));
+    shard.commit(transaction);
+    assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT + 1);
+  }
+
+  @Test
   void failsTableWhoseReplayedDeleteCannotFindItsRow() throws IOException {
     reloadState();
     corruptColumn(Segment.ROW_ID_ORDINAL);

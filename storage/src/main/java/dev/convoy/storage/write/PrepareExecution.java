@@ -96,7 +96,7 @@ final class PrepareExecution {
     if (table.isDamaged()) {
       corruption = StoredTable.createDamageError(prepare.table());
     }
-    CommandResult result = runReadingSegments(() -> checkRows(table), new CommandResult.Conflict());
+    CommandResult result = runReadingSegments(() -> checkRows(table), CommandResult.ACCEPTED);
     if (result instanceof CommandResult.Accepted) {
       result = runReadingSegments(() -> deleteRows(table), new CommandResult.Conflict());
     }
