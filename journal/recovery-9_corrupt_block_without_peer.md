@@ -23,5 +23,5 @@ Marking the table at the first failed check was rejected: one failed insert woul
 only the last 256 such transactions, and not in checkpoints.
 
 **Still open.** If the header of a checkpointed segment is corrupt, a replica without peers does not start, so all tables of its shard are unavailable
-(`DamagedTableTest.startsNoTableIfHeaderOfOneSegmentIsCorrupt`). Marking only that table as damaged would start it, but the next checkpoint would then drop the file for good, also when the error
+(`KnownCorruptionIssueTest`). Marking only that table as damaged would start it, but the next checkpoint would then drop the file for good, also when the error
 only means that a later release wrote it. A fix must keep the file without opening it.

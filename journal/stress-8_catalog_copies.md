@@ -15,4 +15,4 @@ node's replicas, so those share them too. Dropping the view after a `READ COMMIT
 
 **Still open.** A view has its own maps, at about 50 bytes for each entry, which no budget counts. By that estimate, 300 transactions that each saw another version of a catalog
 of 10,000 tables take several hundred megabytes; this was not run. A fix needs ordered persistent maps in `Schema`, or a budget for the views of open transactions.
-`ClusterViewTest.copiesTheMapOfAllTablesAtEachSchemaChange` shows the copy.
+`KnownViewIssueTest` shows the copy.

@@ -105,22 +105,6 @@ final class DamagedTableTest {
     assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT);
   }
 
-  /** A known issue of the README. The restore is expected to fail. */
-  @Test
-  void startsNoTableIfHeaderOfOneSegmentIsCorrupt() throws IOException {
-    shard.write(OTHER, NEW_ROW);
-    Path checkpoint = directory.resolve("checkpoint");
-    shard.writeCheckpoint(checkpoint);
-    Path segment = checkpoint.resolve("0.segment");
-    byte[] bytes = Files.readAllBytes(segment);
-    bytes[bytes.length - 20] ^= 1;
-    Files.write(segment, bytes);
-    assertThatThrownBy(
-            () -> shard.store.restoreCheckpoint(checkpoint),
-            "it passes: remove its known issue from README.md")
-        .hasMessageContaining("its header has a wrong checksum");
-  }
-
   @Test
   void leavesCorruptionToTheRestartIfThereIsPeer() throws IOException {
     shard.hasPeers = true;

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -12,11 +11,10 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ClusterViewTest {
-  private static SchemaChange createTable(long tableId) {
+  static SchemaChange createTable(long tableId) {
     return new SchemaChange.CreateTable(
         new TableDescriptor(
             tableId,
@@ -29,7 +27,7 @@ final class ClusterViewTest {
             List.of()));
   }
 
-  private static ClusterView receiveSchema(ClusterView view, Schema schema) {
+  static ClusterView receiveSchema(ClusterView view, Schema schema) {
     long index = view.index() + 1;
     Schema decoded = RecordCodec.decode(RecordCodec.encode(schema), Schema.class);
     return view.applyUpdate(
@@ -39,24 +37,6 @@ final class ClusterViewTest {
             null,
             new ViewUpdate.CatalogUpdate(index, decoded, Map.of(), Map.of()),
             List.of()));
-  }
-
-  /** A known issue of the README. The last assertion is expected to fail. */
-  @Test
-  void copiesTheMapOfAllTablesAtEachSchemaChange() {
-    Schema first =
-        Schema.EMPTY.applyChanges(
-            LongStream.range(0, 1000).mapToObj(ClusterViewTest::createTable).toList());
-    ClusterView firstView = receiveSchema(ClusterView.EMPTY, first);
-    ClusterView secondView =
-        receiveSchema(
-            firstView, first.applyChanges(List.of(new SchemaChange.SetProperty("key", "value"))));
-    assertThatThrownBy(
-            () ->
-                assertThat(secondView.catalog().schema().tables())
-                    .isSameAs(firstView.catalog().schema().tables()),
-            "it passes: remove its known issue from README.md")
-        .isInstanceOf(AssertionError.class);
   }
 
   /** Each open transaction keeps a view, so views must not each have a copy of the catalog. */
