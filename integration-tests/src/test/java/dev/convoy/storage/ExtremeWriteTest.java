@@ -43,14 +43,14 @@ class ExtremeWriteTest {
               "numeric", "7".repeat(9000), List.of("i * 7e-200", "i * 1e1000 + 1", "i / 3.0", "i")),
           new ColumnKind(
               "date",
-              "'290000-12-31'",
+              "'5874897-12-31'",
               List.of(
-                  "DATE '290000-12-31' + i", "DATE '4713-01-01 BC' + i - 5", "DATE 'infinity'")),
+                  "DATE '5874897-12-31' + i", "DATE '4713-01-01 BC' + i - 5", "DATE 'infinity'")),
           new ColumnKind(
               "timestamptz",
               "'-infinity'",
               List.of(
-                  "TIMESTAMPTZ '290000-12-31 00:00+00' - i * INTERVAL '1 day'",
+                  "TIMESTAMPTZ '294000-12-31 00:00+00' - i * INTERVAL '1 day'",
                   "TIMESTAMPTZ '4713-01-02 00:00+00 BC' + i * INTERVAL '1 second'")),
           new ColumnKind(
               "bigint",
