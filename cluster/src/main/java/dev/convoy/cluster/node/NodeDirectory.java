@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /** A node's data directory. It belongs to one node id and to one process at a time. */
 public final class NodeDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 3;
 
   private final Path directory;
   private final FileChannel lockChannel;
@@ -55,17 +55,20 @@ public final class NodeDirectory implements AutoCloseable {
     Path file = directory.resolve("identity");
     Optional<Identity> found =
         DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, Identity.class));
-    if (found.isEmpty()) {
-      DurableFiles.writeFile(file, RecordCodec.encode(expected));
-    } else if (found.get().formatVersion() != expected.formatVersion()) {
+    if (found.isPresent() && found.get().formatVersion() > expected.formatVersion()) {
       throw new IOException(
           "it has format version "
               + found.get().formatVersion()
-              + ", and this release reads version "
+              + ", and this release reads versions up to "
               + expected.formatVersion());
-    } else if (found.get().nodeId() != expected.nodeId()) {
+    }
+    if (found.isPresent() && found.get().nodeId() != expected.nodeId()) {
       throw new IOException(
           "it belongs to node " + found.get().nodeId() + ", not to node " + expected.nodeId());
+    }
+    // An earlier release then refuses the directory, whose new records it could not read.
+    if (!found.equals(Optional.of(expected))) {
+      DurableFiles.writeFile(file, RecordCodec.encode(expected));
     }
   }
 

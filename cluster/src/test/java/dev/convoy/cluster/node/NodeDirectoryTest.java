@@ -1,0 +1,47 @@
+package dev.convoy.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.cluster.raft.DurableFiles;
+import dev.convoy.transport.ProcessTable;
+import dev.convoy.types.io.RecordCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class NodeDirectoryTest {
+  record Identity(int formatVersion, int nodeId) {}
+
+  @TempDir Path directory;
+
+  /** Earlier releases accept only the version 1. */
+  @Test
+  void raisesTheFormatVersionOfAnEarlierRelease() throws IOException {
+    writeIdentity(new Identity(1, 7));
+    assertThatThrownBy(() -> openDirectory(8)).hasMessageContaining("node 7");
+    assertThat(readIdentity()).isEqualTo(new Identity(1, 7));
+    openDirectory(7).close();
+    assertThat(readIdentity()).isEqualTo(new Identity(3, 7));
+  }
+
+  @Test
+  void refusesALaterFormatVersion() throws IOException {
+    writeIdentity(new Identity(4, 7));
+    assertThatThrownBy(() -> openDirectory(7)).hasMessageContaining("format version 4");
+  }
+
+  private NodeDirectory openDirectory(int nodeId) throws IOException {
+    return new NodeDirectory(directory, nodeId, () -> ProcessTable.EMPTY);
+  }
+
+  private void writeIdentity(Identity identity) throws IOException {
+    DurableFiles.writeFile(directory.resolve("identity"), RecordCodec.encode(identity));
+  }
+
+  private Identity readIdentity() throws IOException {
+    return RecordCodec.decode(
+        DurableFiles.readFile(directory.resolve("identity")).orElseThrow(), Identity.class);
+  }
+}
