@@ -1,4 +1,4 @@
-# access-5, access-7: a repeated time literal breaks a view, and with it a restore
+# access-5, access-7, templates-1: a repeated time literal breaks a view, and with it a restore
 
 Found by an independent tester (a model).
 
@@ -8,9 +8,12 @@ Found by an independent tester (a model).
 **Cause.** Literals are made absolute while they are bound. The second expression is matched by its syntax and never bound, so only one copy was
 rewritten.
 
-**Fix.** Tokens with the text of a rewritten literal that were not bound get the same value. If the bound copies have different types, the right one
-is unknown, and the definition gets 0A000. A view that is already half rewritten must be created again.
+**Fix.** Wherever the binder matches an expression by syntax, it pairs the literals of the two, and the copy gets the value of its original. A view that is
+already half rewritten must be created again.
 
-**Test.** `StatementOutcomeTest.keepsATimeLiteralThatIsRepeated`, and the tester's reproduction, which failed before.
+The first fix matched literals by their text, and refused a text that had two types. A second tester showed that this refuses ordinary views, and
+with them the restore of a backup (templates-1).
 
-**Cost.** One more pass of the tokenizer, for text with such a literal.
+**Test.** `StatementOutcomeTest.keepsATimeLiteralThatIsRepeated`, and the testers' reproductions, which failed before.
+
+**Cost.** None.

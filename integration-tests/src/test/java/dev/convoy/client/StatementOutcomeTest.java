@@ -225,6 +225,9 @@ class StatementOutcomeTest extends WireProtocolFixture {
       strings = {
         "SELECT %1$s FROM outcomes GROUP BY %1$s",
         "SELECT DISTINCT %1$s FROM outcomes ORDER BY %1$s",
+        "SELECT %1$s FROM outcomes WHERE day > '1970-01-01 01:00' GROUP BY %1$s",
+        "SELECT bool_and((SELECT %1$s)) FROM outcomes GROUP BY (SELECT %1$s) HAVING (SELECT %1$s)",
+        "SELECT (array_agg(DISTINCT %1$s ORDER BY %1$s))[1] FROM outcomes",
         "SELECT DISTINCT ON (%1$s) %1$s FROM outcomes ORDER BY %1$s"
       })
   void keepsATimeLiteralThatIsRepeated(String template) throws SQLException {

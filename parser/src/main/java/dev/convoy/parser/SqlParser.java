@@ -84,16 +84,6 @@ public final class SqlParser {
         : tokens.get(index).getStartIndex() + 1;
   }
 
-  /** Returns the code point offsets of the tokens of one statement or expression, by their text. */
-  public static Map<String, List<Integer>> groupTokenOffsets(String sql) {
-    return new StatementTokenizer(sql)
-        .readStatement().stream()
-            .collect(
-                Collectors.groupingBy(
-                    CommonToken::getText,
-                    Collectors.mapping(CommonToken::getStartIndex, Collectors.toList())));
-  }
-
   /** Parses text that holds exactly one query, such as the definition of a view. */
   public static Query parseQuery(String sql) {
     List<ParsedStatement> statements = parseStatements(sql);

@@ -258,6 +258,9 @@ final class CallBinder {
    */
   private Ordering bindOrdering(SortItem item, Term.FunctionCall call, List<Expression> arguments) {
     int argumentIndex = call.isWithinGroup() ? -1 : call.arguments().indexOf(item.term());
+    if (argumentIndex >= 0) {
+      context.timeLiterals.recordRepetition(call.arguments().get(argumentIndex), item.term());
+    }
     return new Ordering(
         context.resolveUnknown(
             argumentIndex < 0 ? expressions.bindTerm(item.term()) : arguments.get(argumentIndex)),

@@ -53,7 +53,7 @@ final class Grouping {
    * Keys with subqueries or set-returning calls, which bind to new columns each time and so are
    * recognized by their syntax.
    */
-  private final Map<Term, Column> keysBySyntax = new HashMap<>();
+  private final Map<Term, Map.Entry<Term, Column>> keysBySyntax = new HashMap<>();
 
   /**
    * The columns of JOIN USING that are a cast or a COALESCE of the joined columns, by their values.
@@ -128,7 +128,7 @@ final class Grouping {
         keyExpressions.put(key, value);
       }
       if (term != null) {
-        keysBySyntax.put(term, key);
+        keysBySyntax.put(term, Map.entry(term, key));
       }
     }
     keys.add(key);
@@ -136,7 +136,12 @@ final class Grouping {
   }
 
   @Nullable Column findKeyBySyntax(Term term) {
-    return keysBySyntax.isEmpty() ? null : keysBySyntax.get(term);
+    Map.Entry<Term, Column> match = keysBySyntax.isEmpty() ? null : keysBySyntax.get(term);
+    if (match == null) {
+      return null;
+    }
+    context.timeLiterals.recordRepetition(match.getKey(), term);
+    return match.getValue();
   }
 
   /**

@@ -112,6 +112,7 @@ final class SelectList {
     int index = isInputColumn ? -1 : findItem("GROUP BY", term);
     if (index < 0) {
       index = findRepeatedItem(term);
+      recordRepetition(index, term);
     }
     if (index < 0) {
       return addKey(
@@ -147,6 +148,13 @@ final class SelectList {
         .orElse(-1);
   }
 
+  private void recordRepetition(int index, Term term) {
+    Term original = index < 0 ? null : terms.get(index);
+    if (original != null) {
+      scope.context().timeLiterals.recordRepetition(original, term);
+    }
+  }
+
   /** Returns the column of this block's FROM clause that {@code term} names, or null. */
   private @Nullable Column findOwnColumn(@Nullable Term term) {
     if (!(term instanceof Term.Name(List<String> parts))) {
@@ -175,6 +183,7 @@ final class SelectList {
     int index = findItem(clause, term);
     if (index < 0) {
       index = terms.indexOf(term);
+      recordRepetition(index, term);
     }
     if (index < 0) {
       Expression value = new ExpressionBinder(scope).bindTerm(term);

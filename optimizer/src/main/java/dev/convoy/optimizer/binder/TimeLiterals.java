@@ -1,5 +1,11 @@
 package dev.convoy.optimizer.binder;
 
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import java.lang.reflect.RecordComponent;
+import java.util.stream.Stream;
+import java.util.Arrays;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.SqlParser;
@@ -37,7 +43,10 @@ final class TimeLiterals {
           new EvaluationContext(
               "Asia/Kathmandu", Interval.MICROSECONDS_PER_DAY, Interval.MICROSECONDS_PER_DAY));
 
+  private record Repetition(Term.StringLiteral original, Term.StringLiteral copy) {}
+
   private final EvaluationContext evaluation;
+  private final List<Repetition> repetitions = new ArrayList<>();
   private final IdentityHashMap<Constant, Term.StringLiteral> sources = new IdentityHashMap<>();
   private final NavigableMap<Term.StringLiteral, String> replacements =
       new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
@@ -54,8 +63,11 @@ final class TimeLiterals {
     isRecording = true;
     binding.run();
     isRecording = false;
-    if (!replacements.isEmpty()) {
-      addRepeatedLiterals(sql);
+    for (Repetition repetition : repetitions) {
+      String value = replacements.get(repetition.original());
+      if (value != null && repetition.copy().start() < repetition.copy().end()) {
+        replacements.putIfAbsent(repetition.copy(), value);
+      }
     }
     StringBuilder text = new StringBuilder(sql);
     replacements
@@ -67,39 +79,39 @@ final class TimeLiterals {
                     sql.offsetByCodePoints(0, literal.end()),
                     "'" + value + "'"));
     replacements.clear();
-    sources.clear();
+    repetitions.clear();
     return text.toString();
   }
 
   /**
-   * An expression that repeats another, as in GROUP BY, is matched by its syntax and not bound. Its
-   * literals get the values of their bound copies, so that the two still match.
+   * Records that {@code copy} is not bound, because it has the syntax of {@code original}, as in
+   * GROUP BY. Their literals must get equal values, so that the two still match.
    */
-  private void addRepeatedLiterals(String sql) {
-    Map<String, List<Integer>> offsetsByText = SqlParser.groupTokenOffsets(sql);
-    Set<Integer> boundOffsets =
-        sources.values().stream().map(Term.StringLiteral::start).collect(Collectors.toSet());
-    for (Term.StringLiteral literal : List.copyOf(replacements.keySet())) {
-      String value = replacements.get(literal);
-      String text =
-          sql.substring(
-              sql.offsetByCodePoints(0, literal.start()), sql.offsetByCodePoints(0, literal.end()));
-      Map<Boolean, List<Term.StringLiteral>> copiesByBinding =
-          Objects.requireNonNullElse(offsetsByText.remove(text), List.<Integer>of()).stream()
-              .map(
-                  offset ->
-                      new Term.StringLiteral(
-                          literal.value(), offset, offset + literal.end() - literal.start()))
-              .collect(Collectors.partitioningBy(copy -> boundOffsets.contains(copy.start())));
-      for (Term.StringLiteral copy : requireNonNull(copiesByBinding.get(false))) {
-        if (!requireNonNull(copiesByBinding.get(true)).stream()
-            .allMatch(bound -> Objects.equals(value, replacements.get(bound)))) {
-          throw SqlException.createUnsupported(
-              "storing the literal %s with several types and in a repeated expression"
-                  .formatted(text));
-        }
-        replacements.put(copy, value);
-      }
+  void recordRepetition(Term original, Term copy) {
+    if (isRecording) {
+      Iterator<Term.StringLiteral> copies = streamLiterals(copy).iterator();
+      streamLiterals(original)
+          .forEachOrdered(literal -> repetitions.add(new Repetition(literal, copies.next())));
+    }
+  }
+
+  /** Returns the literals of a syntax tree, which consists of records and lists. */
+  private static Stream<Term.StringLiteral> streamLiterals(@Nullable Object node) {
+    return switch (node) {
+      case Term.StringLiteral literal -> Stream.of(literal);
+      case List<?> items -> items.stream().flatMap(TimeLiterals::streamLiterals);
+      case Record record ->
+          Arrays.stream(record.getClass().getRecordComponents())
+              .flatMap(component -> streamLiterals(readComponent(record, component)));
+      case null, default -> Stream.empty();
+    };
+  }
+
+  private static @Nullable Object readComponent(Record record, RecordComponent component) {
+    try {
+      return component.getAccessor().invoke(record);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("cannot read " + component, failure);
     }
   }
 

@@ -35,8 +35,13 @@ public final class DiskSpace {
     return usableBytes.getAsLong() - mergeBytes - getReserveBytes() / 4;
   }
 
+  /**
+   * A logged merge may also take half of the free space, however little that is, because the jobs
+   * that free more wait behind it.
+   */
   public synchronized boolean tryStartMerge(long outputBytes) {
-    if (outputBytes > 0 && outputBytes > measureMergeLimitBytes()) {
+    long halfFreeBytes = (usableBytes.getAsLong() - mergeBytes) / 2;
+    if (outputBytes > 0 && outputBytes > Math.max(measureMergeLimitBytes(), halfFreeBytes)) {
       return false;
     }
     mergeBytes += outputBytes;

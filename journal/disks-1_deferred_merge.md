@@ -1,0 +1,15 @@
+# disks-1: a follower on a nearly full disk defers a small merge for good
+
+Found by an independent tester (a model).
+
+**Symptom.** With 55 MiB free, a follower deferred a merge of a few kilobytes. Its flushes waited behind that job, and the disk filled. The fix of
+tools-3 had caused this; it was never released.
+
+**Cause.** Below a quarter of the reserve the limit for merges was negative, and jobs run in log order.
+
+**Fix.** A logged merge may also take half of the free space. Skipping it is no option, because later jobs name its output. A larger merge still waits
+until space is freed.
+
+**Test.** `DiskSpaceTest`, and the tester's reproduction on a loop volume.
+
+**Cost.** None.
