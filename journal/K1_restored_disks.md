@@ -23,4 +23,4 @@ directory is ignored. Dropping the rule for a stopped majority was the alternati
 `RecoveryScenarioTest.servesAfterRestartsWhileANodeIsDead` now requires the wait, and then the same rows after `confirm-disks`.
 
 **Cost.** After a crash of all nodes, five all-role members with one dead wait for it or for `confirm-disks`; they used to serve after 12 s. So does the
-first start after an upgrade, a move or a `chown` of the directories while a member is down. A start of a replica takes two more syncs.
+first start after an upgrade, a move or a `chown` of the directories while a member is down (replicas-3). A start of a replica takes two more syncs.

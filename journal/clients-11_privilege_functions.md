@@ -10,4 +10,4 @@ Id: clients-11. Found by an independent tester (a model).
 **Fix.** They resolve the role and the object, validate the list of privileges, and match whole entries. Only owners and superusers have the grant option.
 
 **Test.** `PrivilegeFunctionTest` compares 58 calls with PostgreSQL. **Cost.** Misspelled arguments now fail. The calls for 100 roles and 400 tables take 0.19 s instead of 0.14 s (the third run of each).
-The first version tested membership in a nested subquery instead of a join, and an independent tester (a model) saw those calls exceed 10 s.
+The first version tested membership in a nested subquery instead of a join, and an independent tester (a model) saw those calls exceed 10 s (access-6).

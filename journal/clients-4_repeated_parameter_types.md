@@ -21,3 +21,6 @@ Another independent tester (a model) showed that `OVER (PARTITION BY due_on <= $
 windows with the select list, whereas PostgreSQL reads them last. So two references were put into every pair of positions of 33 statement templates, and the 193 inferred
 types were compared with PostgreSQL 15. Windows, an aggregate's `FILTER`, the subquery of `IN` or of a row comparison, `CASE` results, `MERGE` actions and a comparison with
 `text` differed. All now follow PostgreSQL's order, and are in `RepeatedParameterTest`. A reference in a named window that no call uses is still ignored.
+
+**drivers-2,** by another independent tester (a model), had the same cause in another form: the first reference of a parameter was bound differently from later ones, so a
+`GROUP BY` expression did not match its copies (42803). The same change fixed it.

@@ -16,4 +16,5 @@ Three nodes with 8 cores and 12 GB each held 45 days of 200,000 shipments, witho
 The host was busy, most of all during the first pair, in which five queries of 1ab9eb4e failed. The differences between the builds are within the range
 of the old one, so these runs show no cost, and could not show one below about 20%. Each run had 27 or 28 answers and about 4,200 inserts checked; none was wrong.
 
-Availability has one known cost: [five members wait](K1_restored_disks.md) for a dead one after a crash of all nodes. It was not measured under faults.
+Availability has one known cost: [five members wait](K1_restored_disks.md) for a dead one after a crash of all nodes. The benchmark has not run under faults.
+The history check on 947e30ea had no violation in 55 faults on five nodes (seeds 270108 and 270109).

@@ -13,3 +13,6 @@ until space is freed.
 **Test.** `DiskSpaceTest`, and the tester's reproduction on a loop volume.
 
 **Cost.** None.
+
+**What remains.** `DELETE` frees the space again, but the garbage between two merges can still exceed 55 MiB, because the leader plans for its own disk. On a busy
+machine the disk filled in one of two runs with the fix, in neither of two runs without any deferral, and in one run of 1ab9eb4e. No test shows this remainder.

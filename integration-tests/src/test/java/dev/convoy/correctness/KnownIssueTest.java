@@ -86,6 +86,20 @@ final class KnownIssueTest {
     }
   }
 
+  /** templates-5. PostgreSQL commits both. */
+  @Test
+  void failsDefaultPrivilegesBesideANewRelation() throws SQLException {
+    try (SqlClient administrator = new SqlClient(cluster.connect(1))) {
+      administrator.execute("CREATE USER loader; GRANT CREATE ON SCHEMA public TO loader");
+      administrator.execute(
+          "BEGIN; ALTER DEFAULT PRIVILEGES FOR ROLE loader GRANT SELECT ON TABLES TO PUBLIC");
+      try (SqlClient loader = cluster.connectAs(2, "loader")) {
+        loader.execute("CREATE VIEW loaded AS SELECT 1");
+      }
+      administrator.assertFails("40001", "COMMIT");
+    }
+  }
+
   /** K69. PostgreSQL stops at the first statement. */
   @Test
   void reportsADuplicateKeyForTheLastStatementOfABatch() throws SQLException {

@@ -1,32 +1,24 @@
 package dev.convoy.optimizer.binder;
 
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import java.lang.reflect.RecordComponent;
-import java.util.stream.Stream;
-import java.util.Arrays;
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
-
-import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.Interval;
-import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes the date and time literals of SQL that is stored as text: a view or a column default. A
