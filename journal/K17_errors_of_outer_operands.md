@@ -9,6 +9,9 @@ the condition of a join with a lateral subquery overflowed on a row that the sub
 outer rows for which it fails with `EXISTS` on the subquery's other conditions; a match raises the error. Making the comparison a residual would be simpler, but
 a real error would then appear only after comparing all earlier pairs. An overflowing conjunct of a join with correlated rows does become a residual.
 
+The first version raised the error in a filter of its own. On one shard, a semi join removed the row with the NULL operand before that filter ran, so the
+error was lost. The operand is now a column that depends on the check.
+
 **Test.** `rewrite_semantics.slt`, and the failing operands of `RewriteGenerator`.
 
 **Cost.** A statement that has such an operand runs twice after a real data error. An operand that can only overflow counts only after an overflow.

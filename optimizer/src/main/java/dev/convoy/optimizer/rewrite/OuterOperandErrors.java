@@ -18,7 +18,6 @@ import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import dev.convoy.types.SqlType;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,17 +29,22 @@ import java.util.function.Predicate;
  * key, and the outer rows for which it fails are tested with EXISTS beforehand.
  */
 final class OuterOperandErrors {
-  /** An operand, and the rows that are compared with it. */
-  private record Comparand(Expression operand, PlanNode rows) {}
-
   private final RewriteContext context;
   private final Set<Column> outerColumns;
   private final Predicate<Expression> isSuspect;
   private final Set<Integer> innerSpoolIds = new HashSet<>();
-  private final List<Comparand> comparands = new ArrayList<>();
+  private final Expression guard;
+
+  /** The outer rows, with a column for each operand that has been replaced. */
+  private PlanNode left;
 
   private OuterOperandErrors(
-      RewriteContext context, Set<Column> outerColumns, Predicate<Expression> isSuspect) {
+      RewriteContext context,
+      Apply apply,
+      Set<Column> outerColumns,
+      Predicate<Expression> isSuspect) {
+    left = apply.left();
+    guard = apply.guard();
     this.isSuspect = isSuspect;
     this.context = context;
     this.outerColumns = outerColumns;
@@ -54,17 +58,14 @@ final class OuterOperandErrors {
     }
     Set<Column> outerColumns = new HashSet<>(context.properties.getFreeColumns(apply));
     outerColumns.addAll(apply.left().getOutputColumns());
-    OuterOperandErrors errors = new OuterOperandErrors(context, outerColumns, isSuspect);
+    OuterOperandErrors errors = new OuterOperandErrors(context, apply, outerColumns, isSuspect);
     PlanNode right = errors.catchErrors(apply.right());
     Mark mark = apply.mark();
     if (mark != null && errors.canCopy(right)) {
       mark = new Mark(mark.output(), errors.catchErrors(mark.test(), right));
     }
-    PlanNode left = apply.left();
-    for (Comparand comparand : errors.comparands) {
-      left = errors.raiseIfReached(left, comparand, apply.guard());
-    }
-    return errors.comparands.isEmpty()
+    PlanNode left = errors.left;
+    return left.getOutputColumns().equals(apply.left().getOutputColumns())
         ? node
         : Plans.selectColumns(
             new Apply(apply.kind(), left, right, apply.condition(), mark, apply.guard()),
@@ -145,28 +146,30 @@ final class OuterOperandErrors {
     if (columns.isEmpty() || !outerColumns.containsAll(columns) || !isSuspect.test(operand)) {
       return operand;
     }
-    comparands.add(new Comparand(operand, rows));
-    return DeferredErrors.createTry(operand);
-  }
-
-  private PlanNode raiseIfReached(PlanNode left, Comparand comparand, Expression guard) {
     Projection checked = context.createProjection(left);
     Column error =
         checked.addColumn(
-            "error",
-            Predicates.createGuarded(guard, DeferredErrors.createErrorOf(comparand.operand())));
+            "error", Predicates.createGuarded(guard, DeferredErrors.createErrorOf(operand)));
     Column isReached = context.ids.createColumn("reached", SqlType.BOOLEAN);
-    return new Filter(
-        new Apply(
-            JoinKind.MARK,
-            checked.build(),
-            PlanCopier.copy(comparand.rows(), context.ids).plan(),
-            Constant.TRUE,
-            new Mark(isReached, Constant.TRUE),
-            Predicates.createIsNotNull(error)),
+    Projection computed =
+        context.createProjection(
+            new Apply(
+                JoinKind.MARK,
+                checked.build(),
+                PlanCopier.copy(rows, context.ids).plan(),
+                Constant.TRUE,
+                new Mark(isReached, Constant.TRUE),
+                Predicates.createIsNotNull(error)));
+    // The value depends on the check, so that no join can remove the row before it is checked.
+    Expression check =
         new Coalesce(
             List.of(
                 DeferredErrors.createRaise(Predicates.createGuarded(isReached, error)),
-                Constant.TRUE)));
+                Constant.TRUE));
+    Column value =
+        computed.addColumn(
+            "operand", Predicates.createGuarded(check, DeferredErrors.createTry(operand)));
+    left = computed.build();
+    return value;
   }
 }
