@@ -12,6 +12,8 @@ until space is freed.
 
 **Test.** `DiskSpaceTest`, and the tester's reproduction on a loop volume.
 
+`FullDiskTest` required the faulty deferral at 64 MiB. It now requires a deferral if the merge would take all free space, and a merge at 55 MiB.
+
 **Cost.** None.
 
 **What remains.** `DELETE` frees the space again, but the garbage between two merges can still exceed 55 MiB, because the leader plans for its own disk. On a busy

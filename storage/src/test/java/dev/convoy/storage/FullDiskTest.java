@@ -65,10 +65,10 @@ final class FullDiskTest {
   @Test
   void defersLoggedMergeUntilThereIsSpace() {
     assertThat(shard.logCompaction()).isTrue();
-    shard.usableDiskBytes = 64 << 20;
+    shard.usableDiskBytes = shard.store.getStoredBytes();
     shard.runBackgroundTasks();
     assertThat(shard.store.getDeletedBytes()).isZero();
-    shard.usableDiskBytes = 100 << 20;
+    shard.usableDiskBytes = 55 << 20;
     shard.store.scheduleCompaction();
     shard.runBackgroundTasks();
     assertThat(shard.store.getDeletedBytes()).isPositive();
