@@ -121,6 +121,21 @@ final class DamagedTableTest {
     assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT + 1);
   }
 
+  /** Before the corruption, the first insert failed with a duplicate key, and locked nothing. */
+  @Test
+  void keepsCommittedInsertBesideReplayedDuplicateKey() throws IOException {
+    corruptColumn(0);
+    List<Object> newRow = createRow(5000L, 0L);
+    TransactionId rejected = shard.begin();
+    assertCorrupt(shard.prepare(rejected, TABLE, List.of(createRow(0L, 0L), newRow)));
+    TransactionId committed = shard.begin();
+    shard.prepare(committed, TABLE, List.of(newRow));
+    shard.abort(rejected);
+    shard.commit(committed);
+
+    assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT + 1);
+  }
+
   @Test
   void keepsReplayedInsertWhoseCheckedRowsCannotBeFound() throws IOException {
     corruptColumn(Segment.ROW_ID_ORDINAL);

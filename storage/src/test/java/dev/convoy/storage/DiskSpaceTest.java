@@ -16,4 +16,12 @@ final class DiskSpaceTest {
     space.finishMerge(16 << 20);
     assertThat(space.tryStartMerge(16 << 20)).isTrue();
   }
+
+  @Test
+  void leavesAQuarterOfTheReserveAfterALargeMerge() {
+    DiskSpace space = new DiskSpace(() -> 200 << 20, () -> 1L << 40);
+
+    assertThat(space.tryStartMerge(137 << 20)).isFalse();
+    assertThat(space.tryStartMerge(136 << 20)).isTrue();
+  }
 }

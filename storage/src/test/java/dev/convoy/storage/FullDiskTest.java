@@ -15,7 +15,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compaction leaves a part of the disk's reserve of 256 MiB to the logs, and still frees space. */
+/**
+ * Within the disk's reserve of 256 MiB, a leader plans only the merges that free space. A logged
+ * merge waits if it would take over half of the free space and leave under 64 MiB.
+ */
 final class FullDiskTest {
   private static final TableDescriptor TABLE = createTable(List.of(), List.of(), SqlType.BIGINT);
   private static final int SEGMENT_ROW_COUNT = 600;

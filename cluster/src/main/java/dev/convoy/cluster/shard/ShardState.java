@@ -115,6 +115,10 @@ public final class ShardState implements ReplicatedState {
    * Returns false, and changes nothing, if the entry names a commit that this shard cannot have.
    */
   private boolean resolve(ShardEntry entry) {
+    if (entry.isLossAccepted()) {
+      store.forgetRejections();
+    }
+
     // A resolved transaction is pending again after a delayed duplicate of its prepare. It must
     // not commit twice.
     Resolution resolution = entry.resolution().removeThrough(store.getResolvedVersion());
@@ -122,6 +126,7 @@ public final class ShardState implements ReplicatedState {
     List<Outcome> outcomes = new ArrayList<>();
     if (!resolution.outcomes().isEmpty() || !entry.finishedTransactions().isEmpty()) {
       Set<TransactionId> pending = new HashSet<>(store.getPendingTransactions());
+      pending.addAll(store.getContestedTransactions());
       resolution.outcomes().stream()
           .filter(outcome -> pending.remove(outcome.transaction()))
           .forEach(outcomes::add);
@@ -129,9 +134,6 @@ public final class ShardState implements ReplicatedState {
       entry.finishedTransactions().stream()
           .filter(pending::remove)
           .forEach(transaction -> outcomes.add(new Outcome(transaction, Outcome.ABORTED)));
-    }
-    if (entry.isLossAccepted()) {
-      store.forgetRejections();
     }
     if (isComplete || entry.isLossAccepted()) {
       store.apply(new ShardCommand.Resolve(outcomes, resolution.version(), entry.horizon()));

@@ -21,6 +21,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +105,28 @@ final class ShardStateTest {
     prepare();
     apply(COMMITTED, List.of(TRANSACTION));
     assertThat(countRows(new Resolution(1, 1, List.of()))).isOne();
+  }
+
+  /** A released build blocked both deletes, and accepted the retry of the second. */
+  @Test
+  void commitsDeleteThatOnlyTheReplayBlocks() {
+    Batch rows = new Batch(600, FlatVector.of(SqlType.BIGINT, Collections.nCopies(600, 7L)));
+    ShardCommand insert =
+        new ShardCommand.Prepare(
+            TRANSACTION, 1, 1, TABLE, new long[0], 0, PayloadEncoder.encodeRows(TABLE, rows, 1));
+    TransactionId winner = new TransactionId(1, 3);
+    apply(Resolution.NONE, List.of(), insert);
+    apply(
+        COMMITTED, List.of(), insert, createDelete(new TransactionId(1, 2)), createDelete(winner));
+    apply(COMMITTED, List.of(TRANSACTION), createDelete(winner));
+
+    assertThat(apply(new Resolution(1, 2, List.of(new Outcome(winner, 2))), List.of()))
+        .isInstanceOf(ShardReply.Applied.class);
+    assertThat(countRows(new Resolution(2, 2, List.of()))).isEqualTo(599);
+  }
+
+  private static ShardCommand createDelete(TransactionId transaction) {
+    return new ShardCommand.Prepare(transaction, 1, 1, TABLE, new long[] {1}, 0, new byte[0]);
   }
 
   @Test

@@ -137,11 +137,15 @@ public final class Compaction implements AutoCloseable {
   /**
    * Returns the inputs with their current delete marks, in the command's order. All are absent if
    * the table was dropped after the leader planned the job, and a late prepare created it again.
+   * After an upgrade, an id may name another segment than on the leader, even a wider one.
    */
   private List<StoredSegment> findInputs() {
     List<Long> ids = Arrays.stream(job.command().segmentIds()).boxed().toList();
     return table.getSegmentIndex().findByIds(ValueSet.ofValues(job.command().segmentIds())).stream()
         .filter(stored -> stored.stamp().isCommitted())
+        .filter(
+            stored ->
+                job.columnCount() == null || stored.segment().getColumnCount() <= job.columnCount())
         .sorted(Comparator.comparingInt(stored -> ids.indexOf(stored.id())))
         .toList();
   }

@@ -157,6 +157,13 @@ public final class ReplicaStore implements AutoCloseable {
         .toList();
   }
 
+  /** See {@link ReplicaState#getContestedTransactions}. */
+  public Set<TransactionId> getContestedTransactions() {
+    synchronized (commandLock) {
+      return state.getContestedTransactions();
+    }
+  }
+
   /** Sets the heap beyond which committed recent rows are flushed, also those of small tables. */
   public void setRecentByteLimit(long byteCount) {
     recentByteLimit = byteCount;

@@ -75,8 +75,16 @@ final class RowSearch {
     searchedIds = allIds;
   }
 
-  RowLocations getLocations() {
-    return new RowLocations(recentRows.build().toArray(), segmentRows, foundIds.getRowCount());
+  RowLocations getLocations(Predicate<WriteStamp> isForeign) {
+    return new RowLocations(
+        recentRows.build().toArray(),
+        segmentRows,
+        foundIds.getRowCount(),
+        segmentCandidates.stream()
+            .anyMatch(
+                stored ->
+                    isForeign.test(stored.stamp())
+                        && allIds.overlaps(stored.segment().getRowIdRanges())));
   }
 
   private boolean isComplete() {

@@ -71,6 +71,12 @@ final class PrepareExecution {
           prepare.writeNumber(),
           new RejectedWrite(prepare.statementNumber(), prepare.table().tableId(), isStored));
     }
+    if (isStored) {
+      transaction.contestedPrepares.remove(prepare.writeNumber());
+    } else if (!transaction.contestedPrepares.isEmpty()
+        || state.findHolder(result).filter(TransactionState::hasUncertainWrite).isPresent()) {
+      transaction.contestedPrepares.put(prepare.writeNumber(), prepare);
+    }
     if (isStored || corruption != null) {
       state.registerTransaction(prepare.transaction(), transaction);
     } else {
@@ -105,6 +111,7 @@ final class PrepareExecution {
     }
     if (result instanceof CommandResult.Accepted) {
       transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
+      transaction.lastWriteNumbers.put(prepare.table().tableId(), prepare.writeNumber());
       transaction.addHeapBytes(prepare.statementNumber(), payload);
       transaction.markCounts.merge(
           prepare.table().tableId(), (long) prepare.deletedRowIds().length, Long::sum);
@@ -146,6 +153,7 @@ final class PrepareExecution {
         ConflictChecks.checkDeletes(table, rowIds, locations, prepare.transaction());
     if (result instanceof CommandResult.Accepted) {
       table.markDeleted(locations, stamp);
+      transaction.hasDeletedCopiedRow |= locations.mayHavePendingCopy();
     }
     return result;
   }

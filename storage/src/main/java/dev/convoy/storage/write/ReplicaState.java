@@ -1,5 +1,6 @@
 package dev.convoy.storage.write;
 
+import com.google.common.collect.Maps;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.Outcome;
@@ -21,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,6 +30,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +56,7 @@ public final class ReplicaState {
   public final Deque<CompactionJob> compactionJobs = new ArrayDeque<>();
 
   /**
-   * The latest transactions that have only rejected prepares. No command's result depends on them.
+   * The latest transactions that have only rejected prepares. No prepare's result depends on them.
    */
   private final SequencedMap<TransactionId, TransactionState> rejectedTransactions =
       new LinkedHashMap<>();
@@ -118,11 +121,39 @@ public final class ReplicaState {
    * entries.
    */
   public void forgetRejections() {
+    Stream.concat(transactions.values().stream(), rejectedTransactions.values().stream())
+        .forEach(transaction -> transaction.contestedPrepares.clear());
     transactions
         .values()
         .forEach(
             transaction ->
                 transaction.rejectedWrites.values().removeIf(write -> !write.isStored()));
+  }
+
+  /** Returns the transactions that are not pending, but whose contested prepares may commit. */
+  public Set<TransactionId> getContestedTransactions() {
+    return Set.copyOf(
+        Maps.filterValues(rejectedTransactions, state -> !state.contestedPrepares.isEmpty())
+            .keySet());
+  }
+
+  /** Returns the transaction that {@code result} names as the holder of a lock. */
+  Optional<TransactionState> findHolder(CommandResult result) {
+    return result instanceof CommandResult.Blocked(TransactionId holder)
+        ? Optional.ofNullable(transactions.get(holder))
+        : Optional.empty();
+  }
+
+  /** The commit of {@code id} proves that the writes which block its prepares were rejected. */
+  private void applyContestedPrepares(TransactionId id) {
+    for (ShardCommand.Prepare prepare :
+        List.copyOf(findOrCreateTransaction(id).contestedPrepares.values())) {
+      Optional<TransactionState> holder = findHolder(apply(prepare));
+      while (holder.isPresent() && holder.get().revokeLastWrite(prepare.table().tableId())) {
+        removeAbortedWrites(holder.get());
+        holder = findHolder(apply(prepare));
+      }
+    }
   }
 
   private void applyRollback(ShardCommand.Rollback rollback) {
@@ -163,9 +194,14 @@ public final class ReplicaState {
   }
 
   private void applyOutcome(Outcome outcome) {
-    TransactionState transaction = transactions.get(outcome.transaction());
     // A transaction that is pending below the resolved version consists of late duplicates.
     boolean isCommit = outcome.isCommitted() && outcome.version() > resolvedVersion;
+    if (isCommit) {
+      applyContestedPrepares(outcome.transaction());
+    }
+    rejectedTransactions.remove(outcome.transaction());
+
+    TransactionState transaction = transactions.get(outcome.transaction());
     if (transaction == null && isCommit) {
       throw createMissingPrepareError(outcome);
     }

@@ -49,6 +49,18 @@ public final class TransactionState {
   /** By write number. A rollback or a later acceptance removes an entry. */
   public final Map<Integer, RejectedWrite> rejectedWrites = new ConcurrentHashMap<>();
 
+  /**
+   * The rejected prepares, by write number, from the first that an uncertain write has blocked. If
+   * this transaction commits, their original result was an acceptance. Not in checkpoints.
+   */
+  final NavigableMap<Integer, ShardCommand.Prepare> contestedPrepares = new TreeMap<>();
+
+  /** The number of its last stored write, by table id. Not in checkpoints. */
+  final Map<Long, Integer> lastWriteNumbers = new TreeMap<>();
+
+  /** Whether it has deleted a row with a pending copy, which released builds often blocked. */
+  boolean hasDeletedCopiedRow;
+
   /** The commit version, or {@link WriteStamp#PENDING}. */
   public volatile long version = WriteStamp.PENDING;
 
@@ -109,15 +121,45 @@ public final class TransactionState {
         (writeNumber, stamp) -> {
           if (stamp.getStatementNumber() >= rollback.firstStatementNumber()
               && stamp.getStatementNumber() <= rollback.lastStatementNumber()) {
-            stamp.decide(Outcome.ABORTED);
-            TableDescriptor columns = widerTables.remove(writeNumber);
-            if (columns != null) {
-              widerSegmentBytes.addAndGet(-Segment.estimateHeapBytes(columns.columns().size()));
-            }
+            abortWrite(writeNumber, stamp);
           }
         });
     removeChunks(this::isRolledBack);
     rejectedWrites.values().removeIf(write -> isRolledBack(write.statementNumber()));
+    contestedPrepares.values().removeIf(prepare -> isRolledBack(prepare.statementNumber()));
+  }
+
+  /** Returns whether a stored write may be the replay of one whose result was a rejection. */
+  boolean hasUncertainWrite() {
+    return hasDeletedCopiedRow
+        || rejectedWrites.values().stream().anyMatch(RejectedWrite::isStored);
+  }
+
+  /**
+   * Turns its last write to {@code tableId} into a rejected one, and returns false if there is
+   * none. Earlier writes are certain: a gateway sends the next only after an acceptance.
+   */
+  boolean revokeLastWrite(long tableId) {
+    Integer writeNumber = lastWriteNumbers.remove(tableId);
+    if (writeNumber == null) {
+      return false;
+    }
+    WriteStamp stamp = stampsByWriteNumber.get(writeNumber);
+    if (stamp == null || !stamp.isPending()) {
+      return false;
+    }
+    abortWrite(writeNumber, stamp);
+    stampsByWriteNumber.remove(writeNumber);
+    rejectedWrites.put(writeNumber, new RejectedWrite(stamp.getStatementNumber(), tableId, false));
+    return true;
+  }
+
+  private void abortWrite(int writeNumber, WriteStamp stamp) {
+    stamp.decide(Outcome.ABORTED);
+    TableDescriptor columns = widerTables.remove(writeNumber);
+    if (columns != null) {
+      widerSegmentBytes.addAndGet(-Segment.estimateHeapBytes(columns.columns().size()));
+    }
   }
 
   /** Returns the tables that lack a write if this transaction commits. */
