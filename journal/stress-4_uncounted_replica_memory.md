@@ -26,6 +26,8 @@ the heap of all segments was rejected too: a node with a few very large tables c
 
 A refusal also failed the small commands of other transactions that shared the entry, even rollbacks. A gateway now sends each command of a refused entry again by itself.
 
-**Tests.** `WriteMemoryLimitTest`, `RefusedWriteTest`.
+**Tests.** `WriteMemoryLimitTest`, `RefusedWriteTest`. The latter failed once on a fast machine: its 1,500 columns were one instance, which an entry encodes once, so 400 entries
+were too small to trigger a measurement, and all passed within one period of the timer. With the timer disabled it failed again. It now has distinct columns, as every
+SQL table has, passes without the timer, and still fails if a refused entry is not repeated.
 
 **Cost.** A node with a heap of 384 MB and 8 replicas holds about 700 tables of 200 columns with rows. Wide segments take more from the memory of queries than before.

@@ -24,15 +24,19 @@ final class RefusedWriteTest {
   private static final int WRITER_COUNT = 4;
   private static final int COMMIT_COUNT = 100;
 
-  /** Prepares one row for a table that no shard has yet. */
+  /**
+   * Prepares one row for a table that no shard has yet. The columns are distinct, as in SQL: an
+   * entry encodes a repeated instance once, and its size decides when the leader measures the heap.
+   */
   private static void insertIntoNewTable(Transaction transaction, long tableId) {
     TableDescriptor table =
         new TableDescriptor(
             tableId,
             "public",
             "wide",
-            Collections.nCopies(
-                COLUMN_COUNT, new ColumnDescriptor("c", SqlType.BIGINT, true, null)),
+            IntStream.range(0, COLUMN_COUNT)
+                .mapToObj(i -> new ColumnDescriptor("c" + i, SqlType.BIGINT, true, null))
+                .toList(),
             TableDistribution.SHARDED,
             0,
             List.of(),
