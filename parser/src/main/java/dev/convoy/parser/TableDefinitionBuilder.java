@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Builds CREATE TABLE and ALTER TABLE, moving a column's PRIMARY KEY to the table. */
+/** Builds CREATE TABLE and ALTER TABLE. */
 final class TableDefinitionBuilder {
   private static final Set<String> LIKE_OPTIONS =
       Set.of(
@@ -103,20 +103,19 @@ final class TableDefinitionBuilder {
   }
 
   static Statement buildAlterTable(PostgresParser.AlterTableContext context) {
-    List<TableChange> changes = new ArrayList<>();
-    for (PostgresParser.TableChangeContext change : context.tableChange()) {
-      changes.add(buildChange(change));
-      if (change instanceof PostgresParser.AddColumnContext add
-          && isPrimaryKey(add.columnDefinition())) {
-        changes.add(
-            new TableChange.AddPrimaryKey(
-                List.of(Lexemes.getName(add.columnDefinition().identifier()))));
-      }
+    List<TableChange> changes =
+        context.tableChange().stream().map(TableDefinitionBuilder::buildChange).toList();
+    if (changes.size() > 1
+        && changes.stream()
+            .anyMatch(
+                change ->
+                    change instanceof TableChange.RenameTable
+                        || change instanceof TableChange.RenameColumn)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "RENAME must be the only action of an ALTER TABLE statement");
     }
     return new Statement.AlterTable(
-        Lexemes.getQualifiedName(context.qualifiedName()),
-        context.ifExists() != null,
-        List.copyOf(changes));
+        Lexemes.getQualifiedName(context.qualifiedName()), context.ifExists() != null, changes);
   }
 
   private static TableChange buildChange(PostgresParser.TableChangeContext context) {
@@ -124,7 +123,10 @@ final class TableDefinitionBuilder {
       case PostgresParser.AddPrimaryKeyContext add ->
           new TableChange.AddPrimaryKey(Lexemes.getNames(add.primaryKey().identifierList()));
       case PostgresParser.AddColumnContext add ->
-          new TableChange.AddColumn(buildColumn(add.columnDefinition()), add.ifNotExists() != null);
+          new TableChange.AddColumn(
+              buildColumn(add.columnDefinition()),
+              add.ifNotExists() != null,
+              isPrimaryKey(add.columnDefinition()));
       case PostgresParser.DropColumnContext drop ->
           new TableChange.DropColumn(Lexemes.getName(drop.identifier()), drop.ifExists() != null);
       case PostgresParser.RenameTableContext rename ->
@@ -152,6 +154,12 @@ final class TableDefinitionBuilder {
     for (PostgresParser.ColumnConstraintContext constraint : context.columnConstraint()) {
       isNotNull |= constraint.NOT() != null;
       if (constraint.DEFAULT() != null) {
+        if (defaultSql != null) {
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "multiple default values specified for column \"%s\""
+                  .formatted(Lexemes.getName(context.identifier())));
+        }
         defaultSql = Lexemes.getSourceText(constraint.valueExpression());
       } else if (constraint.COLLATE() != null) {
         Lexemes.checkCollation(constraint.qualifiedName());

@@ -16,15 +16,25 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.time.TimeRanges;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Binds ALTER TABLE by applying its changes to a draft of the table's definition. */
 final class AlterTableBinder {
   /** Replicas widen their recent rows in memory by the added columns, dropped ones included. */
   private static final int MAX_ADDED_ROW_BYTES = 4096;
+
+  /** The order in which PostgreSQL runs the actions. Within a pass, it is the written order. */
+  private enum Pass {
+    DROP,
+    ADD_COLUMN,
+    ADD_CONSTRAINT
+  }
 
   private final BindingContext context;
   private final DefinitionBinder definitions;
@@ -59,7 +69,14 @@ final class AlterTableBinder {
   }
 
   BoundStatement bindChanges(List<TableChange> changes) {
-    changes.forEach(this::applyChange);
+    changes.stream()
+        .sorted(Comparator.comparing(AlterTableBinder::getPass))
+        .forEachOrdered(this::applyChange);
+    Set<Integer> droppedOrdinals =
+        IntStream.range(0, table.columns().size())
+            .filter(ordinal -> !sources.contains(scan.columns().get(ordinal)))
+            .boxed()
+            .collect(Collectors.toUnmodifiableSet());
     List<Option> options =
         new ArrayList<>(List.of(new Option("sort_key", getCurrentNames(table.sortKey()))));
     if (table.distribution() == TableDistribution.REPLICATED) {
@@ -86,14 +103,26 @@ final class AlterTableBinder {
               draft.primaryKey(),
               draft.sortKey(),
               history.equals(table.getHistory()) ? table.history() : history),
+          droppedOrdinals,
           null);
     }
     return new BoundStatement.AlterTable(
         table,
         draft,
+        droppedOrdinals,
         Binder.createQuery(
             context,
             new Relation(scan, FromBinder.getColumnNames(draft), List.copyOf(sources), List.of())));
+  }
+
+  private static Pass getPass(TableChange change) {
+    return switch (change) {
+      case TableChange.DropColumn _ -> Pass.DROP;
+      case TableChange.SetDefault set when set.defaultSql() == null -> Pass.DROP;
+      case TableChange.SetNullable set when set.isNullable() -> Pass.DROP;
+      case TableChange.AddColumn _ -> Pass.ADD_COLUMN;
+      default -> Pass.ADD_CONSTRAINT;
+    };
   }
 
   /**
@@ -110,12 +139,18 @@ final class AlterTableBinder {
 
   private void applyChange(TableChange change) {
     switch (change) {
-      case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
+      case TableChange.AddColumn(
+              ColumnDefinition column,
+              boolean ifNotExists,
+              boolean isPrimaryKey) -> {
         if (!ifNotExists || findIndex(column.name()) < 0) {
           addColumn(DefinitionBinder.bindColumn(column));
           TableDescriptor draft = createDraftWithAddedColumns();
           rejectDependentViews(
               "adding a column", view -> storedViews.isAffectedByLastColumn(view, draft));
+          if (isPrimaryKey) {
+            addPrimaryKey(List.of(column.name()));
+          }
         }
       }
       case TableChange.DropColumn(String columnName, boolean ifExists) -> {
@@ -125,16 +160,7 @@ final class AlterTableBinder {
           dropColumn(index);
         }
       }
-      case TableChange.AddPrimaryKey(List<String> columnNames) -> {
-        if (!primaryKey.isEmpty()) {
-          throw new SqlException(
-              SqlState.INVALID_TABLE_DEFINITION,
-              "multiple primary keys for table \"" + name + "\" are not allowed");
-        }
-        primaryKey = columnNames;
-        hasNewPrimaryKey = true;
-        rewritesRows = true;
-      }
+      case TableChange.AddPrimaryKey(List<String> columnNames) -> addPrimaryKey(columnNames);
       case TableChange.RenameTable(String newName) -> {
         rejectDependentViews("renaming the table", _ -> true);
         QualifiedName qualifiedName = new QualifiedName(BindingContext.USER_SCHEMA, newName);
@@ -177,6 +203,17 @@ final class AlterTableBinder {
                 new ColumnDescriptor(columnName, column.type(), isNullable, column.defaultSql()));
       }
     }
+  }
+
+  private void addPrimaryKey(List<String> columnNames) {
+    if (!primaryKey.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + name + "\" are not allowed");
+    }
+    primaryKey = columnNames;
+    hasNewPrimaryKey = true;
+    rewritesRows = true;
   }
 
   private void addColumn(ColumnDescriptor column) {

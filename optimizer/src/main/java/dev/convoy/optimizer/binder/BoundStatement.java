@@ -8,6 +8,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,8 +131,14 @@ public sealed interface BoundStatement
    * ALTER TABLE. If {@code rows} is null, only names, defaults or nullability change and {@code
    * newTable} keeps the id. Otherwise the table is rewritten: {@code rows} reads {@code oldTable}
    * and yields the rows of {@code newTable}.
+   *
+   * @param droppedOrdinals the dropped columns of {@code oldTable}, whose names may be in use again
    */
-  record AlterTable(TableDescriptor oldTable, TableDescriptor newTable, @Nullable BoundQuery rows)
+  record AlterTable(
+      TableDescriptor oldTable,
+      TableDescriptor newTable,
+      Set<Integer> droppedOrdinals,
+      @Nullable BoundQuery rows)
       implements BoundStatement {}
 
   /** A statement that IF EXISTS or IF NOT EXISTS leaves without effect. */

@@ -143,33 +143,25 @@ public final class IndexBinder {
 
   /**
    * Returns {@code index} for {@code table}, which replaces the table that it had. Columns are
-   * matched by name. Returns nothing if one that the index uses is missing.
+   * matched by name.
    */
-  public static Optional<IndexDescriptor> rebindIndex(
-      IndexDescriptor index, TableDescriptor table) {
+  public static IndexDescriptor rebindIndex(IndexDescriptor index, TableDescriptor table) {
     List<String> names = FromBinder.getColumnNames(index.storage());
     int keyCount = index.keyColumnCount();
-    try {
-      IndexDescriptor rebound =
-          describeIndex(
-              table,
-              index.storage().name(),
-              names.subList(0, keyCount),
-              names.subList(keyCount, names.size()),
-              index.predicateSql());
-      boolean keepsKeyType =
-          rebound
-              .storage()
-              .getColumnTypes()
-              .getFirst()
-              .equals(index.storage().getColumnTypes().getFirst());
-      return Optional.of(keepsKeyType ? rebound.withSpreadKeys(index.spreadKeys()) : rebound);
-    } catch (SqlException failure) {
-      if (failure.getState() != SqlState.UNDEFINED_COLUMN) {
-        throw failure;
-      }
-      return Optional.empty();
-    }
+    IndexDescriptor rebound =
+        describeIndex(
+            table,
+            index.storage().name(),
+            names.subList(0, keyCount),
+            names.subList(keyCount, names.size()),
+            index.predicateSql());
+    boolean keepsKeyType =
+        rebound
+            .storage()
+            .getColumnTypes()
+            .getFirst()
+            .equals(index.storage().getColumnTypes().getFirst());
+    return keepsKeyType ? rebound.withSpreadKeys(index.spreadKeys()) : rebound;
   }
 
   BoundStatement bindCreateIndex(Statement.CreateIndex create) {

@@ -5,8 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One action of ALTER TABLE. */
 public sealed interface TableChange {
-  /** ADD COLUMN. */
-  record AddColumn(ColumnDefinition column, boolean ifNotExists) implements TableChange {}
+  /** ADD COLUMN. If the column is skipped, so is its PRIMARY KEY. */
+  record AddColumn(ColumnDefinition column, boolean ifNotExists, boolean isPrimaryKey)
+      implements TableChange {}
 
   /** DROP COLUMN. */
   record DropColumn(String name, boolean ifExists) implements TableChange {}

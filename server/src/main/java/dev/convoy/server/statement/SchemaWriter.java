@@ -8,6 +8,8 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,38 +76,36 @@ public record SchemaWriter(StatementContext context) {
     Transaction transaction = context.transaction();
     new SchemaPreconditions(context)
         .prepareChange(SchemaPreconditions.getPermanentNames(List.of(alter.oldTable())));
+    List<IndexDescriptor> remainingIndexes = dropIndexesOfDroppedColumns(alter);
     BoundQuery rows = alter.rows();
     if (rows == null) {
-      dropIndexesOfDroppedColumns(alter.oldTable(), alter.newTable());
       transaction.alterTable(alter.newTable());
     } else {
       // The snapshot still holds the old table. A concurrent write to it fails one of the two
       // transactions.
       transaction.dropUnchangedTable(alter.oldTable());
       TableDescriptor table = transaction.createTable(alter.newTable());
-      for (IndexDescriptor index : context.getCatalog().getIndexes(alter.oldTable().tableId())) {
-        IndexBinder.rebindIndex(index, table)
-            .ifPresentOrElse(
-                rebound -> transaction.createIndex(table, rebound),
-                () -> reportDroppedIndex(index));
+      for (IndexDescriptor index : remainingIndexes) {
+        var _ = transaction.createIndex(table, IndexBinder.rebindIndex(index, table));
       }
       var _ = new RowWriter(context).insertQuery(table, rows);
     }
     return new StatementResult.Command("ALTER TABLE");
   }
 
-  private void dropIndexesOfDroppedColumns(TableDescriptor oldTable, TableDescriptor newTable) {
-    for (IndexDescriptor index : context.getCatalog().getIndexes(oldTable.tableId())) {
-      if (IndexBinder.listUsedOrdinals(oldTable, index).stream()
-          .anyMatch(ordinal -> newTable.findOrdinal(oldTable, ordinal) < 0)) {
+  /** Returns the other indexes of the table. */
+  private List<IndexDescriptor> dropIndexesOfDroppedColumns(BoundStatement.AlterTable alter) {
+    List<IndexDescriptor> remainingIndexes = new ArrayList<>();
+    for (IndexDescriptor index : context.getCatalog().getIndexes(alter.oldTable().tableId())) {
+      if (Collections.disjoint(
+          IndexBinder.listUsedOrdinals(alter.oldTable(), index), alter.droppedOrdinals())) {
+        remainingIndexes.add(index);
+      } else {
         context.transaction().dropIndex(index);
-        reportDroppedIndex(index);
+        context.sendNotice("drop cascades to index " + index.storage().name());
       }
     }
-  }
-
-  private void reportDroppedIndex(IndexDescriptor index) {
-    context.sendNotice("drop cascades to index " + index.storage().name());
+    return remainingIndexes;
   }
 
   public StatementResult skipStatement(BoundStatement.Skipped skipped) {

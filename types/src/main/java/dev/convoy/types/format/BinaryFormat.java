@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,12 @@ public final class BinaryFormat {
   private static final long EPOCH_DATE = 10_957;
   private static final long EPOCH_TIMESTAMP = EPOCH_DATE * Timestamps.MICROSECONDS_PER_DAY;
   private static final int NUMERIC_NEGATIVE = 0x4000;
+
+  /** The signs of NaN, infinity and negative infinity. */
+  private static final Set<Integer> NUMERIC_SPECIAL_SIGNS = Set.of(0xC000, 0xD000, 0xF000);
+
+  private static final int MAX_NUMERIC_SCALE = 0x3FFF;
+  private static final int MAX_DIMENSION_COUNT = 6;
   private static final int GROUP_DIGITS = 4;
   private static final int GROUP_BASE = 10_000;
 
@@ -160,19 +167,17 @@ public final class BinaryFormat {
   private static BigDecimal readDecimal(ByteBuffer input) {
     int groupCount = Short.toUnsignedInt(input.getShort());
     int weight = input.getShort();
-    int sign = input.getShort();
+    int sign = Short.toUnsignedInt(input.getShort());
     int scale = Short.toUnsignedInt(input.getShort());
-    if (sign != 0 && sign != NUMERIC_NEGATIVE) {
+    if (NUMERIC_SPECIAL_SIGNS.contains(sign)) {
       throw SqlException.createUnsupported("a numeric NaN or infinity");
     }
+    checkField(sign == 0 || sign == NUMERIC_NEGATIVE, "sign", sign, "numeric");
+    checkField(scale <= MAX_NUMERIC_SCALE, "scale", scale, "numeric");
     StringBuilder digits = new StringBuilder("0");
     for (int i = 0; i < groupCount; i++) {
       int group = input.getShort();
-      if (group < 0 || group >= GROUP_BASE) {
-        throw new SqlException(
-            SqlState.INVALID_BINARY_REPRESENTATION,
-            "invalid digit " + group + " in a binary numeric");
-      }
+      checkField(group >= 0 && group < GROUP_BASE, "digit", group, "numeric");
       digits.append(Integer.toString(GROUP_BASE + group), 1, 1 + GROUP_DIGITS);
     }
     BigInteger magnitude = Decimals.parseDigits(digits.toString());
@@ -205,8 +210,15 @@ public final class BinaryFormat {
 
   private static List<@Nullable Object> readArray(SqlType elementType, ByteBuffer input) {
     int dimensionCount = input.getInt();
-    // Skips the NULL flag.
-    input.getInt();
+    checkField(dimensionCount >= 0, "number of dimensions", dimensionCount, "array");
+    if (dimensionCount > MAX_DIMENSION_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "number of array dimensions (%d) exceeds the maximum allowed (%d)"
+              .formatted(dimensionCount, MAX_DIMENSION_COUNT));
+    }
+    int nullFlag = input.getInt();
+    checkField(nullFlag == 0 || nullFlag == 1, "flags", nullFlag, "array");
     int elementOid = input.getInt();
     // The types "char" and name have the binary form of text.
     boolean isTextAlias =
@@ -230,16 +242,21 @@ public final class BinaryFormat {
     if (dimensionCount != 1 || input.getInt() != 1) {
       throw SqlException.createUnsupported("an array with several dimensions or explicit bounds");
     }
-    if (elementCount < 0) {
-      throw new SqlException(
-          SqlState.INVALID_BINARY_REPRESENTATION,
-          "invalid length " + elementCount + " of a binary array");
-    }
+    checkField(elementCount >= 0, "length", elementCount, "array");
     for (int i = 0; i < elementCount; i++) {
       int length = input.getInt();
+      checkField(length >= -1, "element length", length, "array");
       elements.add(length < 0 ? null : parse(elementType, readBytes(input, length)));
     }
     return elements;
+  }
+
+  private static void checkField(boolean isValid, String fieldName, int value, String typeName) {
+    if (!isValid) {
+      throw new SqlException(
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "invalid %s %d in a binary %s".formatted(fieldName, value, typeName));
+    }
   }
 
   private static void writeArray(SqlType elementType, List<?> elements, ByteWriter output) {
