@@ -1,6 +1,21 @@
-# K8: inserts during a table replacement stay in the old table
+# K8: inserts during a table replacement stayed in the old table
 
-Open. Found by an independent reviewer (a model): 72 of 149 rows were missing from a table that `CREATE TABLE AS` and two renames had replaced.
+**Found by** an independent reviewer (a model): 72 of 149 rows were missing from a table that `CREATE TABLE AS` and two renames had replaced.
+With the rename first and a `DROP TABLE` last, which is safe in PostgreSQL, such rows were lost.
 
-The rows are stored, in the renamed old table. PostgreSQL does the same under `READ COMMITTED`, but there `LOCK TABLE` prevents it. Convoy has no table
-locks, and refuses that statement with 0A000. No fix was tried, because it is a new feature. `KnownIssueTest` shows it.
+**Cause.** Schema changes take no locks, and nothing checked at the commit that the copy was current. A write was tied to its table's id alone,
+so it could also commit into the old table after the replacement.
+
+**Fix.** A commit lists its requirements in the appended component `CommitRequest.requiredTables`; older entries lack it, and replay as before.
+
+- No other table has taken the name of a table that it wrote.
+- A table that it read to write another, and that it drops, truncates or replaces, is unchanged since the first such read.
+
+So the second of the two commits fails with 40001. An autocommit write is then run again, on the new table.
+
+**Rejected, without trying.** `LOCK TABLE` would be a new feature. Tracking only copies into the table that takes the name would miss a staging table.
+
+**Test.** `TableReplacementTest`.
+
+**Cost.** Each commit record holds the names of its tables. Beside steady writes, a replacement in one transaction fails until they pause, as a rewriting
+`ALTER TABLE` does. A copy that has committed before the renames is not checked, as in PostgreSQL; the rows that it lacks can be copied after them.

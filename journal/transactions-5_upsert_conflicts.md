@@ -10,8 +10,8 @@ Found by an independent tester (a model).
 **Cause.** The plan dropped skipped rows, so neither a shard nor the constraint saw them. 23505 was retried by a separate, bounded rule.
 
 **Fix.** The plan returns every proposed row with a flag. The ids of the rows that cause a skip travel in the appended component `Prepare.checkedRowIds`:
-the shard answers as for a delete, but marks nothing. Older entries lack the component, and replay as before. A duplicate key is 40001 unless the
-statement assigns another key. A filter checks `NOT NULL` on the proposed rows.
+the shard answers as for a delete, but marks nothing. Older entries lack the component, and replay as before. A duplicate of a proposed key is 40001. If the
+statement assigns another key, its updated rows are inserted after that check, so only their duplicates are 23505. A filter checks `NOT NULL` on the proposed rows.
 
 Two alternatives were rejected without trying them. Deleting the skipped rows and rolling back to a savepoint needs no new format, but two statements that skip
 the same keys could deadlock. Checking on every retry would starve a large `DO NOTHING` beside steady updates; so the third attempt trusts its snapshot,
@@ -20,5 +20,5 @@ which is newer than the deletes that the first two waited for.
 **Test.** `UpsertTest`. The shard's check was lost once, when the code around it moved to `PrepareExecution`; the reproduction showed that.
 
 **Cost.** An upsert that skips rows now logs a prepare on their shards and a commit. If one of those rows is updated meanwhile, it runs up to three
-times, or fails with 40001 under `REPEATABLE READ`, as in PostgreSQL. An upsert that assigns another key still reports a concurrent insert as 23505 after
-eight retries, or at once under `REPEATABLE READ`.
+times, or fails with 40001 under `REPEATABLE READ`, as in PostgreSQL. An upsert that assigns another key takes a second round of
+replication, and spills updated rows beyond 256 KiB.

@@ -52,6 +52,13 @@ public interface Transaction extends AutoCloseable {
    */
   void reinsertRows(TableDescriptor table, Batch rows);
 
+  /**
+   * Records that the current statement reads {@code tableId} to write another table. If this
+   * transaction drops or truncates the source, or gives its name to another table, the commit fails
+   * with 40001 unless its rows are unchanged since the snapshot of the first such statement.
+   */
+  void recordCopy(long tableId);
+
   /** Waits until all writes are prepared. Not needed before {@link #commit}. */
   void flush();
 

@@ -59,21 +59,6 @@ final class KnownIssueTest {
     }
   }
 
-  /** K8. PostgreSQL would offer LOCK TABLE, with which the insert waits for the new table. */
-  @Test
-  void leavesAConcurrentInsertInTheReplacedTable() throws SQLException {
-    try (SqlClient replacer = new SqlClient(cluster.connect(1));
-        SqlClient writer = new SqlClient(cluster.connect(2))) {
-      writer.execute("CREATE TABLE k8_loads (id integer)");
-      replacer.assertFails("0A000", "LOCK TABLE k8_loads");
-      replacer.execute("BEGIN; CREATE TABLE k8_copy AS TABLE k8_loads");
-      writer.execute("INSERT INTO k8_loads VALUES (1)");
-      replacer.execute(
-          "ALTER TABLE k8_loads RENAME TO k8_old; ALTER TABLE k8_copy RENAME TO k8_loads; COMMIT");
-      assertThat(writer.queryRows("TABLE k8_loads")).as(UNEXPECTED_PASS, "K8").isEmpty();
-    }
-  }
-
   /** K58. In PostgreSQL the insert waits, and both commit. */
   @Test
   void failsARewriteBesideAWrite() throws SQLException {
@@ -83,20 +68,6 @@ final class KnownIssueTest {
       rewriter.execute("BEGIN; ALTER TABLE k58_loads ADD COLUMN sample float8 DEFAULT random()");
       writer.execute("INSERT INTO k58_loads VALUES (1, 1)");
       rewriter.assertFails("40001", "COMMIT");
-    }
-  }
-
-  /** templates-5. PostgreSQL commits both. */
-  @Test
-  void failsDefaultPrivilegesBesideANewRelation() throws SQLException {
-    try (SqlClient administrator = new SqlClient(cluster.connect(1))) {
-      administrator.execute("CREATE USER loader; GRANT CREATE ON SCHEMA public TO loader");
-      administrator.execute(
-          "BEGIN; ALTER DEFAULT PRIVILEGES FOR ROLE loader GRANT SELECT ON TABLES TO PUBLIC");
-      try (SqlClient loader = cluster.connectAs(2, "loader")) {
-        loader.execute("CREATE VIEW loaded AS SELECT 1");
-      }
-      administrator.assertFails("40001", "COMMIT");
     }
   }
 

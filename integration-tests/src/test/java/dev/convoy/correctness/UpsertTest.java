@@ -45,7 +45,7 @@ class UpsertTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DO NOTHING", SKIPPING_UPDATE, "(id) DO UPDATE SET id = excluded.id"})
+  @ValueSource(strings = {"DO NOTHING", SKIPPING_UPDATE, "(id) DO UPDATE SET id = excluded.id", "(id) DO UPDATE SET id = excluded.id + 10"})
   void conflictsWithInsertAfterSnapshot(String action) throws SQLException {
     client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM upsert_tags");
     other.execute("INSERT INTO upsert_tags VALUES (2, 'other')");
@@ -65,6 +65,21 @@ class UpsertTest {
     other.execute("COMMIT");
     assertThat(upsert.get()).isEqualTo(1);
     assertThat(other.queryRows("SELECT label FROM upsert_tags")).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 40_000})
+  void assignsOtherKeysBesideInsertedRows(int rowCount) throws SQLException {
+    String insert = "INSERT INTO upsert_tags SELECT id, 'new', 1 FROM generate_series(2, %d) AS id";
+    client.execute("CREATE INDEX upsert_tags_weight ON upsert_tags (weight) INCLUDE (id)");
+    client.execute(insert.formatted(rowCount / 2));
+    String upsert = insert.formatted(rowCount) + " ON CONFLICT (id) DO UPDATE SET id = ";
+    client.assertFails("23505", upsert + "3 - excluded.id");
+    assertThat(client.queryRows(upsert + "-excluded.id RETURNING id")).hasSize(rowCount - 1);
+    for (String relation : new String[] {"upsert_tags", "convoy_index.upsert_tags_weight"}) {
+      assertThat(client.queryValue("SELECT count(*), min(id), max(id) FROM " + relation))
+          .isEqualTo("%d|%d|%d", rowCount, -rowCount / 2, rowCount);
+    }
   }
 
   @Test
@@ -95,14 +110,6 @@ class UpsertTest {
         .containsExactly("2|2|2|text");
   }
 
-  /** Expected to fail: a known issue in README.md, since PostgreSQL raises 40001. */
-  @Test
-  void stillReportsConcurrentInsertAsDuplicateIfKeyIsAssigned() throws SQLException {
-    client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM upsert_tags");
-    other.execute("INSERT INTO upsert_tags VALUES (2, 'other')");
-    client.assertFails(
-        "23505", "INSERT INTO upsert_tags VALUES (2, 'new') ON CONFLICT (id) DO UPDATE SET id = 3");
-  }
 
   @Test
   void reportsDuplicateOfAssignedKey() throws SQLException {

@@ -50,9 +50,6 @@ final class GatewayTransaction implements Transaction {
 
   private final Map<Long, CommitRequest.TableChange> tableChanges = new TreeMap<>();
 
-  /** The name of each committed table that has had a writer, by id. */
-  private final Map<Long, String> writtenTableNames = new ConcurrentHashMap<>();
-
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
 
@@ -67,6 +64,7 @@ final class GatewayTransaction implements Transaction {
   private final SchemaOverlay latestOverlay = new SchemaOverlay();
   private final Set<Long> reservedTableIds = new HashSet<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private TableRequirements tableRequirements = new TableRequirements();
   private @Nullable ClusterView view;
 
   /** The newest committed schema, once the current statement has read it. */
@@ -86,7 +84,7 @@ final class GatewayTransaction implements Transaction {
   private record Savepoint(
       int statementNumber,
       int schemaChangeCount,
-      Map<Long, CommitRequest.TableChange> tableChanges) {}
+      Map<Long, CommitRequest.TableChange> tableChanges, TableRequirements tableRequirements) {}
 
   GatewayTransaction(
       Gateway gateway,
@@ -130,13 +128,7 @@ final class GatewayTransaction implements Transaction {
     if (!committedSchema.equals(checkedSchema)) {
       var _ = removeLateIndexes(committedSchema).applyChanges(schemaChanges);
       if (repeatableView == null) {
-        writtenTableNames.forEach(
-            (tableId, name) -> {
-              if (tableChanges.containsKey(tableId)
-                  && committedSchema.findTable(tableId).isEmpty()) {
-                throw Schema.createConcurrentChangeFailure(name);
-              }
-            });
+        tableRequirements.checkWrittenTables(committedSchema);
       }
       checkedSchema = committedSchema;
     }
@@ -215,6 +207,11 @@ final class GatewayTransaction implements Transaction {
     }
   }
 
+  @Override
+  public void recordCopy(long tableId) {
+    getView().catalog().schema().findTable(tableId).ifPresent(table -> tableRequirements.recordCopy(table, getView().version()));
+  }
+
   private IndexedTableWriter getWriter(TableDescriptor table) {
     requireOpen();
     return writers.computeIfAbsent(
@@ -222,9 +219,7 @@ final class GatewayTransaction implements Transaction {
         tableId -> {
           List<IndexState> indexes = getSchema().listIndexes(tableId);
           maintainedIndexes.recordWrite(tableId, indexes);
-          if (getView().catalog().schema().findTable(tableId).isPresent()) {
-            writtenTableNames.put(tableId, table.name());
-          }
+          getView().catalog().schema().findTable(tableId).ifPresent(tableRequirements::recordWrite);
           return new IndexedTableWriter(
               createWriteContext(), table, indexes, maintainedIndexes::containsIndex);
         });
@@ -529,7 +524,7 @@ final class GatewayTransaction implements Transaction {
   public int createSavepoint() {
     flush();
     savepoints.add(
-        new Savepoint(++statementNumber, schemaChanges.size(), Map.copyOf(tableChanges)));
+        new Savepoint(++statementNumber, schemaChanges.size(), Map.copyOf(tableChanges), tableRequirements.createCopy()));
     return savepoints.size() - 1;
   }
 
@@ -564,6 +559,7 @@ final class GatewayTransaction implements Transaction {
     retainSchemaChanges(savepoint.schemaChangeCount());
     tableChanges.clear();
     tableChanges.putAll(savepoint.tableChanges());
+    tableRequirements = savepoint.tableRequirements().createCopy();
     maintainedIndexes.retainTables(tableChanges.keySet());
     memory.releaseShare();
   }
@@ -576,10 +572,12 @@ final class GatewayTransaction implements Transaction {
       if (current == null || (tableChanges.isEmpty() && schemaChanges.isEmpty())) {
         return OptionalLong.empty();
       }
-      var _ = reconcileIndexes(gateway.getLatestSchema());
+      // After reconciliation, the schema changes may no longer apply to the last snapshot.
+ List<CommitRequest.RequiredTable> requiredTables = tableRequirements.listRequirements(getSchema());
+ var _ = reconcileIndexes(gateway.getLatestSchema());
       while (true) {
         try {
-          return OptionalLong.of(sendCommit(current));
+          return OptionalLong.of(sendCommit(current, requiredTables));
         } catch (SqlException e) {
           if (e.getState() != SqlState.SERIALIZATION_FAILURE
               || !reconcileIndexes(gateway.readSchema())) {
@@ -592,7 +590,7 @@ final class GatewayTransaction implements Transaction {
     }
   }
 
-  private long sendCommit(Participants current) {
+  private long sendCommit(Participants current, List<CommitRequest.RequiredTable> requiredTables) {
     CommitRequest request =
         new CommitRequest(
             current.getTransaction(),
@@ -601,7 +599,7 @@ final class GatewayTransaction implements Transaction {
             Stream.concat(
                     maintainedIndexes.listPreconditions().stream(),
                     CatalogLimit.appendCheck(schemaChanges, isCatalogLimitRaised).stream())
-                .toList());
+                .toList(), requiredTables);
     isCommitSent = true;
     try {
       return gateway.commit(request);

@@ -86,11 +86,7 @@ final class CatalogState {
       } else if (change instanceof SchemaChange.DropIndex(long indexId)) {
         droppedIds.add(indexId);
       } else if (change instanceof SchemaChange.DropTable(TableDescriptor table, long maxVersion)) {
-        if (tables.getOrDefault(table.tableId(), TableState.EMPTY).version() > maxVersion) {
-          throw new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "could not serialize access due to a concurrent write to \"" + table.name() + "\"");
-        }
+        requireUnchangedRows(table.tableId(), table.name(), maxVersion);
         droppedIds.add(table.tableId());
       }
     }
@@ -100,6 +96,9 @@ final class CatalogState {
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access due to a concurrent DROP TABLE or TRUNCATE");
       }
+    }
+    if (request.requiredTables() != null) {
+      request.requiredTables().forEach(this::requireTable);
     }
     if (!request.schemaChanges().stream().allMatch(SchemaChange.RequireCopying.class::isInstance)) {
       schema = newSchema;
@@ -114,6 +113,19 @@ final class CatalogState {
                 updateTable(change.tableId(), table -> table.withChange(change, version, index)));
     droppedIds.forEach(tables::remove);
     return droppedIds;
+  }
+
+  private void requireTable(CommitRequest.RequiredTable table) {
+    if (table.isReplacedIn(schema)) {
+      throw Schema.createConcurrentChangeFailure(table.name().name());
+    }
+    requireUnchangedRows(table.tableId(), table.name().name(), table.maxVersion());
+  }
+
+  private void requireUnchangedRows(long tableId, String tableName, long maxVersion) {
+    if (tables.getOrDefault(tableId, TableState.EMPTY).version() > maxVersion) {
+      throw new SqlException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent write to \"" + tableName + "\"");
+    }
   }
 
   /** Rejects a transaction that wrote to a table without knowing one of its indexes. */

@@ -1,5 +1,9 @@
 package dev.convoy.cluster.metadata;
 
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.io.Appended;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
@@ -7,12 +11,35 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
 
-/** A transaction whose writes are all prepared. */
+/**
+ * A transaction whose writes are all prepared.
+ *
+ * @param requiredTables null in the entries of earlier releases
+ */
 public record CommitRequest(
     TransactionId transaction,
     List<Participant> participants,
     List<TableChange> tableChanges,
-    List<SchemaChange> schemaChanges) {
+    List<SchemaChange> schemaChanges,
+    @Appended @Nullable List<RequiredTable> requiredTables) {
+  public CommitRequest(TransactionId transaction, List<Participant> participants, List<TableChange> tableChanges, List<SchemaChange> schemaChanges) {
+    this(transaction, participants, tableChanges, schemaChanges, null);
+  }
+
+  /**
+   * Fails the commit if another table has taken {@code name}, or if a commit above {@code
+   * maxVersion} has changed the table's rows.
+   */
+  public record RequiredTable(long tableId, Schema.Name name, long maxVersion) {
+    public static RequiredTable of(TableDescriptor table, long maxVersion) {
+      return new RequiredTable(table.tableId(), new Schema.Name(table.schema(), table.name()), maxVersion);
+    }
+
+    public boolean isReplacedIn(Schema schema) {
+      TableDescriptor current = schema.tables().get(name);
+      return current != null && current.tableId() != tableId;
+    }
+  }
   /** A shard whose log has, at {@code position}, all the writes and {@code resolvedVersion}. */
   public record Participant(int shardId, LogPosition position, long resolvedVersion) {
     /** Returns the failure of a transaction that wrote to {@code shardId} before a fence. */

@@ -53,7 +53,7 @@ final class DataStatementRunner {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;
-  private static final int MAX_DUPLICATE_KEY_RETRY_COUNT = 8;
+  
 
   private final NodeServices node;
   private final SessionActivity activity;
@@ -262,7 +262,7 @@ final class DataStatementRunner {
         return closeOnFailure(result, () -> finishWrite(context, result, isAutocommit));
       } catch (SqlException failure) {
         if (!canRetry
-            || !isConflict(statement, failure, retryCount)
+            || failure.getState() != SqlState.SERIALIZATION_FAILURE
             || (!isAutocommit && context.transaction().isDeadlockVictim())
             || hasRetryTimeExpired(trace, failure, retryCount)) {
           throw failure;
@@ -486,15 +486,6 @@ final class DataStatementRunner {
         transactions.getSettings().getValue(Setting.TIME_ZONE),
         transactions.getStartMicroseconds(),
         SessionActivity.toMicroseconds(statementStart));
-  }
-
-  /** Under ON CONFLICT, a duplicate key is normally a row that was inserted after the snapshot. */
-  private static boolean isConflict(Statement statement, SqlException failure, int retryCount) {
-    return failure.getState() == SqlState.SERIALIZATION_FAILURE
-        || (failure.getState() == SqlState.UNIQUE_VIOLATION
-            && retryCount < MAX_DUPLICATE_KEY_RETRY_COUNT
-            && statement instanceof Statement.Insert insert
-            && insert.onConflict() != null);
   }
 
   private void checkNotReadOnly() {

@@ -1,5 +1,8 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.PlanNode;
+import com.google.common.collect.Sets;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.optimizer.binder.BoundQuery;
@@ -45,16 +48,21 @@ public record RowWriter(StatementContext context) {
   public StatementResult runWrite(BoundStatement.Write write) {
     QueryResources resources = context.node().resources().openQuery(0);
     try {
-      return runWrite(write, resources.createReservation());
+      return runWrite(write, resources);
     } catch (RuntimeException | Error failure) {
       resources.close();
       throw failure;
     }
   }
 
-  /** {@code reservation} covers the rows of RETURNING until their source is closed. */
-  private StatementResult runWrite(BoundStatement.Write write, MemoryReservation reservation) {
+  /** {@code resources} covers the rows of RETURNING until their source is closed. */
+  private StatementResult runWrite(BoundStatement.Write write, QueryResources resources) {
+    MemoryReservation reservation = resources.createReservation();
+    DeferredRows updatedRows = new DeferredRows(resources);
     TableDescriptor table = write.table();
+    if (write.kind() != BoundStatement.WriteKind.DELETE) {
+      recordCopies(table, write.query());
+    }
     int keyCount = write.getAddressColumnCount();
     int[] keyColumns = IntStream.range(0, keyCount).toArray();
     int rowEnd =
@@ -74,8 +82,14 @@ public record RowWriter(StatementContext context) {
               }
               if (write.keepsPrimaryKey() && !write.hasConflictClause()) {
                 reinsertRows(table, batch.selectColumns(rowColumns));
+              } else if (write.hasConflictClause() && !write.keepsPrimaryKey()) {
+                // The duplicate of an assigned key is no conflict, so UpsertChecks must not see it.
+                IntPredicate isNew = batch.getVector(0)::isNull;
+                insertSelectedRows(table, batch.selectColumns(rowColumns), isNew);
+                updatedRows.addRows(selectRows(batch.selectColumns(rowColumns), isNew.negate()));
               } else if (write.kind() == BoundStatement.WriteKind.MERGE) {
-                insertFlaggedRows(table, batch.selectColumns(rowColumns), batch.getVector(rowEnd));
+                Vector flags = batch.getVector(rowEnd);
+ insertSelectedRows(table, batch.selectColumns(rowColumns), row -> Boolean.TRUE.equals(flags.getValue(row)));
               } else if (write.kind() != BoundStatement.WriteKind.DELETE) {
                 insertRows(table, batch.selectColumns(rowColumns));
               }
@@ -92,17 +106,17 @@ public record RowWriter(StatementContext context) {
                 reservation.resize(returningBytes.get());
               }
             });
-    String tag =
-        write.kind() + (write.kind() == BoundStatement.WriteKind.INSERT ? " 0 " : " ") + rowCount;
+    updatedRows.drainBatches(rows -> insertRows(table, rows));
+    String tagPrefix = write.kind() + (write.kind() == BoundStatement.WriteKind.INSERT ? " 0 " : " ");
     return returningColumns.length == 0
-        ? new StatementResult.Command(tag)
+        ? new StatementResult.Command(tagPrefix + rowCount)
         : new StatementResult.Rows(
             new ResultColumns(
                 write.returningNames(),
                 write.getReturningTypes(),
                 write.getDeclaredReturningTypes()),
             Concatenation.defer(() -> BatchSource.of(returning), reservation::close),
-            _ -> tag);
+            sentCount -> tagPrefix + sentCount);
   }
 
   /**
@@ -134,7 +148,23 @@ public record RowWriter(StatementContext context) {
 
   /** Inserts the rows of {@code query}, and returns their count. */
   long insertQuery(TableDescriptor table, BoundQuery query) {
+    recordCopies(table, query);
     return consumeRows(query, batch -> insertRows(table, batch));
+  }
+
+  private void recordCopies(TableDescriptor target, BoundQuery query) {
+    recordCopies(target, query.plan(), Sets.newIdentityHashSet());
+  }
+
+  private void recordCopies(TableDescriptor target, PlanNode node, Set<PlanNode> visitedNodes) {
+    if (node instanceof Scan scan && scan.table().tableId() != target.tableId()) {
+      context.transaction().recordCopy(scan.table().tableId());
+    }
+    for (PlanNode input : node.getInputs()) {
+      if (visitedNodes.add(input)) {
+        recordCopies(target, input, visitedNodes);
+      }
+    }
   }
 
   private long consumeWrittenRows(BoundStatement.Write write, Consumer<Batch> consumer) {
@@ -198,8 +228,7 @@ public record RowWriter(StatementContext context) {
     context.transaction().insertRows(table, rows);
   }
 
-  private void insertFlaggedRows(TableDescriptor table, Batch batch, Vector flags) {
-    Batch rows = selectRows(batch, row -> Boolean.TRUE.equals(flags.getValue(row)));
+  private void insertSelectedRows(TableDescriptor table, Batch batch, IntPredicate isSelected) { Batch rows = selectRows(batch, isSelected);
     if (rows.getRowCount() > 0) {
       insertRows(table, rows);
     }

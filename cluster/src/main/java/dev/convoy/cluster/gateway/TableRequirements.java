@@ -1,0 +1,54 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
+import dev.convoy.cluster.schema.Schema;
+import dev.convoy.plan.catalog.TableDescriptor;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * The committed tables that a transaction has written, or whose rows it has copied into another
+ * table. Of a write and the replacement of its table by a copy, the second commit must fail.
+ */
+final class TableRequirements {
+  private final Map<Long, RequiredTable> writtenTables = new ConcurrentHashMap<>();
+  private final Map<Long, RequiredTable> copiedTables = new ConcurrentHashMap<>();
+
+  void recordWrite(TableDescriptor table) {
+    writtenTables.putIfAbsent(table.tableId(), RequiredTable.of(table, Long.MAX_VALUE));
+  }
+
+  void recordCopy(TableDescriptor table, long snapshotVersion) {
+    copiedTables.putIfAbsent(table.tableId(), RequiredTable.of(table, snapshotVersion));
+  }
+
+  /** Throws 40001 if {@code committedSchema} has dropped or replaced a written table. */
+  void checkWrittenTables(Schema committedSchema) {
+    for (RequiredTable table : writtenTables.values()) {
+      if (isDroppedOrReplaced(table, committedSchema)) {
+        throw Schema.createConcurrentChangeFailure(table.name().name());
+      }
+    }
+  }
+
+  /** {@code changedSchema} includes the transaction's own changes. */
+  List<RequiredTable> listRequirements(Schema changedSchema) {
+    return Stream.concat(
+            writtenTables.values().stream(),
+            copiedTables.values().stream().filter(table -> isDroppedOrReplaced(table, changedSchema)))
+        .toList();
+  }
+
+  TableRequirements createCopy() {
+    TableRequirements copy = new TableRequirements();
+    copy.writtenTables.putAll(writtenTables);
+    copy.copiedTables.putAll(copiedTables);
+    return copy;
+  }
+
+  private static boolean isDroppedOrReplaced(RequiredTable table, Schema schema) {
+    return schema.findTable(table.tableId()).isEmpty() || table.isReplacedIn(schema);
+  }
+}

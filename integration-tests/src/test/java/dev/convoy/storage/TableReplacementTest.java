@@ -1,0 +1,115 @@
+package dev.convoy.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Of a write and the replacement of its table by a copy, at most one commits. */
+@Timeout(300)
+final class TableReplacementTest {
+  private static final String COPY = "CREATE TABLE replaced_copy AS TABLE replaced;";
+  private static final String RENAME_OLD = "ALTER TABLE replaced RENAME TO replaced_old;";
+  private static final String RENAME_COPY = "ALTER TABLE replaced_copy RENAME TO replaced;";
+  private static final String INSERT = "INSERT INTO replaced VALUES (2);";
+
+  private SqlClient replacer;
+  private SqlClient writer;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    replacer = new SqlClient(TestCluster.getShared().connect(1));
+    writer = new SqlClient(TestCluster.getShared().connect(2));
+    writer.execute("CREATE TABLE replaced (id integer); INSERT INTO replaced VALUES (1)");
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    replacer.close();
+    writer.execute("ROLLBACK");
+    writer.execute("DROP TABLE IF EXISTS replaced, replaced_copy, replaced_old");
+    writer.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COPY + RENAME_OLD + RENAME_COPY,
+        COPY + "ALTER TABLE replaced_copy ADD PRIMARY KEY (id); DROP TABLE replaced;" + RENAME_COPY,
+        COPY + "TRUNCATE replaced; INSERT INTO replaced TABLE replaced_copy",
+        RENAME_OLD + "CREATE TABLE replaced AS TABLE replaced_old; DROP TABLE replaced_old",
+        RENAME_OLD + "CREATE TABLE replaced AS SELECT unnest((SELECT array_agg(id) FROM replaced_old)) AS id",
+        RENAME_OLD + "CREATE TABLE replaced (id integer); MERGE INTO replaced USING replaced_old AS source ON source.id = replaced.id WHEN NOT MATCHED THEN INSERT VALUES (source.id)"
+      })
+  void failsAReplacementThatLacksACommittedRow(String replacement) throws SQLException {
+    replacer.execute("BEGIN;" + replacement);
+    writer.execute(INSERT);
+    replacer.assertFails("40001", "COMMIT");
+    replacer.execute("BEGIN;" + replacement + "; COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void failsAReplacementAfterADeleteBetweenCopyAndRename(String isolation) throws SQLException {
+    replacer.execute("BEGIN ISOLATION LEVEL " + isolation + ";" + COPY);
+    writer.execute("DELETE FROM replaced");
+    replacer.execute(RENAME_OLD + RENAME_COPY);
+    replacer.assertFails("40001", "COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "TABLE replaced"})
+  void failsAWriteThatWasOpenDuringTheReplacement(String nextStatement) throws SQLException {
+    writer.execute("BEGIN;" + INSERT);
+    replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
+    writer.assertFails("40001", nextStatement);
+    assertThat(replacer.queryRows("TABLE replaced_old")).containsExactly("1");
+  }
+
+  @Test
+  void failsAWriteWhoseSnapshotPrecedesTheReplacement() throws SQLException {
+    writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE replaced");
+    replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
+    writer.assertFails("40001", INSERT + "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COPY + RENAME_OLD,
+        RENAME_OLD + "CREATE TABLE replaced (LIKE replaced_old)",
+        "SAVEPOINT start;" + COPY + "ROLLBACK TO start;" + RENAME_OLD + "CREATE TABLE replaced (id integer)",
+        "UPDATE replaced SET id = 1;" + RENAME_OLD + "CREATE TABLE replaced (id integer)"
+      })
+  void commitsARenameUnlessACopyReplacesTheTable(String statements) throws SQLException {
+    replacer.execute("BEGIN;" + statements);
+    writer.execute(INSERT);
+    replacer.execute("COMMIT");
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void commitsAWriteToATableThatWasOnlyRenamed() throws SQLException {
+    writer.execute("BEGIN;" + INSERT);
+    replacer.execute(RENAME_OLD);
+    writer.execute("COMMIT");
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void ignoresAWriteThatWasRolledBack() throws SQLException {
+    writer.execute("BEGIN; SAVEPOINT start;" + INSERT + "ROLLBACK TO start");
+    replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
+    writer.execute(INSERT + "INSERT INTO replaced_old VALUES (3); COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+  }
+}
