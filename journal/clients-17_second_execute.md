@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The portal sent its stored tag again.
 
-**Fix.** A finished portal that is not a read gives 55000.
+**Fix.** A finished portal without a result set gives 55000.
 
 **Test.** `StatementOutcomeTest.refusesASecondExecuteOfAWrite`.
 

@@ -1,8 +1,12 @@
-# templates-5: `ALTER DEFAULT PRIVILEGES` conflicts with new relations
+# templates-5: `ALTER DEFAULT PRIVILEGES` conflicted with new relations
 
-Open. Found by an independent tester (a model), in the fix of access-10.
+**Found by** an independent tester (a model), in the fix of access-10. A transaction with that statement failed with 40001 whenever the role created a
+relation meanwhile. PostgreSQL and 1ab9eb4e commit both.
 
-The statement requires that its role creates no relation before it commits, so that `GRANT ON ALL TABLES` in the same transaction misses none. PostgreSQL and
-1ab9eb4e commit both. In autocommit the statement is retried, and succeeds.
+**Cause.** The statement always required that the role creates no relation, which only matters beside `ON ALL TABLES`.
 
-Not tried yet: adding that precondition only if the transaction also has `ON ALL TABLES`. `KnownIssueTest` shows it.
+**Fix.** `GrantScopes` adds the precondition once a transaction has both statements, in either order.
+
+**Test.** `DefaultPrivilegeRaceTest`.
+
+**Cost.** None. A statement that was rolled back to a savepoint still counts as one of the two.

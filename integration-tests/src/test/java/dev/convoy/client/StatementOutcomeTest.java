@@ -136,12 +136,11 @@ class StatementOutcomeTest extends WireProtocolFixture {
     assertThat(getLastError()).contains("0A000");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", " RETURNING id"})
-  void refusesASecondExecuteOfAWrite(String returning) throws Exception {
-    sendStatement("INSERT INTO outcomes VALUES (3)" + returning);
+  @Test
+  void refusesASecondExecuteOfAWrite() throws Exception {
+    sendStatement("INSERT INTO outcomes VALUES (3)");
     sendMessage('E', EXECUTE_ALL);
-    assertThat(synchronize()).matches("12D?CEZ");
+    assertThat(synchronize()).isEqualTo("12CEZ");
     assertThat(getLastError()).contains("55000");
     assertThat(other.queryValue("SELECT count(*) FROM outcomes")).isEqualTo("2");
   }

@@ -45,7 +45,13 @@ class UpsertTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DO NOTHING", SKIPPING_UPDATE, "(id) DO UPDATE SET id = excluded.id", "(id) DO UPDATE SET id = excluded.id + 10"})
+  @ValueSource(
+      strings = {
+        "DO NOTHING",
+        SKIPPING_UPDATE,
+        "(id) DO UPDATE SET id = excluded.id",
+        "(id) DO UPDATE SET id = excluded.id + 10"
+      })
   void conflictsWithInsertAfterSnapshot(String action) throws SQLException {
     client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM upsert_tags");
     other.execute("INSERT INTO upsert_tags VALUES (2, 'other')");
@@ -109,7 +115,6 @@ class UpsertTest {
                 RETURNING id, 10 / weight, (SELECT 10 / weight), 'text'"""))
         .containsExactly("2|2|2|text");
   }
-
 
   @Test
   void reportsDuplicateOfAssignedKey() throws SQLException {

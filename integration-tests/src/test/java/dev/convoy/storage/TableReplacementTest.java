@@ -45,8 +45,10 @@ final class TableReplacementTest {
         COPY + "ALTER TABLE replaced_copy ADD PRIMARY KEY (id); DROP TABLE replaced;" + RENAME_COPY,
         COPY + "TRUNCATE replaced; INSERT INTO replaced TABLE replaced_copy",
         RENAME_OLD + "CREATE TABLE replaced AS TABLE replaced_old; DROP TABLE replaced_old",
-        RENAME_OLD + "CREATE TABLE replaced AS SELECT unnest((SELECT array_agg(id) FROM replaced_old)) AS id",
-        RENAME_OLD + "CREATE TABLE replaced (id integer); MERGE INTO replaced USING replaced_old AS source ON source.id = replaced.id WHEN NOT MATCHED THEN INSERT VALUES (source.id)"
+        RENAME_OLD
+            + "CREATE TABLE replaced AS SELECT unnest((SELECT array_agg(id) FROM replaced_old)) AS id",
+        RENAME_OLD
+            + "CREATE TABLE replaced (id integer); MERGE INTO replaced USING replaced_old AS source ON source.id = replaced.id WHEN NOT MATCHED THEN INSERT VALUES (source.id)"
       })
   void failsAReplacementThatLacksACommittedRow(String replacement) throws SQLException {
     replacer.execute("BEGIN;" + replacement);
@@ -87,7 +89,11 @@ final class TableReplacementTest {
       strings = {
         COPY + RENAME_OLD,
         RENAME_OLD + "CREATE TABLE replaced (LIKE replaced_old)",
-        "SAVEPOINT start;" + COPY + "ROLLBACK TO start;" + RENAME_OLD + "CREATE TABLE replaced (id integer)",
+        "SAVEPOINT start;"
+            + COPY
+            + "ROLLBACK TO start;"
+            + RENAME_OLD
+            + "CREATE TABLE replaced (id integer)",
         "UPDATE replaced SET id = 1;" + RENAME_OLD + "CREATE TABLE replaced (id integer)"
       })
   void commitsARenameUnlessACopyReplacesTheTable(String statements) throws SQLException {

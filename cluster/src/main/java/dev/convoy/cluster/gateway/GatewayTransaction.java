@@ -84,7 +84,8 @@ final class GatewayTransaction implements Transaction {
   private record Savepoint(
       int statementNumber,
       int schemaChangeCount,
-      Map<Long, CommitRequest.TableChange> tableChanges, TableRequirements tableRequirements) {}
+      Map<Long, CommitRequest.TableChange> tableChanges,
+      TableRequirements tableRequirements) {}
 
   GatewayTransaction(
       Gateway gateway,
@@ -209,7 +210,11 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void recordCopy(long tableId) {
-    getView().catalog().schema().findTable(tableId).ifPresent(table -> tableRequirements.recordCopy(table, getView().version()));
+    getView()
+        .catalog()
+        .schema()
+        .findTable(tableId)
+        .ifPresent(table -> tableRequirements.recordCopy(table, getView().version()));
   }
 
   private IndexedTableWriter getWriter(TableDescriptor table) {
@@ -524,7 +529,11 @@ final class GatewayTransaction implements Transaction {
   public int createSavepoint() {
     flush();
     savepoints.add(
-        new Savepoint(++statementNumber, schemaChanges.size(), Map.copyOf(tableChanges), tableRequirements.createCopy()));
+        new Savepoint(
+            ++statementNumber,
+            schemaChanges.size(),
+            Map.copyOf(tableChanges),
+            tableRequirements.createCopy()));
     return savepoints.size() - 1;
   }
 
@@ -573,8 +582,9 @@ final class GatewayTransaction implements Transaction {
         return OptionalLong.empty();
       }
       // After reconciliation, the schema changes may no longer apply to the last snapshot.
- List<CommitRequest.RequiredTable> requiredTables = tableRequirements.listRequirements(getSchema());
- var _ = reconcileIndexes(gateway.getLatestSchema());
+      List<CommitRequest.RequiredTable> requiredTables =
+          tableRequirements.listRequirements(getSchema());
+      var _ = reconcileIndexes(gateway.getLatestSchema());
       while (true) {
         try {
           return OptionalLong.of(sendCommit(current, requiredTables));
@@ -599,7 +609,8 @@ final class GatewayTransaction implements Transaction {
             Stream.concat(
                     maintainedIndexes.listPreconditions().stream(),
                     CatalogLimit.appendCheck(schemaChanges, isCatalogLimitRaised).stream())
-                .toList(), requiredTables);
+                .toList(),
+            requiredTables);
     isCommitSent = true;
     try {
       return gateway.commit(request);

@@ -37,7 +37,8 @@ final class TableRequirements {
   List<RequiredTable> listRequirements(Schema changedSchema) {
     return Stream.concat(
             writtenTables.values().stream(),
-            copiedTables.values().stream().filter(table -> isDroppedOrReplaced(table, changedSchema)))
+            copiedTables.values().stream()
+                .filter(table -> isDroppedOrReplaced(table, changedSchema)))
         .toList();
   }
 

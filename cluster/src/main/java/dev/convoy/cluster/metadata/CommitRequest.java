@@ -1,15 +1,15 @@
 package dev.convoy.cluster.metadata;
 
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.io.Appended;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Appended;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction whose writes are all prepared.
@@ -22,7 +22,11 @@ public record CommitRequest(
     List<TableChange> tableChanges,
     List<SchemaChange> schemaChanges,
     @Appended @Nullable List<RequiredTable> requiredTables) {
-  public CommitRequest(TransactionId transaction, List<Participant> participants, List<TableChange> tableChanges, List<SchemaChange> schemaChanges) {
+  public CommitRequest(
+      TransactionId transaction,
+      List<Participant> participants,
+      List<TableChange> tableChanges,
+      List<SchemaChange> schemaChanges) {
     this(transaction, participants, tableChanges, schemaChanges, null);
   }
 
@@ -32,7 +36,8 @@ public record CommitRequest(
    */
   public record RequiredTable(long tableId, Schema.Name name, long maxVersion) {
     public static RequiredTable of(TableDescriptor table, long maxVersion) {
-      return new RequiredTable(table.tableId(), new Schema.Name(table.schema(), table.name()), maxVersion);
+      return new RequiredTable(
+          table.tableId(), new Schema.Name(table.schema(), table.name()), maxVersion);
     }
 
     public boolean isReplacedIn(Schema schema) {
@@ -40,6 +45,7 @@ public record CommitRequest(
       return current != null && current.tableId() != tableId;
     }
   }
+
   /** A shard whose log has, at {@code position}, all the writes and {@code resolvedVersion}. */
   public record Participant(int shardId, LogPosition position, long resolvedVersion) {
     /** Returns the failure of a transaction that wrote to {@code shardId} before a fence. */

@@ -53,7 +53,6 @@ final class DataStatementRunner {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;
-  
 
   private final NodeServices node;
   private final SessionActivity activity;

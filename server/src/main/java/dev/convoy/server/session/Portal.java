@@ -2,7 +2,6 @@ package dev.convoy.server.session;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.statement.ResultColumns;
@@ -120,20 +119,13 @@ public final class Portal implements AutoCloseable {
     }
   }
 
-  /** Call when the client has been sent the whole result. Only a read can be executed again. */
+  /**
+   * Call when the client has been sent the whole result. Only a portal with a result set can be
+   * executed again, and then returns no rows.
+   */
   public void finish() {
     close();
-    boolean isRead =
-        result instanceof StatementResult.Rows
-            && switch (requireNonNull(query.getParsed()).statement()) {
-              case Statement.Select _,
-                  Statement.Explain _,
-                  Statement.Fetch _,
-                  Statement.ShowSetting _ ->
-                  true;
-              default -> false;
-            };
-    if (!isRead) {
+    if (!(result instanceof StatementResult.Rows rows) || rows.copyFormatters() != null) {
       state = State.DONE;
     }
   }

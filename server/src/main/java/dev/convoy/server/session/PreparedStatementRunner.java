@@ -91,7 +91,7 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
 
   StatementResult deallocateStatement(@Nullable String name) {
     if (name == null) {
-      return StatementResult.runCommand("DEALLOCATE ALL", objects::removeAllPreparedQueries);
+      return StatementResult.runCommand("DEALLOCATE ALL", objects::removeNamedPreparedQueries);
     }
     var _ = objects.getPreparedQuery(name);
     return StatementResult.runCommand("DEALLOCATE", () -> objects.removePreparedQuery(name));

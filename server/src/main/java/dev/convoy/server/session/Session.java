@@ -25,6 +25,7 @@ import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.server.system.UnimplementedNames;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.time.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
@@ -375,14 +376,18 @@ public final class Session implements AutoCloseable {
               "DECLARE CURSOR", () -> cursorRunner.declareCursor(declare, parsed, parameters));
       case Statement.Fetch fetch -> cursorRunner.fetchRows(fetch);
       case Statement.CloseCursor close ->
-          runCommand("CLOSE CURSOR", () -> cursorRunner.closeCursor(close.name()));
+          runCommand(
+              close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR",
+              () -> cursorRunner.closeCursor(close.name()));
       case Statement.Unlisten _ -> new StatementResult.Command("UNLISTEN");
       case Statement.AccessControl statement ->
           dataRunner.runWrite(
               statement,
               trace,
               successor,
-              context -> new AccessControlRunner(context).runStatement(statement));
+              context ->
+                  new AccessControlRunner(context, transactions.getGrantScopes())
+                      .runStatement(statement));
     };
   }
 
@@ -452,12 +457,16 @@ public final class Session implements AutoCloseable {
   }
 
   private void discardState(String target) {
+    if (target.equals("all") && getTransactionStatus() != TransactionStatus.IDLE) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+    }
     if (Set.of("all", "temp", "temporary").contains(target)) {
       transactions.dropTemporaryTables();
     }
     if (target.equals("all")) {
       objects.closeAllPortals();
-      objects.removeAllPreparedQueries();
+      objects.removeNamedPreparedQueries();
       controlRunner.resetSetting(null);
     }
   }

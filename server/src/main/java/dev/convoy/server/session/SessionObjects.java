@@ -3,7 +3,6 @@ package dev.convoy.server.session;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -58,8 +57,11 @@ public final class SessionObjects {
     }
   }
 
-  void removeAllPreparedQueries() {
-    List.copyOf(preparedQueries.keySet()).forEach(this::removePreparedQuery);
+  void removeNamedPreparedQueries() {
+    preparedQueries.keySet().stream()
+        .filter(name -> !name.isEmpty())
+        .toList()
+        .forEach(this::removePreparedQuery);
   }
 
   public void addPortal(String name, Portal portal) {

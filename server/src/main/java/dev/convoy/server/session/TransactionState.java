@@ -6,6 +6,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
+import dev.convoy.server.statement.GrantScopes;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class TransactionState {
   private boolean hasWrites;
   private long startMicroseconds;
   private @Nullable Transaction transaction;
+  private GrantScopes grantScopes = new GrantScopes();
   private Settings committedSettings;
   // The settings that a commit keeps, and those in effect, which include SET LOCAL.
   private Settings sessionSettings;
@@ -65,6 +67,10 @@ final class TransactionState {
     if (temporaryTables.hasCreatedTable()) {
       temporaryTables.dropTables(getTransaction(), _ -> true);
     }
+  }
+
+  GrantScopes getGrantScopes() {
+    return grantScopes;
   }
 
   Settings getSettings() {
@@ -207,6 +213,7 @@ final class TransactionState {
     }
     transaction = null;
     hasWrites = false;
+    grantScopes = new GrantScopes();
     temporaryTables.setNamesDroppedAtCommit(Set.of());
   }
 

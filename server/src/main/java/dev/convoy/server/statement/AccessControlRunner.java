@@ -7,7 +7,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.security.AccessStore;
 
 /** Runs the statements that change roles, owners and privileges. */
-public record AccessControlRunner(StatementContext context) {
+public record AccessControlRunner(StatementContext context, GrantScopes grantScopes) {
   public StatementResult runStatement(Statement.AccessControl statement) {
     AccessStore store = new AccessStore(context.transaction());
     String userName = context.authorizer().getRoleName();
@@ -27,7 +27,7 @@ public record AccessControlRunner(StatementContext context) {
           runCommand(
               grant.isRevoke() ? "REVOKE ROLE" : "GRANT ROLE", () -> roles.grantRoles(grant));
       case Statement.Grant grant ->
-          runCommand(getCommandTag(grant), () -> privileges.grantPrivileges(grant));
+          runCommand(getCommandTag(grant), () -> privileges.grantPrivileges(grant, grantScopes));
       case Statement.AlterOwner alter ->
           runCommand("ALTER TABLE", () -> privileges.alterOwner(alter));
       case Statement.ReassignOwned reassign ->

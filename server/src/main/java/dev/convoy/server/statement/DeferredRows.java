@@ -42,7 +42,8 @@ final class DeferredRows {
   void drainBatches(Consumer<Batch> consumer) {
     residentBatches.forEach(consumer);
     if (spillFile != null) {
-      try (SpillFile file = spillFile; BatchSource source = file.openReader()) {
+      try (SpillFile file = spillFile;
+          BatchSource source = file.openReader()) {
         for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
           consumer.accept(batch);
         }

@@ -28,7 +28,10 @@ import java.util.stream.Stream;
  */
 record PrivilegeWriter(
     StatementContext context, Authorizer authorizer, AccessStore store, RoleNames names) {
-  void grantPrivileges(Statement.Grant grant) {
+  void grantPrivileges(Statement.Grant grant, GrantScopes scopes) {
+    if (grant.target() instanceof GrantTarget.AllRelations) {
+      scopes.addAllTables();
+    }
     List<String> granteeNames = grant.grantees().stream().map(names::getGranteeName).toList();
     AccessCatalog catalog = store.readCatalog();
     for (Securable object : listObjects(grant.target())) {
@@ -36,8 +39,7 @@ record PrivilegeWriter(
       Set<Privilege> privileges = getPrivileges(grant.privileges(), object);
       authorizer.checkOwner(object);
       if (object.kind() == Securable.Kind.FUTURE_RELATIONS) {
-        // With ON ALL TABLES in the same transaction, a concurrent table would get neither change.
-        store.requireNoNewReference(object.name());
+        scopes.addFutureTables(object.name());
       }
       AccessControlList list = catalog.getList(object);
       for (String granteeName : granteeNames) {
@@ -45,6 +47,7 @@ record PrivilegeWriter(
       }
       store.putList(object, list);
     }
+    scopes.getConflictingOwnerNames().forEach(store::requireNoNewReference);
   }
 
   void alterOwner(Statement.AlterOwner alter) {

@@ -1,13 +1,13 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.node.Scan;
-import dev.convoy.plan.node.PlanNode;
 import com.google.common.collect.Sets;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.copy.CopyLoader;
@@ -89,7 +89,10 @@ public record RowWriter(StatementContext context) {
                 updatedRows.addRows(selectRows(batch.selectColumns(rowColumns), isNew.negate()));
               } else if (write.kind() == BoundStatement.WriteKind.MERGE) {
                 Vector flags = batch.getVector(rowEnd);
- insertSelectedRows(table, batch.selectColumns(rowColumns), row -> Boolean.TRUE.equals(flags.getValue(row)));
+                insertSelectedRows(
+                    table,
+                    batch.selectColumns(rowColumns),
+                    row -> Boolean.TRUE.equals(flags.getValue(row)));
               } else if (write.kind() != BoundStatement.WriteKind.DELETE) {
                 insertRows(table, batch.selectColumns(rowColumns));
               }
@@ -107,7 +110,8 @@ public record RowWriter(StatementContext context) {
               }
             });
     updatedRows.drainBatches(rows -> insertRows(table, rows));
-    String tagPrefix = write.kind() + (write.kind() == BoundStatement.WriteKind.INSERT ? " 0 " : " ");
+    String tagPrefix =
+        write.kind() + (write.kind() == BoundStatement.WriteKind.INSERT ? " 0 " : " ");
     return returningColumns.length == 0
         ? new StatementResult.Command(tagPrefix + rowCount)
         : new StatementResult.Rows(
@@ -228,7 +232,8 @@ public record RowWriter(StatementContext context) {
     context.transaction().insertRows(table, rows);
   }
 
-  private void insertSelectedRows(TableDescriptor table, Batch batch, IntPredicate isSelected) { Batch rows = selectRows(batch, isSelected);
+  private void insertSelectedRows(TableDescriptor table, Batch batch, IntPredicate isSelected) {
+    Batch rows = selectRows(batch, isSelected);
     if (rows.getRowCount() > 0) {
       insertRows(table, rows);
     }

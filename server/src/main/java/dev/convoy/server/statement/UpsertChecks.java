@@ -32,7 +32,8 @@ record UpsertChecks(StatementContext context, BoundStatement.Write write) {
   }
 
   /**
-   * Runs {@code action}, which writes the rows, and awaits their checks. It must write only the proposed keys, so that a duplicate is a row that was inserted after the snapshot.
+   * Runs {@code action}, which writes the rows, and awaits their checks. It must write only the
+   * proposed keys, so that a duplicate is a row that was inserted after the snapshot.
    */
   long detectConflicts(LongSupplier action) {
     try {
@@ -40,7 +41,7 @@ record UpsertChecks(StatementContext context, BoundStatement.Write write) {
       context.transaction().flush();
       return rowCount;
     } catch (SqlException failure) {
-      if (failure.getState() == SqlState.UNIQUE_VIOLATION ) {
+      if (failure.getState() == SqlState.UNIQUE_VIOLATION) {
         throw new SqlException(
             SqlState.SERIALIZATION_FAILURE, Transaction.CONCURRENT_UPDATE_MESSAGE, failure);
       }
