@@ -17,13 +17,13 @@ import java.util.function.IntPredicate;
 final class LogExporter {
   private static final int MAX_REPLY_BYTES = 2 << 20;
 
-  /** A peer that has just started counts as unreachable until this node has reconnected to it. */
+  /** A peer whose copy has failed may finish it from another source, and sends no release. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
 
   /** The snapshot that each peer is copying. An open reader keeps its files. */
   private final Map<Integer, SnapshotReader> readers = new ConcurrentHashMap<>();
 
-  /** When each peer last requested a snapshot or was reachable while it copied one. */
+  /** When each peer last requested a snapshot or a part of one. */
   private final Map<Integer, Long> contactNanos = new ConcurrentHashMap<>();
 
   RaftProtocol.FetchReply fetchAfter(
@@ -61,12 +61,13 @@ final class LogExporter {
     return new RaftProtocol.Entries(encodedEntries);
   }
 
-  /** Releases the snapshots of the peers that have been unreachable for too long. Call often. */
-  void releaseSilentPeers(IntPredicate isReachable) {
+  void recordFileRequest(int peerId) {
+    contactNanos.put(peerId, System.nanoTime());
+  }
+
+  /** Releases the snapshots of the peers that have stopped copying them. Call often. */
+  void releaseSilentPeers() {
     long now = System.nanoTime();
-    readers.keySet().stream()
-        .filter(isReachable::test)
-        .forEach(peerId -> contactNanos.put(peerId, now));
     releaseSnapshots(
         peerId -> now - contactNanos.getOrDefault(peerId, now) > SILENCE_TIMEOUT.toNanos());
   }

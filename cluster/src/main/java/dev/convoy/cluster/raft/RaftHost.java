@@ -255,6 +255,7 @@ public final class RaftHost implements AutoCloseable {
       throw Futures.createUnavailable("node " + senderId + " was removed from the cluster");
     }
     if (call.kind() == RaftProtocol.Kind.GET_FILE) {
+      getReplica(call.groupId()).recordFileRequest(senderId);
       return runAsync(() -> readFile(call));
     }
     return getReplica(call.groupId()).handleCall(senderId, call);

@@ -213,6 +213,10 @@ public final class Replica<S extends ReplicatedState> {
     return exporter.fetchAfter(peerId, previous, current.getLog(), current.disk().getSnapshots());
   }
 
+  void recordFileRequest(int peerId) {
+    exporter.recordFileRequest(peerId);
+  }
+
   void releaseSnapshot(int peerId) {
     exporter.releaseSnapshots(nodeId -> nodeId == peerId);
   }
@@ -239,7 +243,7 @@ public final class Replica<S extends ReplicatedState> {
 
   private void runTick(long maxLogBytes) {
     try {
-      exporter.releaseSilentPeers(host.getTransport()::isReachable);
+      exporter.releaseSilentPeers();
       findRunning().ifPresent(running -> running.tick(maxLogBytes));
     } finally {
       isTicking.set(false);
