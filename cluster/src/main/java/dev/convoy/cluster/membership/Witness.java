@@ -183,6 +183,15 @@ public final class Witness {
     learn(new ClusterKnowledge(0, Set.of(nodeId), new CommitFloor(LogPosition.START, era, 0)));
   }
 
+  /**
+   * Makes the metadata replicas that start from now on use terms and versions that no missing
+   * member can have used.
+   */
+  public synchronized void startMetadataEra() {
+    long era = knowledge.metadataFloor().era() + 1;
+    learn(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, 0)));
+  }
+
   /** Lets the metadata group continue in a new era, whatever its witnesses have seen before it. */
   public synchronized void acceptMetadataLoss() {
     long era = knowledge.metadataFloor().era() + 1;

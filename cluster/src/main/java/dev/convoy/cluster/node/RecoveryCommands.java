@@ -171,6 +171,8 @@ final class RecoveryCommands {
           "the data directories of the nodes %s were copied or lack entries, as after a restore from a backup. Start the nodes %s; or pass --force, and %s"
               .formatted(suspectIds, missingIds, risk));
     }
+    // Also without isForced: an image of a volume looks like the original.
+    witness.startMetadataEra();
     if (isForced) {
       announce(
           "forced the metadata group to continue without the nodes " + missingIds,

@@ -158,8 +158,10 @@ public final class RecoveryProtocol {
   }
 
   private boolean hasForgottenNothing(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
+    // A confirmation follows a new era, which may have arrived since the floor was read.
     if (isDiskConfirmed
         && mayConfirmDisk(survey)
+        && membership.readFloor(groupId).era() == floor.era()
         && (isConfirmationForced || !isDiskSuspect(survey))) {
       return true;
     }

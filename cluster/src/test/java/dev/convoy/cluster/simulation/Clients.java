@@ -37,6 +37,8 @@ final class Clients {
   /** An operator has given up the writes through this sequence number. */
   private long forfeitedSequence;
 
+  private boolean isOlderStateAllowed;
+
   private record Prepared(NodeProcess gateway, TransactionId transaction, LogPosition position) {}
 
   Clients(World world) {
@@ -78,6 +80,15 @@ final class Clients {
             throw World.UNAVAILABLE;
           }
         });
+  }
+
+  /** After an operator has forced an old disk to start, only the recovery is checked. */
+  void allowOlderState() {
+    isOlderStateAllowed = true;
+  }
+
+  boolean isOlderStateAllowed() {
+    return isOlderStateAllowed;
   }
 
   void forfeitWrites() {
@@ -126,7 +137,7 @@ final class Clients {
     if (((MetadataReply.BatchResults) reply).results().getFirst()
         instanceof MetadataReply.Committed(long version)) {
       world.trace("%s at %s has version %d", transaction, prepared.position(), version);
-      if (version <= lastVersion) {
+      if (version <= lastVersion && !isOlderStateAllowed) {
         throw new Violation(
             Violation.Kind.REUSED_VERSION, "version " + version + " after " + lastVersion);
       }
@@ -143,7 +154,7 @@ final class Clients {
         view.getResolution(SHARD_ID).outcomes().stream()
             .map(Outcome::transaction)
             .collect(Collectors.toSet());
-    if (!committed.containsAll(acknowledged)) {
+    if (!committed.containsAll(acknowledged) && !isOlderStateAllowed) {
       throw new Violation(
           Violation.Kind.MISSING_WRITE,
           "node " + gateway.nodeId + " read version " + view.version());

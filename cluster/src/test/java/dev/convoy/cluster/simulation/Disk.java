@@ -3,6 +3,7 @@ package dev.convoy.cluster.simulation;
 import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CleanShutdown;
+import dev.convoy.cluster.raft.DiskOrigin;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.cluster.raft.Voters;
@@ -34,6 +35,7 @@ final class Disk {
     long term;
     int votedNodeId;
     @Nullable CleanShutdown shutdown;
+    DiskOrigin origin = DiskOrigin.UNKNOWN;
 
     LogPosition getLastPosition() {
       return entries.getLast().position();
@@ -74,6 +76,7 @@ final class Disk {
       copy.term = term;
       copy.votedNodeId = votedNodeId;
       copy.shutdown = shutdown;
+      copy.origin = origin;
       return copy;
     }
   }
@@ -82,6 +85,16 @@ final class Disk {
     this.topology = topology;
   }
 
+  /** Returns a copy of the files, which the product can tell from the original. */
+  Disk copyFiles() {
+    Disk copy = copy();
+    copy.logs.values().stream()
+        .filter(log -> log.origin == DiskOrigin.ORIGINAL)
+        .forEach(log -> log.origin = DiskOrigin.COPY);
+    return copy;
+  }
+
+  /** Returns an image of the volume, which the product takes for the original. */
   Disk copy() {
     Disk copy = new Disk(topology);
     logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copy()));

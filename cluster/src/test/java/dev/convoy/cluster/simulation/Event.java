@@ -34,7 +34,11 @@ record Event(Kind kind, int nodeId) {
     REPLACE(2),
     REMOVE(3),
     ABANDON(2),
-    CONFIRM_DISKS(1);
+    CONFIRM_DISKS(1),
+    /** Restarts the node with a copy of its current files. */
+    MOVE_DIRECTORY(2),
+    /** Runs {@code confirm-disks --force}. */
+    FORCE_DISKS(2);
 
     private final int weight;
 
@@ -42,6 +46,8 @@ record Event(Kind kind, int nodeId) {
       this.weight = weight;
     }
   }
+
+  private static final List<Kind> FILE_COPY_KINDS = List.of(Kind.MOVE_DIRECTORY, Kind.FORCE_DISKS);
 
   private static final List<Kind> WEIGHTED_KINDS =
       Stream.of(Kind.values())
@@ -52,10 +58,13 @@ record Event(Kind kind, int nodeId) {
    * Each schedule leaves out a random part of the kinds, which makes long runs of the others
    * likely.
    */
-  static List<Event> drawEvents(Random random, Layout layout) {
+  static List<Event> drawEvents(Random random, Layout layout, boolean copiesFiles) {
     List<Kind> omitted =
         Stream.of(Kind.values())
-            .filter(kind -> kind != Kind.START && random.nextInt(3) == 0)
+            .filter(
+                kind ->
+                    (!copiesFiles && FILE_COPY_KINDS.contains(kind))
+                        || (kind != Kind.START && random.nextInt(3) == 0))
             .toList();
     List<Kind> kinds = WEIGHTED_KINDS.stream().filter(kind -> !omitted.contains(kind)).toList();
     // Faults that hit the same few nodes overlap in one group.

@@ -1,6 +1,8 @@
 package dev.convoy.cluster.simulation;
 
+import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DiskOrigin;
+import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.Poll;
 import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.RecoveryProtocol;
@@ -29,8 +31,7 @@ final class ModelReplica {
     this.groupId = groupId;
     startTime = world.getTime();
     log = process.disk.logs.computeIfAbsent(groupId, _ -> new Disk.Log());
-    // Backups are images of the volume, which the product cannot tell from the original.
-    recovery = new RecoveryProtocol(groupId, process.membership, log.shutdown, DiskOrigin.ORIGINAL);
+    recovery = new RecoveryProtocol(groupId, process.membership, log.shutdown, log.origin);
     if (log.shutdown != null) {
       log.shutdown = log.shutdown.withWaitingIncarnation(process.witness.getIncarnation());
     }
@@ -79,7 +80,9 @@ final class ModelReplica {
 
   /** The copy is a later step than the decision, so that anything can happen in between. */
   void tick() {
-    if (raft != null) {
+    if (raft != null && hasMissedAcceptance()) {
+      process.restartReplica(groupId);
+    } else if (raft != null) {
       raft.tick();
     } else if (decision instanceof RecoveryDecision.Start start) {
       decision = null;
@@ -96,6 +99,11 @@ final class ModelReplica {
         isDeciding = false;
       }
     }
+  }
+
+  private boolean hasMissedAcceptance() {
+    return groupId == Topology.METADATA_GROUP_ID
+        && Eras.getEra(log.term) < process.witness.getKnowledge().metadataFloor().acceptedEra();
   }
 
   private void catchUp(RecoveryDecision.Start start) {
@@ -120,6 +128,7 @@ final class ModelReplica {
     }
     log.forbidVotesThrough(log.getLastPosition().term(), process.nodeId);
     log.shutdown = null;
+    log.origin = DiskOrigin.ORIGINAL;
     raft = new ModelRaft(process, groupId, log, start.retiredIds());
   }
 }

@@ -52,15 +52,25 @@ final class Operator {
         });
   }
 
-  void confirmDisks() {
+  void confirmDisks(boolean isForced) {
     runCommand(
-        process ->
-            greetAll(process)
-                .forEach(
-                    peer ->
-                        peer.replicas
-                            .values()
-                            .forEach(replica -> replica.recovery.confirmDisk(false))));
+        process -> {
+          if (greetAll(process).stream().noneMatch(Operator::isMetadataReplicaWaiting)) {
+            return;
+          }
+          if (!world.isReleasedProtocol) {
+            process.witness.startMetadataEra();
+          }
+          for (NodeProcess peer : greetAll(process)) {
+            peer.saveEvidence();
+            peer.replicas.values().forEach(replica -> replica.recovery.confirmDisk(isForced));
+          }
+        });
+  }
+
+  private static boolean isMetadataReplicaWaiting(NodeProcess process) {
+    return process.replicas.containsKey(Topology.METADATA_GROUP_ID)
+        && process.findRaft(Topology.METADATA_GROUP_ID).isEmpty();
   }
 
   void acceptDataLoss(Runnable listener) {

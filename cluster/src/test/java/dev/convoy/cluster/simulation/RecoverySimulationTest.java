@@ -68,7 +68,30 @@ class RecoverySimulationTest {
 
   @Test
   void keepsEveryPromiseInRandomSchedules() {
-    assertThat(runRandomSchedules(false)).isEmpty();
+    assertThat(runRandomSchedules(false, Schedule::runRandomEvents)).isEmpty();
+  }
+
+  @Test
+  void keepsEveryPromiseInRandomSchedulesWithCopiedDirectories() {
+    assertThat(runRandomSchedules(false, schedule -> schedule.useFileCopies().runRandomEvents()))
+        .isEmpty();
+  }
+
+  /** The nodes 1 and 2 commit without node 3. Node 1 then fails, and the others are a majority. */
+  @ParameterizedTest
+  @CsvSource({"RESTORE, CONFIRM_DISKS", "RESTORE, FORCE_DISKS", "MOVE_DIRECTORY, FORCE_DISKS"})
+  void keepsEveryPromiseAfterTheConfirmationOfACopy(Event.Kind copy, Event.Kind confirmation) {
+    List<Event> events =
+        Event.parseEvents(
+            "CRASH 5, CRASH 3, BACK_UP 2, HEAL 1, CRASH 1, %s 2, START 3, HEAL 1, %s 2, HEAL 1, HEAL 1"
+                .formatted(copy, confirmation));
+    assertThat(
+            runOrderings(
+                Layout.THREE_NODES,
+                Collections.nCopies(TIMING_COUNT, events),
+                false,
+                (schedule, ordering) -> schedule.useFileCopies().runAtRandomTimes(ordering)))
+        .isEmpty();
   }
 
   @Test
@@ -149,7 +172,7 @@ class RecoverySimulationTest {
 
   @Test
   void findsSilentLossesOfTheReleasedProtocolInRandomSchedules() {
-    assertThat(runRandomSchedules(true))
+    assertThat(runRandomSchedules(true, Schedule::runRandomEvents))
         .anyMatch(finding -> finding.isSilentLoss() && finding.hasLoss(Event.Kind.ABANDON))
         .anyMatch(finding -> finding.isSilentLoss() && !finding.hasLoss(Event.Kind.ABANDON));
   }
@@ -174,7 +197,8 @@ class RecoverySimulationTest {
     return findings;
   }
 
-  private static List<Finding> runRandomSchedules(boolean isReleasedProtocol) {
+  private static List<Finding> runRandomSchedules(
+      boolean isReleasedProtocol, Consumer<Schedule> runner) {
     List<Finding> findings =
         LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULE_COUNT)
             .parallel()
@@ -184,7 +208,7 @@ class RecoverySimulationTest {
                   return runSchedule(
                       layout + " with seed " + seed,
                       new Schedule(layout, seed, isReleasedProtocol),
-                      Schedule::runRandomEvents);
+                      runner);
                 })
             .flatMap(Optional::stream)
             .toList();

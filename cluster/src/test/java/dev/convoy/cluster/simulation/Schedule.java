@@ -1,6 +1,7 @@
 package dev.convoy.cluster.simulation;
 
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.placement.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +29,9 @@ final class Schedule {
   private final Deque<Event> pendingEvents = new ArrayDeque<>();
   private final List<Event> appliedLosses = new ArrayList<>();
 
+  /** Whether backups are copies of the files, or else images of the volume. */
+  private boolean copiesFiles;
+
   Schedule(Layout layout, long seed, boolean isReleasedProtocol) {
     world = new World(layout, seed, isReleasedProtocol);
     clients = new Clients(world);
@@ -47,7 +51,12 @@ final class Schedule {
   }
 
   void runRandomEvents() {
-    runAtRandomTimes(Event.drawEvents(world.random, world.layout));
+    runAtRandomTimes(Event.drawEvents(world.random, world.layout, copiesFiles));
+  }
+
+  Schedule useFileCopies() {
+    copiesFiles = true;
+    return this;
   }
 
   /**
@@ -124,7 +133,7 @@ final class Schedule {
         Disk disk =
             event.kind() == Event.Kind.ERASE ? world.createEmptyDisk() : backups.get(nodeId);
         if (disk != null && tryLoseDisk(event)) {
-          restartNode(nodeId, disk.copy());
+          restartNode(nodeId, copiesFiles ? disk.copyFiles() : disk.copy());
         }
       }
       case BACK_UP -> backups.put(nodeId, world.disks.get(nodeId).copy());
@@ -144,9 +153,17 @@ final class Schedule {
       case REMOVE -> operator.removeNode(nodeId);
       case ABANDON -> operator.abandonNode(nodeId, () -> tryLoseDisk(event));
       case CONFIRM_DISKS -> {
-        if (!losses.hasOldDisk()) {
-          operator.confirmDisks();
+        // The product must notice an old copy of the files, whatever the operator says.
+        if (copiesFiles || !losses.hasOldDisk()) {
+          operator.confirmDisks(false);
         }
+      }
+      case MOVE_DIRECTORY -> restartNode(nodeId, world.disks.get(nodeId).copyFiles());
+      case FORCE_DISKS -> {
+        if (losses.hasOldDisk()) {
+          clients.allowOlderState();
+        }
+        operator.confirmDisks(true);
       }
     }
   }
@@ -183,24 +200,44 @@ final class Schedule {
     for (int round = 1; round <= RECOVERY_ROUND_COUNT; round++) {
       runRounds(1);
       if (isServing()) {
+        requireEqualMetadata();
         return;
       }
-      if (round % ACCEPTANCE_ROUND_COUNT == 0 && losses.hasLostMajority()) {
+      if (round % ACCEPTANCE_ROUND_COUNT == 0
+          && (losses.hasLostMajority() || clients.isOlderStateAllowed())) {
         operator.acceptDataLoss(clients::forfeitWrites);
       }
     }
     throw new Violation(Violation.Kind.NO_RECOVERY, "after the losses " + appliedLosses);
   }
 
+  /** Raft compares only the terms of entries, and a restored disk can use a term again. */
+  private void requireEqualMetadata() {
+    Map<Long, Disk.Entry> entriesByIndex = new TreeMap<>();
+    listMembers().stream()
+        .flatMap(member -> member.findRaft(Topology.METADATA_GROUP_ID).stream())
+        .flatMap(raft -> raft.listCommitted().stream())
+        .forEach(
+            entry -> {
+              Disk.Entry other = entriesByIndex.put(entry.position().index(), entry);
+              if (other != null && !other.equals(entry)) {
+                throw new Violation(Violation.Kind.DIVERGED_METADATA, entry + " and " + other);
+              }
+            });
+  }
+
   private boolean isServing() {
+    Collection<NodeProcess> members = listMembers();
+    return members.stream().allMatch(NodeProcess::isUp)
+        && members.stream().allMatch(clients::isServedBy);
+  }
+
+  private Collection<NodeProcess> listMembers() {
     Set<Integer> retiredIds = new HashSet<>();
     world
         .processes
         .values()
         .forEach(process -> retiredIds.addAll(process.membership.getRetiredIds()));
-    Collection<NodeProcess> members =
-        Maps.filterKeys(world.processes, nodeId -> !retiredIds.contains(nodeId)).values();
-    return members.stream().allMatch(NodeProcess::isUp)
-        && members.stream().allMatch(clients::isServedBy);
+    return Maps.filterKeys(world.processes, nodeId -> !retiredIds.contains(nodeId)).values();
   }
 }

@@ -13,6 +13,8 @@ final class Violation extends RuntimeException {
     REUSED_VERSION,
     /** A shard serves a log without a committed write that another disk holds. */
     DIVERGED_SHARD,
+    /** Two replicas of the metadata group have committed different entries at one index. */
+    DIVERGED_METADATA,
     /** The cluster does not serve after all faults have ended. */
     NO_RECOVERY
   }
