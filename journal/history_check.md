@@ -165,3 +165,18 @@ record when in the fault's 18 s the gap lay. It now prints that, with the writes
 On 1ee9d308, seeds 20396 to 20445 ran once each, with 21 faults and alone on a machine with 8 cores. There was no violation in 207,364 commits, 133,540 reads, 11,283 index
 comparisons and 2,006 answers from indexes, 1,098 of them partial. The longest time without a commit after a kill was 543 ms in the median cluster, and 880 ms at worst.
 Seed 20396 is among them, but with twice the CPU of its failed run, so its pass does not prove the cause of that gap.
+
+## The extended suite
+
+The 1,050 faults above found none of the bugs that independent testers (models) then found in 1ab9eb4e. The clients sent only simple queries, no table was rewritten, and a node id never had two processes.
+The additions have their own tables, write ids and kinds of fault, so `--suite basic` still gives each old seed its schedule and workload.
+
+Against 1ab9eb4e, six extended faults on three nodes (seed 31100) found three of those bugs:
+
+| Violations | Bug |
+|---|---|
+| 19,893 reads of a prepared insert that was stored twice | [history-2](history-2_error_after_commit.md) |
+| 4 transactions that missed their own rows | [transactions-6](transactions-6_own_writes_after_rewrite.md) |
+| 2 processes that were never fenced, and 258 errors without an affected node | [leads-1](leads-1_two_processes_one_node_id.md) |
+
+`ExtendedHistoryTest` does not judge availability: on a loaded machine, a duplicate may replace a process that misses a ping for 2 s.

@@ -16,7 +16,7 @@ class FaultHistoryTest {
   @Test
   void keepsEveryPromiseThroughOneFaultOfEachKind(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    List<FaultKind> kinds = FaultKind.listAvailable();
+    List<FaultKind> kinds = FaultKind.listAvailable(Suite.BASIC);
     History history =
         HistoryMain.recordHistory(
             directory,
@@ -24,6 +24,7 @@ class FaultHistoryTest {
             PortRange.reserve().getFirstPort(),
             false,
             SEED,
+            Suite.BASIC,
             kinds,
             kinds.size());
     List<Violation> violations = HistoryChecker.findViolations(history);
@@ -39,6 +40,8 @@ class FaultHistoryTest {
                 .map(write -> WriteKind.fromWriteId(write.writeId()))
                 .distinct())
         .containsExactlyInAnyOrderElementsOf(
-            EnumSet.complementOf(EnumSet.of(WriteKind.ROLLED_BACK_TRANSFER)));
+            EnumSet.complementOf(EnumSet.of(WriteKind.ROLLED_BACK_TRANSFER)).stream()
+                .filter(kind -> kind.getSuite() == Suite.BASIC)
+                .toList());
   }
 }

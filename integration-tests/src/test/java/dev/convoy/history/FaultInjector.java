@@ -22,6 +22,8 @@ final class FaultInjector {
   private static final int MAX_FAULT_MILLISECONDS = 5000;
   private static final int MAX_GAP_MILLISECONDS = 1500;
   private static final int FLAP_COUNT = 5;
+  private static final int MAX_BRIEF_FAILURE_MILLISECONDS = 1500;
+  private static final int RESET_COUNT = 3;
   private static final int CORRUPT_FILE_COUNT = 3;
   private static final Duration OVERLAP_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(30);
@@ -89,7 +91,7 @@ final class FaultInjector {
             + details;
     Set<Integer> affectedNodeIds =
         switch (kind) {
-          case CLOCK_JUMP -> Set.of();
+          case CLOCK_JUMP, DUPLICATE_PROCESS, REMOVE_RECEIVER -> Set.of();
           case FLAPPING_LINKS,
               KILL_TWO,
               RESTART_CLUSTER,
@@ -98,7 +100,7 @@ final class FaultInjector {
               RESTART_WHILE_ISOLATED,
               LOST_DISK_AFTER_MOVE ->
               Set.copyOf(nodeIds);
-          case CUT_LINK -> Set.of(target, other);
+          case CUT_LINK, ONE_WAY_LINK, RESET_LINK, REPLACE_PAUSED_NODE -> Set.of(target, other);
           case KILL,
               STOP,
               PAUSE,
@@ -109,6 +111,7 @@ final class FaultInjector {
               KILL_DURING_RECOVERY,
               BLOCK_OUTBOUND,
               BLOCK_INBOUND,
+              BRIEF_LINK_FAILURES,
               EMPTY_DISK,
               OLD_DISK,
               CORRUPT_DISK ->
@@ -210,6 +213,15 @@ final class FaultInjector {
                   (source == target && destination == other)
                       || (source == other && destination == target),
               duration);
+      case ONE_WAY_LINK ->
+          blockLinks((source, destination) -> source == target && destination == other, duration);
+      case BRIEF_LINK_FAILURES -> failLinksBriefly(target, faultRandom);
+      case RESET_LINK -> resetLink(target, other, faultRandom);
+      case DUPLICATE_PROCESS ->
+          new SecondProcessFaults(cluster, history, target).startDuplicate(duration);
+      case REPLACE_PAUSED_NODE ->
+          new SecondProcessFaults(cluster, history, target).replacePausedNode(other, duration);
+      case REMOVE_RECEIVER -> removeReceiver(target, duration.dividedBy(2));
       case KILL_TWO -> restartNodes(List.of(target, other), duration);
       case RESTART_CLUSTER -> restartNodes(cluster.getNodeIds(), duration);
       case RESTART_CLUSTER_WITH_LOST_DISK ->
@@ -226,7 +238,13 @@ final class FaultInjector {
         return restartWithDiskFault(kind, target, duration, faultRandom);
       }
     }
-    return Set.of(FaultKind.CUT_LINK, FaultKind.KILL_TWO, FaultKind.RESTART_CLUSTER_WITH_LOST_DISK)
+    return Set.of(
+                FaultKind.CUT_LINK,
+                FaultKind.ONE_WAY_LINK,
+                FaultKind.RESET_LINK,
+                FaultKind.REPLACE_PAUSED_NODE,
+                FaultKind.KILL_TWO,
+                FaultKind.RESTART_CLUSTER_WITH_LOST_DISK)
             .contains(kind)
         ? " with node " + other
         : "";
@@ -237,6 +255,45 @@ final class FaultInjector {
     cluster.getProxy().blockLinks(isBlocked);
     Thread.sleep(duration);
     cluster.getProxy().healLinks();
+  }
+
+  private void failLinksBriefly(int target, Random faultRandom) throws InterruptedException {
+    for (int round = 0; round < FLAP_COUNT; round++) {
+      boolean isOutbound = faultRandom.nextBoolean();
+      List<Integer> peerIds =
+          cluster.getNodeIds().stream().filter(_ -> faultRandom.nextInt(3) > 0).toList();
+      blockLinks(
+          (source, destination) ->
+              isOutbound
+                  ? source == target && peerIds.contains(destination)
+                  : destination == target && peerIds.contains(source),
+          Duration.ofMillis(faultRandom.nextInt(MAX_BRIEF_FAILURE_MILLISECONDS)));
+      Thread.sleep(faultRandom.nextInt(MAX_GAP_MILLISECONDS));
+    }
+  }
+
+  private void resetLink(int target, int other, Random faultRandom)
+      throws IOException, InterruptedException {
+    for (int round = 0; round < RESET_COUNT; round++) {
+      cluster
+          .getProxy()
+          .blockLinks((source, destination) -> source == target && destination == other);
+      Thread.sleep(faultRandom.nextInt(MIN_FAULT_MILLISECONDS));
+      cluster.getProxy().closeConnections(target, other);
+      cluster.getProxy().healLinks();
+      Thread.sleep(MAX_GAP_MILLISECONDS);
+    }
+  }
+
+  private void removeReceiver(int gatewayId, Duration delay)
+      throws IOException, InterruptedException {
+    int receiverId = cluster.startTemporaryNode();
+    String receiverRow = " FROM convoy.nodes WHERE node_id = " + receiverId;
+    waitUntilPositive(gatewayId, "SELECT count(*)" + receiverRow);
+    Thread.sleep(delay);
+    waitUntilPositive(gatewayId, "SELECT count(convoy_remove_node(" + receiverId + "))");
+    waitUntilPositive(gatewayId, "SELECT 1 - count(*)" + receiverRow);
+    cluster.killTemporaryNode();
   }
 
   /** Also saves the stopped disks, as old disks for later faults. */

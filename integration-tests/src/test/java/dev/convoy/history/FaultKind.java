@@ -53,12 +53,25 @@ enum FaultKind {
    * A node is added, and removed while another is down. During or after those moves, the target
    * loses its disk.
    */
-  LOST_DISK_AFTER_MOVE;
+  LOST_DISK_AFTER_MOVE,
+  /** The target cannot send to one other node. This and all later kinds are extended ones. */
+  ONE_WAY_LINK,
+  /** Some of the target's links fail in one direction, each time for about an election timeout. */
+  BRIEF_LINK_FAILURES,
+  /** The connections between the target and one other node lose their last bytes, and close. */
+  RESET_LINK,
+  /** A second process with an empty disk starts under the id of the running target. */
+  DUPLICATE_PROCESS,
+  /** The paused target is replaced under its id and address, and then resumes. */
+  REPLACE_PAUSED_NODE,
+  /** A node is added, removed while it receives replicas, and killed once it is retired. */
+  REMOVE_RECEIVER;
 
-  /** Returns the kinds that this machine can inject. */
-  static List<FaultKind> listAvailable() {
+  /** Returns the kinds of {@code suite} that this machine can inject. */
+  static List<FaultKind> listAvailable(Suite suite) {
     return Arrays.stream(values())
         .filter(kind -> kind != CLOCK_JUMP || FaultyCluster.findClockLibrary().isPresent())
+        .filter(kind -> suite == Suite.EXTENDED || kind.compareTo(ONE_WAY_LINK) < 0)
         .toList();
   }
 }

@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -37,10 +39,12 @@ import picocli.CommandLine;
 
 /**
  * Node processes behind a {@link PartitionProxy}, with the operations from which faults are
- * composed. Node ids count from 1.
+ * composed. Node ids count from 1. A process id is the id of its node, negated for a second
+ * process.
  */
 final class FaultyCluster implements AutoCloseable {
   static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(10);
+  private static final String SECOND_PROCESS_HOST = "127.0.0.3";
   private static final int SHARD_COUNT = 8;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int HEALTH_TIMEOUT_MILLISECONDS = 2000;
@@ -55,6 +59,9 @@ final class FaultyCluster implements AutoCloseable {
   private final List<String> nodeOptions;
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
   private final PartitionProxy proxy = new PartitionProxy(processes);
+
+  /** The length of each log file when its latest process started. */
+  private final Map<Integer, Long> logOffsets = new ConcurrentHashMap<>();
 
   private int temporaryNodeId;
 
@@ -85,7 +92,8 @@ final class FaultyCluster implements AutoCloseable {
     this.firstPort = firstPort;
     credentials = usesTls ? new CredentialsGenerator(directory.resolve("credentials")) : null;
     if (credentials != null) {
-      credentials.createCredentials(List.of("127.0.0.1", PartitionProxy.ADDRESS.getHostAddress()));
+      credentials.createCredentials(
+          List.of("127.0.0.1", SECOND_PROCESS_HOST, PartitionProxy.ADDRESS.getHostAddress()));
     }
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     for (String role : layout.founderRoles()) {
@@ -125,6 +133,27 @@ final class FaultyCluster implements AutoCloseable {
 
   void killTemporaryNode() throws InterruptedException {
     killNodes(List.of(roles.size() + 1));
+  }
+
+  /** Starts another process as {@code nodeId}, with an empty disk, and returns its process id. */
+  int startSecondProcess(int nodeId) throws IOException {
+    eraseDisk(-nodeId);
+    startNode(-nodeId);
+    return -nodeId;
+  }
+
+  static String getListenHost(int processId) {
+    return processId > 0 ? "127.0.0.1" : SECOND_PROCESS_HOST;
+  }
+
+  boolean isFenced(int processId) {
+    try (InputStream log = Files.newInputStream(getLogFile(processId))) {
+      log.skipNBytes(logOffsets.get(processId));
+      return new String(log.readAllBytes(), StandardCharsets.UTF_8)
+          .contains("This process takes no further part in the cluster");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Runs a {@code convoy admin} command that uses the HTTP port of {@code nodeId}, without TLS. */
@@ -174,7 +203,8 @@ final class FaultyCluster implements AutoCloseable {
     return CommandLine.populateCommand(new ConnectionOptions(), arguments.toArray(String[]::new));
   }
 
-  void startNode(int nodeId) throws IOException {
+  void startNode(int processId) throws IOException {
+    int nodeId = Math.abs(processId);
     String peers =
         IntStream.rangeClosed(1, layout.founderRoles().size())
             .mapToObj(
@@ -192,7 +222,9 @@ final class FaultyCluster implements AutoCloseable {
             TestCluster.LAUNCHER.toString(),
             "node",
             "--directory",
-            getDataDirectory(nodeId).toString(),
+            getDataDirectory(processId).toString(),
+            "--listen",
+            getListenHost(processId),
             "--node-id",
             Integer.toString(roles.containsKey(nodeId) ? nodeId : temporaryNodeId),
             "--peers",
@@ -235,11 +267,12 @@ final class FaultyCluster implements AutoCloseable {
                             "0",
                             "NO_FAKE_STAT",
                             "1")));
+    logOffsets.put(processId, getLogFile(processId).toFile().length());
     processes.put(
-        nodeId,
+        processId,
         builder
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(nodeId).toFile()))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(processId).toFile()))
             .start());
   }
 
@@ -305,6 +338,15 @@ final class FaultyCluster implements AutoCloseable {
   void eraseDisk(int nodeId) {
     runCommand("rm", "-rf", getDataDirectory(nodeId).toString());
     runCommand("mkdir", getDataDirectory(nodeId).toString());
+  }
+
+  /** Both processes must have exited. */
+  void moveDisk(int sourceId, int targetId) throws IOException {
+    eraseDisk(targetId);
+    Files.move(
+        getDataDirectory(sourceId),
+        getDataDirectory(targetId),
+        StandardCopyOption.REPLACE_EXISTING);
   }
 
   /** Makes every running node write its threads' stacks to its log. */
@@ -406,14 +448,16 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   /** Returns nothing unless the node answers with status 200. */
-  private Optional<String> fetchPage(int nodeId, String path) {
+  private Optional<String> fetchPage(int processId, String path) {
     try {
       HttpURLConnection request =
           (HttpURLConnection)
               URI.create(
                       (credentials == null ? "http" : "https")
-                          + "://127.0.0.1:"
-                          + getPorts(nodeId).getHttpPort()
+                          + "://"
+                          + getListenHost(processId)
+                          + ":"
+                          + getPorts(Math.abs(processId)).getHttpPort()
                           + path)
                   .toURL()
                   .openConnection(java.net.Proxy.NO_PROXY);

@@ -63,6 +63,7 @@ final class History {
   /** The violations that one observation shows by itself. */
   final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
 
+  final AtomicInteger schemaChangeCount = new AtomicInteger();
   final AtomicInteger indexComparisonCount = new AtomicInteger();
 
   /** The compared answers whose plan read an index. */

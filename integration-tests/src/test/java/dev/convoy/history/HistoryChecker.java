@@ -177,7 +177,7 @@ final class HistoryChecker {
                         && fault.startTime() <= span.endTime()
                         && span.startTime() <= fault.endTime());
     boolean isInternal = failure.sqlState().equals("XX000");
-    if (isInternal || (!isAffected && !failure.sqlState().equals("40001"))) {
+    if (isInternal || (!isAffected && !isConflict(failure))) {
       violations.add(
           new Violation(
               isInternal ? Promise.EXPLICIT_ERRORS : Promise.AVAILABILITY,
@@ -189,6 +189,13 @@ final class HistoryChecker {
                   + " "
                   + failure.message()));
     }
+  }
+
+  /** The driver repeats a statement whose result columns have changed only once. */
+  private static boolean isConflict(History.Failure failure) {
+    return failure.sqlState().equals("40001")
+        || (failure.operation().startsWith(WriteKind.PREPARED_RETURNING.name())
+            && failure.message().contains("cached plan must not change result type"));
   }
 
   private void reportRead(Promise promise, History.Read read, String observation, int writeId) {

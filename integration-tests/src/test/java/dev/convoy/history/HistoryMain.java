@@ -61,8 +61,14 @@ public final class HistoryMain implements Callable<Integer> {
           "After this many faults, the history is checked and a new cluster starts with the next seed.")
   private int faultsPerCluster = 36;
 
-  @Option(names = "--kinds", split = ",", description = "${COMPLETION-CANDIDATES}. Default: all.")
-  private List<FaultKind> kinds = FaultKind.listAvailable();
+  @Option(
+      names = "--kinds",
+      split = ",",
+      description = "${COMPLETION-CANDIDATES}. Default: all of the suite.")
+  private @Nullable List<FaultKind> selectedKinds;
+
+  @Option(names = "--suite", description = "The clients and faults: ${COMPLETION-CANDIDATES}.")
+  private Suite suite = Suite.EXTENDED;
 
   @Option(names = "--nodes", description = "The node count of a local cluster, at least 3.")
   private int nodeCount = 3;
@@ -115,6 +121,7 @@ public final class HistoryMain implements Callable<Integer> {
     if (durationSeconds > 0) {
       return checkExternalCluster() ? 0 : 1;
     }
+    List<FaultKind> kinds = selectedKinds != null ? selectedKinds : FaultKind.listAvailable(suite);
     int injectedCount = 0;
     int violationCount = 0;
     for (long seed = firstSeed; injectedCount < faultCount; seed++) {
@@ -127,6 +134,7 @@ public final class HistoryMain implements Callable<Integer> {
               firstPort != null ? firstPort : PortRange.reserve().getFirstPort(),
               usesTls,
               seed,
+              suite,
               usesTls
                   ? kinds.stream().filter(kind -> kind != FaultKind.CLOCK_JUMP).toList()
                   : kinds,
@@ -157,7 +165,7 @@ public final class HistoryMain implements Callable<Integer> {
         IntStream.rangeClosed(1, externalCluster.getHostCount())
             .boxed()
             .collect(Collectors.toSet());
-    try (Workload workload = new Workload(externalCluster, history, firstSeed)) {
+    try (Workload workload = new Workload(externalCluster, suite, history, firstSeed)) {
       history.faults.add(
           new History.Fault("external faults", System.nanoTime(), Long.MAX_VALUE, nodeIds));
       System.out.println(
@@ -230,6 +238,7 @@ public final class HistoryMain implements Callable<Integer> {
       int firstPort,
       boolean usesTls,
       long seed,
+      Suite suite,
       List<FaultKind> kinds,
       int faultCount,
       String... nodeOptions)
@@ -240,7 +249,8 @@ public final class HistoryMain implements Callable<Integer> {
       assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT))
           .as("the nodes that did not start; see the logs in %s", clusterDirectory)
           .isEmpty();
-      try (Workload workload = new Workload(cluster.createConnectionOptions(), history, seed)) {
+      try (Workload workload =
+          new Workload(cluster.createConnectionOptions(), suite, history, seed)) {
         if (new FaultInjector(cluster, history, seed).injectFaults(kinds, faultCount)) {
           workload.finishRun(Duration.ZERO);
           checkRelease(cluster, history);

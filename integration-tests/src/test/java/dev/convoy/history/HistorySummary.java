@@ -32,6 +32,8 @@ final class HistorySummary {
             + " faults, "
             + history.reads.size()
             + " reads, "
+            + history.schemaChangeCount
+            + " schema changes, "
             + history.indexComparisonCount
             + " index comparisons, "
             + history.indexPlanCount

@@ -31,10 +31,17 @@ final class PartitionProxy implements AutoCloseable {
   private final Map<Integer, Process> processes;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Route> routes = ConcurrentHashMap.newKeySet();
+
+  /** The process that gets the new connections for a node, where that is not the first. */
+  private final Map<Integer, Integer> redirections = new ConcurrentHashMap<>();
+
   private volatile Duration delay = Duration.ZERO;
   private volatile BiPredicate<Integer, Integer> isBlocked = (_, _) -> false;
 
-  /** {@code processes} is a live view of the nodes by id. */
+  private record Route(int callerId, Socket caller, int calleeId, Socket callee) {}
+
+  /** {@code processes} is a live view, by the process ids of {@link FaultyCluster}. */
   PartitionProxy(Map<Integer, Process> processes) {
     this.processes = processes;
   }
@@ -48,7 +55,11 @@ final class PartitionProxy implements AutoCloseable {
             () -> {
               while (true) {
                 Socket caller = listener.accept();
-                var _ = executor.submit(() -> forwardConnection(caller, nodeId, port));
+                var _ =
+                    executor.submit(
+                        () ->
+                            forwardConnection(
+                                caller, redirections.getOrDefault(nodeId, nodeId), port));
               }
             });
   }
@@ -56,6 +67,21 @@ final class PartitionProxy implements AutoCloseable {
   /** Holds the bytes from the first node id to the second wherever {@code predicate} is true. */
   void blockLinks(BiPredicate<Integer, Integer> predicate) {
     isBlocked = predicate;
+  }
+
+  /** Forwards the new connections for {@code nodeId} to {@code processId}. */
+  void redirectNode(int nodeId, int processId) {
+    redirections.put(nodeId, processId);
+  }
+
+  /** Closes the connections between two nodes, which discards their held bytes. */
+  void closeConnections(int firstId, int secondId) throws IOException {
+    for (Route route : routes) {
+      if (List.of(route.callerId(), route.calleeId()).containsAll(List.of(firstId, secondId))) {
+        route.caller().close();
+        route.callee().close();
+      }
+    }
   }
 
   /** Delays all bytes by {@code oneWayDelay}, without limiting the throughput. */
@@ -76,11 +102,17 @@ final class PartitionProxy implements AutoCloseable {
         callee) {
       int callerId = SocketOwner.findOwner(caller, processes);
       waitForLink(callerId, calleeId);
-      callee.connect(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port));
+      callee.connect(new InetSocketAddress(FaultyCluster.getListenHost(calleeId), port));
       caller.setTcpNoDelay(true);
       callee.setTcpNoDelay(true);
       var _ = executor.submit(() -> copyBytes(callee, calleeId, caller, callerId));
-      return copyBytes(caller, callerId, callee, calleeId);
+      Route route = new Route(callerId, caller, calleeId, callee);
+      routes.add(route);
+      try {
+        return copyBytes(caller, callerId, callee, calleeId);
+      } finally {
+        routes.remove(route);
+      }
     } finally {
       sockets.remove(caller);
       sockets.remove(callee);

@@ -27,6 +27,7 @@ enum Promise {
       "With one node dead, reads and writes resume within 30 s of another's restart, unless it crashed and both are among three metadata members."),
   RECOVERY(
       "After a fault ends every node recovers by itself, also from an old, empty or corrupt disk, and no row stays locked."),
+  ONE_PROCESS("Of two processes with one node id, one is fenced."),
   INDEX_BUILD("An index build ends with a ready index, whichever nodes fail, and fails no write."),
   RELEASE(
       "Finished, failed and orphaned statements release their memory, files, snapshots and prepares.");

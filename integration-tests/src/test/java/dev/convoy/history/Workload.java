@@ -6,7 +6,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -17,12 +19,10 @@ import java.util.stream.Stream;
 
 /** Writers and readers on every node, which run from construction until {@link #finishRun}. */
 final class Workload implements AutoCloseable {
-  private static final int WRITER_COUNT = 10;
-  private static final int READER_COUNT = 5;
-  private static final int INDEX_CLIENT_COUNT = 2;
   private static final int PERMANENT_INDEX_COUNT = 2;
   private static final int COMPARISONS_PER_INDEX = 3;
   private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SCHEMA_CHANGE_INTERVAL = Duration.ofMillis(400);
   private static final int MAX_PAUSE_MILLISECONDS = 160;
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
 
@@ -37,7 +37,10 @@ final class Workload implements AutoCloseable {
   private final ConnectionOptions cluster;
   private final History history;
   private final SplittableRandom random;
-  private final AtomicInteger nextWriteId = new AtomicInteger();
+
+  /** The number of writes that each running suite has started. */
+  private final Map<Suite, AtomicInteger> writeCounts = new EnumMap<>(Suite.class);
+
   private final AtomicInteger nextIndexNumber = new AtomicInteger();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
@@ -48,17 +51,24 @@ final class Workload implements AutoCloseable {
   private volatile boolean isRunning = true;
 
   Workload(ConnectionOptions cluster, History history, long seed) throws SQLException {
+    this(cluster, Suite.BASIC, history, seed);
+  }
+
+  Workload(ConnectionOptions cluster, Suite suite, History history, long seed) throws SQLException {
+    suite.listIncluded().forEach(included -> writeCounts.put(included, new AtomicInteger()));
     this.cluster = cluster;
     this.history = history;
     random = new SplittableRandom(seed);
     SplittableRandom indexRandom = new SplittableRandom(~seed);
     permanentIndexes =
-        Stream.generate(() -> drawIndex(indexRandom)).limit(PERMANENT_INDEX_COUNT).toList();
+        Stream.generate(() -> drawIndex(Suite.BASIC, indexRandom))
+            .limit(PERMANENT_INDEX_COUNT)
+            .toList();
     try (Connection connection = cluster.openConnection(0, Duration.ofMinutes(2))) {
       String oldTables =
           Sql.queryText(
               connection,
-              "SELECT tablename FROM pg_tables WHERE tablename ~ '^history_(accounts|entries|markers|counters|tokens|registers|created_\\d+)$'");
+              "SELECT tablename FROM pg_tables WHERE tablename ~ '^history_(accounts|entries|markers|counters|tokens|registers|batches|rewritten|upserts|created_\\d+)$'");
       if (!oldTables.isEmpty()) {
         Sql.executeStatement(
             connection,
@@ -66,37 +76,68 @@ final class Workload implements AutoCloseable {
       }
       List<String> statements = new ArrayList<>(WorkloadSql.createSetup());
       permanentIndexes.forEach(index -> statements.addAll(index.formatCreate()));
+      if (suite == Suite.EXTENDED) {
+        statements.addAll(ExtendedSql.createSetup());
+      }
       for (String sql : statements) {
         Sql.executeStatement(connection, sql);
       }
     }
-    for (int index = 0; index < WRITER_COUNT + READER_COUNT; index++) {
+    suite.listIncluded().forEach(this::startClients);
+  }
+
+  private void startClients(Suite suite) {
+    for (int index = 0; index < suite.getWriterCount() + suite.getReaderCount(); index++) {
       int nodeId = index % cluster.getHostCount() + 1;
-      boolean isWriter = index < WRITER_COUNT;
+      boolean isWriter = index < suite.getWriterCount();
       SplittableRandom clientRandom = random.split();
-      clients.add(executor.submit(() -> runClient(nodeId, isWriter, clientRandom)));
+      clients.add(executor.submit(() -> runClient(suite, nodeId, isWriter, clientRandom)));
     }
-    for (int index = 0; index < INDEX_CLIENT_COUNT; index++) {
+    for (int index = 0; index < suite.getIndexClientCount(); index++) {
       int nodeId = index % cluster.getHostCount() + 1;
       SplittableRandom clientRandom = random.split();
-      clients.add(executor.submit(() -> runIndexClient(nodeId, clientRandom)));
+      clients.add(executor.submit(() -> runIndexClient(suite, nodeId, clientRandom)));
+    }
+    if (suite == Suite.EXTENDED) {
+      SplittableRandom clientRandom = random.split();
+      clients.add(executor.submit(() -> runSchemaClient(cluster.getHostCount(), clientRandom)));
     }
   }
 
-  private RandomIndex drawIndex(SplittableRandom indexRandom) {
-    return RandomIndex.drawIndex("history_index_" + nextIndexNumber.getAndIncrement(), indexRandom);
+  /** Repeatedly adds and drops columns, and rewrites a table. */
+  private boolean runSchemaClient(int nodeId, SplittableRandom clientRandom)
+      throws InterruptedException {
+    List<String> statements = ExtendedSql.listSchemaChanges();
+    try (WorkloadClient client =
+        new WorkloadClient(cluster, Suite.EXTENDED, nodeId, history, clientRandom)) {
+      for (int index = 0; isRunning; index++) {
+        if (client.ensureConnected()
+            && client.executeAll(
+                "ALTER TABLE", List.of(statements.get(index % statements.size())))) {
+          history.schemaChangeCount.incrementAndGet();
+        }
+        Thread.sleep(SCHEMA_CHANGE_INTERVAL);
+      }
+    }
+    return true;
+  }
+
+  private RandomIndex drawIndex(Suite suite, SplittableRandom indexRandom) {
+    return RandomIndex.drawIndex(
+        "history_index_" + nextIndexNumber.getAndIncrement(), suite, indexRandom);
   }
 
   /**
    * Repeatedly builds a random index, compares it with its table several times, drops it, and
    * compares a permanent index.
    */
-  private boolean runIndexClient(int nodeId, SplittableRandom clientRandom)
+  private boolean runIndexClient(Suite suite, int nodeId, SplittableRandom clientRandom)
       throws InterruptedException {
-    try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, clientRandom)) {
+    try (WorkloadClient client =
+        new WorkloadClient(cluster, suite, nodeId, history, clientRandom)) {
       IndexClient indexes = new IndexClient(client, history);
       while (isRunning) {
-        RandomIndex index = drawIndex(clientRandom);
+        RandomIndex index = drawIndex(suite, clientRandom);
         if (indexes.buildIndex(index)) {
           for (int count = 0; count < COMPARISONS_PER_INDEX && isRunning; count++) {
             indexes.compareRows(index);
@@ -113,25 +154,28 @@ final class Workload implements AutoCloseable {
     return true;
   }
 
-  private boolean runClient(int nodeId, boolean isWriter, SplittableRandom clientRandom)
+  private boolean runClient(
+      Suite suite, int nodeId, boolean isWriter, SplittableRandom clientRandom)
       throws InterruptedException {
-    try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, clientRandom)) {
+    AtomicInteger writeCount = writeCounts.get(suite);
+    try (WorkloadClient client =
+        new WorkloadClient(cluster, suite, nodeId, history, clientRandom)) {
       while (isRunning) {
         if (!client.ensureConnected()) {
           Thread.sleep(RECONNECT_DELAY);
         } else if (isWriter) {
-          int writeId =
-              nextWriteId.getAndUpdate(id -> Math.min(id + 1, WorkloadSql.MAX_WRITE_COUNT));
-          if (writeId < WorkloadSql.MAX_WRITE_COUNT) {
-            client.executeWrite(writeId);
+          int writeIndex =
+              writeCount.getAndUpdate(count -> Math.min(count + 1, WorkloadSql.MAX_WRITE_COUNT));
+          if (writeIndex < WorkloadSql.MAX_WRITE_COUNT) {
+            client.executeWrite(suite.getFirstWriteId() + writeIndex);
           }
         } else {
           int cycleLength = WriteKind.CYCLE.size();
-          client.executeRead(
+          int firstIndex =
               clientRandom.nextInt(FULL_READ_PERIOD) == 0
                   ? 0
-                  : Math.max(0, nextWriteId.get() - READ_RADIUS) / cycleLength * cycleLength,
-              getLastReadId());
+                  : Math.max(0, writeCount.get() - READ_RADIUS) / cycleLength * cycleLength;
+          client.executeRead(suite.getFirstWriteId() + firstIndex, getLastReadId(suite));
         }
         Thread.sleep(clientRandom.nextInt(MAX_PAUSE_MILLISECONDS));
       }
@@ -139,8 +183,9 @@ final class Workload implements AutoCloseable {
     return true;
   }
 
-  private int getLastReadId() {
-    return Math.min(nextWriteId.get() + READ_RADIUS, WorkloadSql.MAX_WRITE_COUNT - 1);
+  private int getLastReadId(Suite suite) {
+    return suite.getFirstWriteId()
+        + Math.min(writeCounts.get(suite).get() + READ_RADIUS, WorkloadSql.MAX_WRITE_COUNT - 1);
   }
 
   /**
@@ -171,13 +216,21 @@ final class Workload implements AutoCloseable {
   }
 
   private boolean executeFinalStatements(int nodeId) {
-    try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, random)) {
+    try (WorkloadClient client =
+        new WorkloadClient(cluster, Suite.BASIC, nodeId, history, random)) {
       IndexClient indexes = new IndexClient(client, history);
       return client.ensureConnected()
           && permanentIndexes.stream()
               .allMatch(index -> indexes.compareRows(index) && indexes.compareAnswers(index))
           && (nodeId != 1 || client.executeAll("lock probe", WorkloadSql.createLockProbes()))
-          && client.executeRead(0, getLastReadId());
+          && writeCounts.keySet().stream().allMatch(suite -> readAllWrites(suite, nodeId));
+    }
+  }
+
+  private boolean readAllWrites(Suite suite, int nodeId) {
+    try (WorkloadClient client = new WorkloadClient(cluster, suite, nodeId, history, random)) {
+      return client.ensureConnected()
+          && client.executeRead(suite.getFirstWriteId(), getLastReadId(suite));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
 import java.io.IOException;
 import java.io.StringReader;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -35,6 +36,7 @@ final class WorkloadClient implements AutoCloseable {
   private record Counters(long snapshotVersion, long commitVersion) {}
 
   private final ConnectionOptions cluster;
+  private final Suite suite;
   private final int nodeId;
   private final History history;
   private final SplittableRandom random;
@@ -43,7 +45,13 @@ final class WorkloadClient implements AutoCloseable {
   /** Whether the running write has sent the statement that commits it. */
   private boolean isCommitSent;
 
-  WorkloadClient(ConnectionOptions cluster, int nodeId, History history, SplittableRandom random) {
+  WorkloadClient(
+      ConnectionOptions cluster,
+      Suite suite,
+      int nodeId,
+      History history,
+      SplittableRandom random) {
+    this.suite = suite;
     this.cluster = cluster;
     this.nodeId = nodeId;
     this.history = history;
@@ -55,7 +63,7 @@ final class WorkloadClient implements AutoCloseable {
     long startTime = System.nanoTime();
     try {
       if (connection == null) {
-        connection = cluster.openConnection(nodeId - 1, STATEMENT_TIMEOUT.plusSeconds(10));
+        openConnection();
         executeStatement("SET statement_timeout = " + STATEMENT_TIMEOUT.toMillis());
         if (nodeId % 2 == 0) {
           // These queries route their messages as in a large cluster.
@@ -66,6 +74,17 @@ final class WorkloadClient implements AutoCloseable {
     } catch (SQLException failure) {
       recordFailure(startTime, "connect", failure);
       return false;
+    }
+  }
+
+  private void openConnection() throws SQLException {
+    Duration socketTimeout = STATEMENT_TIMEOUT.plusSeconds(10);
+    if (suite == Suite.BASIC) {
+      connection = cluster.openConnection(nodeId - 1, socketTimeout);
+    } else {
+      connection = cluster.openStreamingConnection(nodeId - 1);
+      connection.setNetworkTimeout(Runnable::run, Math.toIntExact(socketTimeout.toMillis()));
+      connection.unwrap(PGConnection.class).setPrepareThreshold(1);
     }
   }
 
@@ -107,7 +126,8 @@ final class WorkloadClient implements AutoCloseable {
               isUnknown ? History.Outcome.UNKNOWN : History.Outcome.FAILED,
               History.UNKNOWN_VERSION));
       recordFailure(startTime, kind + " " + writeId, failure);
-      if (SCHEMA_CONFLICT.matcher(String.valueOf(failure.getMessage())).find()) {
+      if (kind != WriteKind.INSERT_BESIDE_REWRITE
+          && SCHEMA_CONFLICT.matcher(String.valueOf(failure.getMessage())).find()) {
         reportViolation(Promise.INDEX_BUILD, startTime, kind + " got " + failure.getMessage());
       }
       return;
@@ -122,16 +142,23 @@ final class WorkloadClient implements AutoCloseable {
 
   /** Returns true for a lost connection and for 08007. After any other error nothing is stored. */
   private static boolean leavesOutcomeUnknown(SQLException failure) {
+    SQLException cause =
+        failure instanceof BatchUpdateException ? failure.getNextException() : failure;
     boolean isFromServer =
-        failure instanceof PSQLException error && error.getServerErrorMessage() != null;
+        cause instanceof PSQLException error && error.getServerErrorMessage() != null;
     return String.valueOf(failure.getSQLState()).matches(isFromServer ? "08007" : "08.*");
   }
 
   private void sendWrite(int writeId, WriteKind kind, long startTime) throws SQLException {
     isCommitSent = true;
+    ExtendedWrite write = new ExtendedWrite(requireNonNull(connection), writeId);
     switch (kind) {
       case INSERT -> executeStatement(WorkloadSql.createInsert(writeId));
-      case COPY -> copyEntries(writeId);
+      case COPY ->
+          copyText(
+              requireNonNull(connection),
+              "COPY history_entries (row_key, write_id, account_id, amount) FROM STDIN",
+              WorkloadSql.createCopyData(writeId));
       case REPLICATED_INSERT ->
           executeStatement("INSERT INTO history_markers VALUES (" + writeId + ")");
       case CREATE_TABLE ->
@@ -145,17 +172,38 @@ final class WorkloadClient implements AutoCloseable {
       case APPEND -> executeStatement(WorkloadSql.createAppend(writeId, random));
       case TRANSFER, SAVEPOINT_TRANSFER, ROLLED_BACK_TRANSFER ->
           sendTransfer(writeId, kind, startTime);
+      case PREPARED_RETURNING -> checkReportedCount(writeId, write.insertReturning(), startTime);
+      case BATCH -> checkReportedCount(writeId, write.insertBatch(), startTime);
+      case PIPELINE -> checkReportedCount(writeId, write.sendPipeline(), startTime);
+      case UPSERT -> checkReportedCount(writeId, write.upsertRegisters(random), startTime);
+      case SAVEPOINT_COPY, INSERT_BESIDE_REWRITE -> {
+        isCommitSent = false;
+        checkReportedCount(
+            writeId,
+            kind == WriteKind.SAVEPOINT_COPY
+                ? write.copyAroundSavepoint()
+                : write.insertBesideRewrite(),
+            startTime);
+        isCommitSent = true;
+        executeStatement("COMMIT");
+      }
     }
   }
 
-  private void copyEntries(int writeId) throws SQLException {
+  private void checkReportedCount(int writeId, long reportedCount, long startTime) {
+    WriteKind kind = WriteKind.fromWriteId(writeId);
+    if (reportedCount != kind.getTraceCount()) {
+      reportViolation(
+          Promise.TRANSACTION_ISOLATION,
+          startTime,
+          "%s %d expected its %d rows, got %d"
+              .formatted(kind, writeId, kind.getTraceCount(), reportedCount));
+    }
+  }
+
+  static void copyText(Connection connection, String sql, String text) throws SQLException {
     try {
-      requireNonNull(connection)
-          .unwrap(PGConnection.class)
-          .getCopyAPI()
-          .copyIn(
-              "COPY history_entries (row_key, write_id, account_id, amount) FROM STDIN",
-              new StringReader(WorkloadSql.createCopyData(writeId)));
+      connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(text));
     } catch (IOException failure) {
       throw new SQLException(failure.toString(), "08006", failure);
     }
@@ -261,7 +309,10 @@ final class WorkloadClient implements AutoCloseable {
     boolean streamsRows = traceCounts.length < 1000 && random.nextInt(4) == 0;
     try (Statement statement = requireNonNull(connection).createStatement();
         ResultSet rows =
-            statement.executeQuery(WorkloadSql.createRead(firstId, lastId, streamsRows))) {
+            statement.executeQuery(
+                suite == Suite.BASIC
+                    ? WorkloadSql.createRead(firstId, lastId, streamsRows)
+                    : ExtendedSql.createRead(firstId, lastId))) {
       while (rows.next()) {
         switch (rows.getInt(1)) {
           case WorkloadSql.APPEND_ROW ->
@@ -285,7 +336,7 @@ final class WorkloadClient implements AutoCloseable {
       }
     }
     History.Span span = createSpan(startTime);
-    if (invariantCount != INVARIANT_COUNT) {
+    if (suite == Suite.BASIC && invariantCount != INVARIANT_COUNT) {
       reportViolation(
           Promise.CORRECT_ANSWER,
           startTime,

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The tables and statements of the workload. */
+/** The tables and statements of {@link Suite#BASIC}. */
 final class WorkloadSql {
   static final int MAX_WRITE_COUNT = 60_000;
 
@@ -22,7 +22,7 @@ final class WorkloadSql {
   private static final int REGISTER_GROUP_SIZE = 3;
 
   /** Gives indexes a time column, by which they place the rows of frequent keys. */
-  private static final String TIME_COLUMN =
+  static final String TIME_COLUMN =
       ", event_time timestamp DEFAULT timestamp '2026-01-01' + random() * interval '3 days'";
 
   private WorkloadSql() {}
@@ -84,8 +84,8 @@ final class WorkloadSql {
     return writeId / WRITES_PER_REGISTER_GROUP * REGISTER_GROUP_SIZE;
   }
 
-  private static String createRowKey(int writeId, int part) {
-    return Long.toString(writeId * 10_000L + part);
+  static long createRowKey(int writeId, int part) {
+    return writeId * 10_000L + part;
   }
 
   static String createInsert(int writeId) {

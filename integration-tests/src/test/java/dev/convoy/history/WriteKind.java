@@ -21,7 +21,17 @@ enum WriteKind {
   TRANSFER(2),
   /** A transfer that first makes a wrong one and rolls back to a savepoint. */
   SAVEPOINT_TRANSFER(2),
-  ROLLED_BACK_TRANSFER(2);
+  ROLLED_BACK_TRANSFER(2),
+  /** A prepared insert with {@code RETURNING *}, while columns are added and dropped. */
+  PREPARED_RETURNING(4),
+  BATCH(8),
+  PIPELINE(2),
+  /** Like {@link #APPEND}, but the first write of each row inserts it. */
+  UPSERT(2),
+  /** A transaction of two COPY statements, with a rolled-back DELETE and COPY between them. */
+  SAVEPOINT_COPY(16),
+  /** A transaction of two inserts into a table that another client keeps rewriting. */
+  INSERT_BESIDE_REWRITE(8);
 
   static final List<WriteKind> CYCLE =
       List.of(
@@ -36,6 +46,17 @@ enum WriteKind {
           APPEND,
           ROLLED_BACK_TRANSFER);
 
+  private static final List<WriteKind> EXTENDED_CYCLE =
+      List.of(
+          UPSERT,
+          UPSERT,
+          PREPARED_RETURNING,
+          BATCH,
+          PIPELINE,
+          PREPARED_RETURNING,
+          SAVEPOINT_COPY,
+          INSERT_BESIDE_REWRITE);
+
   /** Once in this many writes, a COPY and a CREATE TABLE take the place of an insert. */
   private static final int RARE_PERIOD = 200;
 
@@ -49,7 +70,14 @@ enum WriteKind {
     return traceCount;
   }
 
+  Suite getSuite() {
+    return EXTENDED_CYCLE.contains(this) ? Suite.EXTENDED : Suite.BASIC;
+  }
+
   static WriteKind fromWriteId(int writeId) {
+    if (writeId >= Suite.EXTENDED.getFirstWriteId()) {
+      return EXTENDED_CYCLE.get(writeId % EXTENDED_CYCLE.size());
+    }
     if (writeId % RARE_PERIOD == CYCLE.indexOf(INSERT)) {
       return COPY;
     }

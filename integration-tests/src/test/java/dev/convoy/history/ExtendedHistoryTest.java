@@ -1,0 +1,57 @@
+package dev.convoy.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testsupport.PortRange;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The clients and faults that {@link FaultHistoryTest} lacks. */
+class ExtendedHistoryTest {
+  private static final long SEED = 1;
+
+  /** Only bin/check-history judges their availability, which depends on the machine's load. */
+  @Test
+  void staysCorrectThroughOneFaultOfEachExtendedKind(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    List<FaultKind> kinds = new ArrayList<>(FaultKind.listAvailable(Suite.EXTENDED));
+    kinds.removeAll(FaultKind.listAvailable(Suite.BASIC));
+    History history;
+    try (PortRange ports = PortRange.reserve()) {
+      history =
+          HistoryMain.recordHistory(
+              directory,
+              FaultyCluster.Layout.create(3, 0),
+              ports.getFirstPort(),
+              false,
+              SEED,
+              Suite.EXTENDED,
+              kinds,
+              kinds.size(),
+              "--warm-up-rounds",
+              "0");
+    }
+    List<Violation> violations =
+        HistoryChecker.findViolations(history).stream()
+            .filter(violation -> violation.promise() != Promise.AVAILABILITY)
+            .toList();
+    assertThat(violations)
+        .withFailMessage(() -> directory + ": " + HistorySummary.formatSummary(history, violations))
+        .isEmpty();
+    assertThat(history.schemaChangeCount).hasPositiveValue();
+    assertThat(
+            history.writes.stream()
+                .filter(write -> write.outcome() == History.Outcome.COMMITTED)
+                .map(write -> WriteKind.fromWriteId(write.writeId()))
+                .distinct())
+        .containsAll(
+            Stream.of(WriteKind.values())
+                .filter(kind -> kind.getSuite() == Suite.EXTENDED)
+                .toList());
+  }
+}
