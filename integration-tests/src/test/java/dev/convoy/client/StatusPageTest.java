@@ -97,7 +97,12 @@ class StatusPageTest {
   @Test
   void expectsOnlyTheConfiguredReplicas() {
     try (TestCluster single = new TestCluster(3, 2, "--replicas", "2")) {
-      assertThat(loadPage(single, "/")).contains("<h2>Nodes").doesNotContain("replicas up");
+      String page = loadPage(single, "/");
+      // The metadata leader learns that a node is up only from its next heartbeat.
+      for (int count = 0; count < 20 && page.contains("replicas up"); count++) {
+        page = loadPage(single, "/");
+      }
+      assertThat(page).contains("<h2>Nodes").doesNotContain("replicas up");
     }
   }
 

@@ -78,14 +78,13 @@ class ReleasedResourcesTest {
   void returnsToBaseline() throws Exception {
     try (TestCluster cluster = new TestCluster(1, 2);
         SqlClient owner = new SqlClient(cluster.connect(1))) {
-      Map<String, Long> idleCounts = measureUsage(cluster).counts();
       owner.execute("CREATE TABLE locks (id int PRIMARY KEY)");
       runRound(cluster, owner);
-      long initialHeapBytes = waitUntilReleased(cluster, idleCounts).heapBytes();
+      long initialHeapBytes = waitUntilReleased(cluster).heapBytes();
       for (int round = 1; round < ROUND_COUNT; round++) {
         runRound(cluster, owner);
       }
-      assertThat(waitUntilReleased(cluster, idleCounts).heapBytes())
+      assertThat(waitUntilReleased(cluster).heapBytes())
           .isLessThan(initialHeapBytes + MAX_HEAP_GROWTH_BYTES);
     }
   }
@@ -140,15 +139,16 @@ class ReleasedResourcesTest {
     }
   }
 
-  private static Usage waitUntilReleased(TestCluster cluster, Map<String, Long> expected)
-      throws Exception {
+  /** Waits until all counts are 0. Periodic tasks open snapshots even on an idle node. */
+  private static Usage waitUntilReleased(TestCluster cluster) throws Exception {
     Instant deadline = Instant.now().plus(TIMEOUT);
     Usage usage = measureUsage(cluster);
-    while (!usage.counts().equals(expected) && Instant.now().isBefore(deadline)) {
+    while (usage.counts().values().stream().anyMatch(count -> count != 0)
+        && Instant.now().isBefore(deadline)) {
       Thread.sleep(500);
       usage = measureUsage(cluster);
     }
-    assertThat(usage.counts()).isEqualTo(expected);
+    assertThat(usage.counts().values()).as("%s", usage.counts()).containsOnly(0L);
     return usage;
   }
 
