@@ -79,7 +79,8 @@ final class DurableFileCopier extends RemoteFileCopier {
     return (CopySession) invoke(RemoteFileCopier.class, this, "newCopySession", source);
   }
 
-  private static Object invoke(Class<?> owner, Object target, String name, Object... arguments) {
+  /** Calls a private method of JRaft. */
+  static Object invoke(Class<?> owner, Object target, String name, Object... arguments) {
     try {
       Method method =
           owner.getDeclaredMethod(

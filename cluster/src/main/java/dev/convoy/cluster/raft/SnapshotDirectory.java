@@ -105,7 +105,7 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
   @Override
   public @Nullable LocalSnapshotCopier startToCopyFrom(
       String uri, SnapshotCopierOptions copierOptions) {
-    LocalSnapshotCopier copier = new LocalSnapshotCopier();
+    LocalSnapshotCopier copier = new JoiningSnapshotCopier();
     DurableFileCopier fileCopier = new DurableFileCopier();
     copier.setStorage(this);
     if (!copier.init(uri, copierOptions) || !fileCopier.init(uri, null, copierOptions)) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
@@ -56,6 +57,7 @@ final class StagingWriter extends LocalSnapshotWriter {
   @Override
   public void close(boolean keepsDataOnError) throws IOException {
     isSyncRequired = true;
-    super.close(keepsDataOnError);
+    // The next copy reuses the files of a cancelled one.
+    super.close(keepsDataOnError || getCode() == RaftError.ECANCELED.getNumber());
   }
 }
