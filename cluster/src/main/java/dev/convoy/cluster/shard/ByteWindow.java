@@ -1,5 +1,7 @@
 package dev.convoy.cluster.shard;
 
+import java.util.concurrent.Executor;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.convoy.types.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +24,9 @@ final class ByteWindow {
   private final Map<Long, Ticket> waiting = new LinkedHashMap<>();
   private final Map<Long, Ticket> admitted = new HashMap<>();
   private long admittedBytes;
+
+  /** A request that fails at once releases its ticket, which must not recurse through the queue. */
+  private final Executor notifier = MoreExecutors.newSequentialExecutor(MoreExecutors.directExecutor());
 
   private static final class Ticket {
     final int ownerId;
@@ -128,6 +133,6 @@ final class ByteWindow {
         tickets.add(entry.getValue());
       }
     }
-    tickets.forEach(ticket -> ticket.admission.complete(null));
+    tickets.forEach(ticket -> notifier.execute(() -> ticket.admission.complete(null)));
   }
 }

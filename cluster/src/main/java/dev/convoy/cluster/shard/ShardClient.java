@@ -32,7 +32,11 @@ public final class ShardClient {
   private static final Duration QUEUE_TIMEOUT = Duration.ofMinutes(5);
   private static final long WINDOW_BYTES = 16 << 20;
 
-  private final ByteWindow window = new ByteWindow(WINDOW_BYTES);
+  /** Limits the large entries that this node is sending. */
+  private final ByteWindow nodeWindow = new ByteWindow(WINDOW_BYTES);
+
+  /** Limit the large entries that are being sent or that search for a leader, by shard id. */
+  private final Map<Integer, ByteWindow> shardWindows = new ConcurrentHashMap<>();
 
   /** The admissions that large entries wait for, by ticket id. */
   private final Map<Long, Admission> waitingAdmissions = new ConcurrentHashMap<>();
@@ -106,40 +110,52 @@ public final class ShardClient {
       Supplier<byte[]> entry,
       CompletableFuture<?> cancellation) {
     long ticketId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    CompletableFuture<Void> admission = window.request(ticketId, byteCount);
+    ByteWindow shardWindow = shardWindows.computeIfAbsent(shardId, _ -> new ByteWindow(WINDOW_BYTES));
+    CompletableFuture<Void> admission = shardWindow.request(ticketId, byteCount);
     waitingAdmissions.put(ticketId, new Admission(shardId, admission));
-    var _ =
-        cancellation.whenComplete(
-            (_, _) -> {
-              if (!admission.isDone()) {
-                admission.completeExceptionally(createCancellationFailure());
-              }
-            });
-    return admission
+
+    return failOnCancellation(admission, cancellation)
         .whenComplete((_, _) -> waitingAdmissions.remove(ticketId))
         .thenCompose(
             _ ->
                 sendLarge(
-                    new ShardProtocol.Append(shardId, ticketId, hasInserts, entry.get()),
+                    new ShardProtocol.Reserve(shardId, ticketId, byteCount),
+                    () -> new ShardProtocol.Append(shardId, ticketId, hasInserts, entry.get()),
                     cancellation))
-        .whenComplete((_, _) -> window.release(ticketId));
+        .whenComplete((_, _) -> shardWindow.release(ticketId));
   }
 
+  private static CompletableFuture<Void> failOnCancellation(
+      CompletableFuture<Void> admission, CompletableFuture<?> cancellation) {
+    if (!admission.isDone()) {
+      var _ =
+          cancellation.whenComplete(
+              (_, _) -> {
+                if (!admission.isDone()) {
+                  admission.completeExceptionally(createCancellationFailure());
+                }
+              });
+    }
+    return admission;
+  }
+
+  /** Holds the node's window only during an attempt, so that a shard without a leader blocks no other. */
   private CompletableFuture<ShardReply> sendLarge(
-      ShardProtocol.Append request, CompletableFuture<?> cancellation) {
-    ShardProtocol.Reserve reservation =
-        new ShardProtocol.Reserve(request.shardId(), request.ticketId(), request.entry().length);
+      ShardProtocol.Reserve reservation, Supplier<ShardProtocol.Append> request, CompletableFuture<?> cancellation) {
     Function<LeaderClient.Attempt, CompletableFuture<ShardReply>> requests =
         attempt ->
-            cancellation.isDone()
-                ? CompletableFuture.failedFuture(createCancellationFailure())
-                : attempt
-                    .send(ShardProtocol.RESERVE, reservation, QUEUE_TIMEOUT)
-                    .thenCompose(
-                        _ -> attempt.send(ShardProtocol.BULK_APPEND, request, QUEUE_TIMEOUT));
+            failOnCancellation(nodeWindow.request(reservation.ticketId(), reservation.byteCount()), cancellation)
+                .thenCompose(
+                    _ ->
+                        cancellation.isDone()
+                            ? CompletableFuture.failedFuture(createCancellationFailure())
+                            : attempt.send(ShardProtocol.RESERVE, reservation, QUEUE_TIMEOUT))
+                .thenCompose(_ -> attempt.send(ShardProtocol.BULK_APPEND, request.get(), QUEUE_TIMEOUT))
+                .whenComplete((_, _) -> nodeWindow.release(reservation.ticketId()));
+
     return leaders
-        .callQueued(request.shardId(), BULK_TIMEOUT, requests)
-        .whenComplete((_, failure) -> rejectWaitingIfUnavailable(request.shardId(), failure));
+        .callQueued(reservation.shardId(), BULK_TIMEOUT, requests)
+        .whenComplete((_, failure) -> rejectWaitingIfUnavailable(reservation.shardId(), failure));
   }
 
   /** Each waiting entry of a shard without a leader would hold the window for another timeout. */
