@@ -1,10 +1,20 @@
-# disks-2: a stalled disk still blocks writes for 11 s
+# disks-2: a stalled disk still blocked writes for 11 s
 
-Open. Found by an independent tester (a model), in the fix of core-1.
+Found by an independent tester (a model), in the fix of core-1.
 
-With queries running, about one stall in four blocked the inserts of both healthy nodes for 11 to 12 s, and in four of six such cases a large insert waited
-until the disk returned. No write was lost. After the first handover, `VoteFile.save` blocks with JRaft's node lock. The control event loop then blocks on that
-lock, so the node's other groups never hand over, while its other connections still answer.
+**Symptom.** With queries running, about one stall in four blocked the inserts of both healthy nodes for 11 to 12 s, and a large insert often waited
+until the disk returned. No write was lost.
 
-No fix was tried yet: appends must leave the event loop while a vote is being saved. The reproduction needs root and a frozen file system, and hits only
-some stalls, so there is no test.
+**Cause.** After the first handover, `VoteFile.save` blocks with JRaft's node lock. The control event loop then blocked on that lock, so the node's other groups
+never handed over, while its other connections still answered.
+
+**Fix.** While a vote is being saved, appends leave the event loop, and reads do not take the lock. An overdue save counts as a stall, and the replica then refuses calls, so that no threads
+pile up. A stalled replica fails its pending proposals however it lost the leadership. A leader that has applied none of its proposals for 0.5 s logs an empty entry: if the stall began in the
+creation of a segment, no write to the log would otherwise show it.
+
+Holding the lock through `tryLock` for the whole inline call was rejected without a trial: JRaft releases it before it wakes the apply thread, which may need it. So a save that begins between the check and the
+append can still block the loop. Moving every append off the loop would add a thread switch to each commit.
+
+**Tests.** `StalledDiskTest` blocks the vote with a named pipe, and the apply thread with a lock. With a frozen volume, the slowest statement of 15 stalls took 3.1 s.
+
+**Cost.** Two empty entries a second while a leader's commits wait.

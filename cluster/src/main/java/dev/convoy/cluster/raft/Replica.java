@@ -236,6 +236,7 @@ public final class Replica<S extends ReplicatedState> {
 
   /** Runs on the host's executor, so that a group whose lock is held delays no other group. */
   void tick(long maxLogBytes) {
+    findRunning().ifPresent(RunningReplica::failStalledProposals);
     if (isTicking.compareAndSet(false, true)) {
       host.getExecutor().execute(() -> runTick(maxLogBytes));
     }

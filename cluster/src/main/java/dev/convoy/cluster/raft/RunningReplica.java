@@ -34,6 +34,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   /** A local request passes no limit of the transport, but its entry must reach the peers. */
   private static final int MAX_COMMAND_BYTES = RaftLog.MAX_SENDABLE_BYTES - (1 << 20);
 
+  private static final int TICKS_PER_DISK_PROBE = 5;
   private static final long APPLY_TIMEOUT_MILLIS = 200;
   private static final long CAPACITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long CAPACITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -47,6 +48,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final JRaftNode node;
   private final StateApplier applier;
   private final OrderedExecutor appendExecutor;
+  private final Duration stallTimeout;
   private final long startNanos = System.nanoTime();
   private final SnapshotScheduler snapshotScheduler;
 
@@ -57,6 +59,8 @@ public final class RunningReplica<S extends ReplicatedState> {
   private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
   private volatile boolean isCurrent;
   private volatile boolean hasMissedEra;
+  private long lastTickIndex;
+  private int blockedTickCount;
 
   /** At most the era of the last applied entry. */
   private volatile long appliedEra;
@@ -74,6 +78,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     this.options = options;
     this.disk = disk;
     this.state = state;
+    stallTimeout = host.getElectionTimeout().multipliedBy(3).dividedBy(2);
     node = new JRaftNode(options);
     applier = new StateApplier(node, state, host.getExecutor(), restarter);
     election = new EarlyElection(options, node, disk.getVotes());
@@ -115,7 +120,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   private boolean isDiskStalled() {
-    return disk.getLog().isWriteOverdue(host.getElectionTimeout().multipliedBy(3).dividedBy(2));
+    return disk.getLog().isWriteOverdue(stallTimeout) || disk.getVotes().isSaveOverdue(stallTimeout);
   }
 
   /** Returns the term in which this replica believes that it leads, else 0. */
@@ -240,7 +245,9 @@ public final class RunningReplica<S extends ReplicatedState> {
       return CompletableFuture.allOf();
     }
     CompletableFuture<Void> waiter = applier.addWaiter(position);
-    node.commitThrough(position);
+    if (!disk.getVotes().isSaving()) {
+      node.commitThrough(position);
+    }
     return waiter
         .orTimeout(APPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionallyCompose(_ -> fail("lags behind in"));
@@ -274,10 +281,28 @@ public final class RunningReplica<S extends ReplicatedState> {
   private void resignIfDiskStalled() {
     if (isDiskStalled() && node.isLeader(false) && transferToCurrentFollower()) {
       LOG.warn("Handing over {}: a write to its log does not return", node.getGroupId());
+      failStalledProposals();
+    }
+  }
+
+  /** Lets the clients of a former leader that cannot write try its successor. Takes no lock. */
+  void failStalledProposals() {
+    if (isDiskStalled() && !node.isLeader(false)) {
       pendingProposals.forEach(
           proposal ->
               proposal.reply().completeExceptionally(createUnavailable("cannot write the log of")));
     }
+  }
+
+  /**
+   * Returns true periodically while no pending proposal is applied. An entry may wait for the disk to create a
+   * segment, and only a write to the log shows whether the disk is stalled.
+   */
+  private boolean needsDiskProbe() {
+    long index = node.getAppliedIndex();
+    blockedTickCount = pendingProposals.isEmpty() || index != lastTickIndex ? 0 : blockedTickCount + 1;
+    lastTickIndex = index;
+    return blockedTickCount > 0 && blockedTickCount % TICKS_PER_DISK_PROBE == 0;
   }
 
   /** A leader that this deposes campaigns again at once. */
@@ -298,17 +323,21 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   CompletableFuture<RaftProtocol.Reply> handleCall(RaftProtocol.Call call) {
+    // Each call would keep a thread waiting for the node's lock.
+    if (disk.getVotes().isSaveOverdue(stallTimeout)) {
+      return fail("cannot save its vote in");
+    }
     return CompletableFuture.completedFuture(call)
         .thenComposeAsync(this::dispatch, selectExecutor(call));
   }
 
   /**
    * Entries stay in order, and heartbeats overtake them. An append of the current term only queues
-   * its entries, so a small one can run on the event loop.
+   * its entries, so a small one can run on the event loop, unless the save of a vote holds the lock.
    */
   private Executor selectExecutor(RaftProtocol.Call call) {
     boolean isCurrentAppend =
-        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES && call.term() == getTerm();
+        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES && call.term() == getTerm() && !disk.getVotes().isSaving();
     if (!call.hasEntries()) {
       return isCurrentAppend ? Runnable::run : host.getExecutor();
     }
@@ -412,7 +441,7 @@ public final class RunningReplica<S extends ReplicatedState> {
               .whenComplete((_, _) -> isConfirming.set(false));
     }
     // Only a new entry makes JRaft notice that a new member has caught up, or save a new snapshot.
-    if (!memberChange.isDone() || snapshotScheduler.needsEntry()) {
+    if (needsDiskProbe() || !memberChange.isDone() || snapshotScheduler.needsEntry()) {
       var _ = propose(new byte[0], Object.class);
     }
     snapshotScheduler.saveIfDue(maxLogBytes);

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.raft;
 
+import java.util.OptionalLong;
+import java.time.Duration;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
@@ -17,6 +19,7 @@ final class VoteFile implements RaftMetaStorage {
   private final Path file;
   private volatile long term;
   private volatile int votedNodeId;
+  private volatile OptionalLong saveStartNanos = OptionalLong.empty();
 
   VoteFile(Path file) throws IOException {
     this.file = file;
@@ -34,6 +37,17 @@ final class VoteFile implements RaftMetaStorage {
     }
   }
 
+  /** Returns whether a save is in progress, during which JRaft holds the lock of its node. */
+  boolean isSaving() {
+    return saveStartNanos.isPresent();
+  }
+
+  /** Returns whether the save in progress has taken longer than {@code timeout}. */
+  boolean isSaveOverdue(Duration timeout) {
+    OptionalLong startNanos = saveStartNanos;
+    return startNanos.isPresent() && System.nanoTime() - startNanos.getAsLong() > timeout.toNanos();
+  }
+
   private void save(long newTerm, int newVotedNodeId) throws IOException {
     // Peers in their recovery gate must learn of the term even if the write fails.
     term = newTerm;
@@ -48,12 +62,15 @@ final class VoteFile implements RaftMetaStorage {
 
   @Override
   public boolean setTermAndVotedFor(long newTerm, PeerId peerId) {
+    saveStartNanos = OptionalLong.of(System.nanoTime());
     try {
       save(newTerm, PeerIds.toNodeId(peerId));
       return true;
     } catch (IOException e) {
       LOG.error("Cannot write {}: {}", file, e.toString());
       return false;
+    } finally {
+      saveStartNanos = OptionalLong.empty();
     }
   }
 

@@ -1,5 +1,23 @@
 package dev.convoy.cluster.node;
 
+import java.time.Duration;
+import java.util.Map;
+import java.util.List;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.raft.Replica;
+import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.cluster.shard.ShardReply;
+import dev.convoy.cluster.shard.Resolution;
+import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.io.RecordCodec;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +29,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class StalledDiskTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Endpoint<Echo, Echo> ECHO = new Endpoint<>("echo", TrafficClass.CONTROL, Echo.class, Echo.class);
+
+  record Echo() {}
+
   @Test
   void handsOverAGroupWhoseLogWriteDoesNotReturn(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
@@ -19,7 +42,7 @@ final class StalledDiskTest {
       ClusterNode stalled = cluster.getNode(stalledId);
       int clientId = stalledId % 3 + 1;
       // Every write to the file needs its monitor.
-      synchronized (findLastMetadataLogFile(stalled)) {
+      synchronized (findLastLogFile(readField(stalled, "metadataService.replica"))) {
         accounts.commitInsert(clientId, 0, 10);
         waitUntil(
             "another node leads",
@@ -32,13 +55,85 @@ final class StalledDiskTest {
     }
   }
 
-  private static Object findLastMetadataLogFile(ClusterNode node) throws Exception {
-    Object owner = node;
-    for (String name : "metadataService.replica.session.disk.log.files".split("[.]", -1)) {
+  /** JRaft holds the group's lock while it saves the term of its successor. */
+  @Test
+  void answersOtherRequestsWhileAVoteCannotBeSaved(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int stalledId = awaitPreferredLeader(cluster);
+      ClusterNode stalled = cluster.getNode(stalledId);
+      int successorId = stalledId % 3 + 1;
+      RunningReplica<?> replica = findShardReplica(stalled).getRunning();
+      cluster.getTransport(stalledId).registerHandler(ECHO, (_, echo) -> CompletableFuture.completedFuture(echo));
+
+      // Opening a named pipe for writing blocks until it has a reader.
+      Path pipe = cluster.getDirectory(stalledId).resolve("replicas/shard-0/vote.tmp");
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      try {
+        waitUntil("the leader steps down", () -> {
+          Thread.startVirtualThread(() -> replica.transferLeadership(successorId));
+          return replica.peekLeaderId() != stalledId;
+        });
+        accounts.commitInsert(successorId, 0, 10);
+
+        waitUntil("the control connection answers", () -> cluster.getTransport(successorId).call(stalledId, ECHO, new Echo(), TIMEOUT).handle((_, failure) -> failure == null).join());
+        try (Snapshot snapshot = cluster.getNode(successorId).acquireSnapshot()) {
+          assertThat(CompletableFuture.supplyAsync(() -> stalled.openShard(0, snapshot.getReadToken(0)).join(), Thread::startVirtualThread))
+              .failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("lags behind");
+        }
+        waitUntil("the node reports the stall", () -> stalled.getState() == NodeState.RECOVERING);
+      } finally {
+        try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+          waitUntil("the vote is saved", () -> Files.notExists(pipe));
+        }
+      }
+
+      cluster.waitUntilUp();
+      assertThat(accounts.read(stalledId)).hasSize(10);
+    }
+  }
+
+  /** The entry is logged before the stall, and no other follows it. */
+  @Test
+  void handsOverAGroupThatStallsWhileItAppliesAnEntry(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Replica<?> replica = findShardReplica(cluster.getNode(awaitPreferredLeader(cluster)));
+      RunningReplica<?> leader = replica.getRunning();
+      byte[] entry = RecordCodec.encode(new ShardEntry(Resolution.NONE, List.of(), List.of()));
+      LogStorage log = (LogStorage) readField(replica, "session.disk.log");
+      long lastIndex = leader.getLastPosition().index();
+
+      synchronized (readField(leader, "state.store.commandLock")) {
+        CompletableFuture<ShardReply> reply = leader.propose(entry, ShardReply.class);
+        waitUntil("the entry is logged", () -> log.getLastLogIndex() > lastIndex);
+        synchronized (findLastLogFile(replica)) {
+          assertThat(reply).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(SqlException.class);
+        }
+      }
+    }
+  }
+
+  private static int awaitPreferredLeader(TestCluster cluster) throws Exception {
+    int nodeId = cluster.createMetadataClient().read(new ViewUpdate.Request(0, 0, 0)).join().topology().getGroup(0).nodeIds().getFirst();
+    waitUntil("the preferred node leads", findShardReplica(cluster.getNode(nodeId)).getRunning()::isLeader);
+    return nodeId;
+  }
+
+  private static Replica<?> findShardReplica(ClusterNode node) throws Exception {
+    return (Replica<?>) ((Map<?, ?>) readField(node, "shardService.replicas")).get(0);
+  }
+
+  private static Object findLastLogFile(Object replica) throws Exception {
+    return ((NavigableMap<?, ?>) readField(replica, "session.disk.log.files")).lastEntry().getValue();
+  }
+
+  private static Object readField(Object root, String path) throws Exception {
+    Object owner = root;
+    for (String name : path.split("[.]", -1)) {
       Field field = owner.getClass().getDeclaredField(name);
       field.setAccessible(true);
       owner = field.get(owner);
     }
-    return ((NavigableMap<?, ?>) owner).lastEntry().getValue();
+    return owner;
   }
 }
