@@ -50,27 +50,6 @@ class KnownFaultIssueTest {
     }
   }
 
-  /** disks-3. */
-  @Test
-  void keepsARemovedNodeThatCannotWrite() throws Exception {
-    try (Scenario scenario = new Scenario(directory, "metadata data data data", 1)) {
-      int receiverId = scenario.addNode("data");
-      scenario.getCluster().setDiskFull(4, true);
-      scenario.execute(1, "SELECT convoy_remove_node(4)");
-      Scenario.waitUntil(
-          "the replica has moved",
-          () ->
-              scenario.queryLong(
-                      1,
-                      "SELECT count(*) FROM convoy.shards WHERE %d = ANY (replica_node_ids)"
-                          .formatted(receiverId))
-                  == 1);
-      Thread.sleep(START_TIMEOUT);
-      assertThat(scenario.queryLong(1, "SELECT count(*) FROM convoy.nodes WHERE node_id = 4"))
-          .isOne();
-    }
-  }
-
   /** K62. */
   @Test
   void findsNoClusterWithoutARunningPeer() throws Exception {

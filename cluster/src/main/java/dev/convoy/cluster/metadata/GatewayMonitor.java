@@ -181,7 +181,7 @@ final class GatewayMonitor {
 
   /**
    * Returns whether no group counts {@code nodeId}, to which {@code topology} assigns nothing. A
-   * running node knows that, because it deletes a replica only on the word of the group's leader.
+   * running node knows that, because it closes a replica only on the word of the group's leader.
    */
   boolean isDrained(int nodeId, Topology topology) {
     Report own = reports.get(nodeId);

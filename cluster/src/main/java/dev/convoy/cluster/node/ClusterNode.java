@@ -212,22 +212,7 @@ public final class ClusterNode implements Cluster {
           shardService.checkDiskSpace();
           shardService.checkReservations();
         });
-    threads.repeat(
-        "placement",
-        TICK,
-        () -> {
-          boolean hasRegistered = gateway.hasRegistered();
-          Topology current = topology.getTopology();
-          if (current.version() > directory.getSavedTopologyVersion()) {
-            // Saved first, as a second record of the successors of a deleted replica.
-            directory.saveEvidence(witness);
-          }
-          if (hasRegistered) {
-            replicas.reconcile(current);
-          } else {
-            replicas.openMetadataReplica(current);
-          }
-        });
+    threads.repeat("placement", TICK, this::reconcileReplicas);
     threads.repeat(
         "membership",
         RECONCILE_INTERVAL,
@@ -264,6 +249,28 @@ public final class ClusterNode implements Cluster {
         "statistics",
         STATISTICS_INTERVAL,
         state -> statistics.analyzeStaleTables(state.listStaleTables()));
+  }
+
+  private void reconcileReplicas() {
+    boolean hasRegistered = gateway.hasRegistered();
+    Topology current = topology.getTopology();
+    try {
+      if (current.version() > directory.getSavedTopologyVersion()) {
+        // Saved first, as a second record of the successors of a deleted replica.
+        directory.saveEvidence(witness);
+      }
+    } catch (SqlException e) {
+      if (hasRegistered) {
+        replicas.reconcile(current, false);
+      }
+      throw e;
+    }
+
+    if (hasRegistered) {
+      replicas.reconcile(current, true);
+    } else {
+      replicas.openMetadataReplica(current);
+    }
   }
 
   private void repeatOnMetadataLeader(

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,10 @@ final class LocalReplicas {
   private final Executor compactionExecutor;
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
 
-  /** The last topology that left nothing to open or delete. */
+  /** The successors of the replicas that have moved away and are not yet deleted, by group id. */
+  private final Map<Integer, ReplicaStatus.Successors> closedReplicas = new HashMap<>();
+
+  /** The last topology that left nothing to open or close. */
   private volatile long reconciledVersion;
 
   /** The time since each group's leader first confirmed that the replica has moved away. */
@@ -68,28 +72,43 @@ final class LocalReplicas {
     }
   }
 
-  void reconcile(Topology topology) {
-    if (topology.version() == reconciledVersion) {
+  /**
+   * Without {@code isTopologySaved}, it opens and deletes nothing. It still closes the replicas
+   * that have moved, so that a node with a failed disk can be removed.
+   */
+  void reconcile(Topology topology, boolean isTopologySaved) {
+    if (topology.version() == reconciledVersion && closedReplicas.isEmpty()) {
       return;
     }
     List<Integer> hostedIds = topology.listHostedGroupIds(localNodeId);
-    hostedIds.forEach(this::openReplica);
+    IntConsumer opener = isTopologySaved ? this::openReplica : _ -> {};
+    hostedIds.forEach(closedReplicas::remove);
+    hostedIds.forEach(opener::accept);
     hostedIds.forEach(timesSinceMove::remove);
-    boolean isReconciled = true;
+
+    boolean isReconciled = replicas.keySet().containsAll(hostedIds);
     for (int groupId : topology.listGroupIds()) {
       if (hostedIds.contains(groupId)
+          || closedReplicas.containsKey(groupId)
           || (!replicas.containsKey(groupId) && !host.hasFiles(groupId))) {
         continue;
       }
       Optional<ReplicaStatus> leader = findLeaderWithoutThisNode(groupId, topology);
       if (leader.isPresent() && !mayBeRead(groupId)) {
-        deleteReplica(groupId, leader.get().toSuccessors());
+        closeReplica(groupId, leader.get().toSuccessors());
       } else {
-        openReplica(groupId);
+        opener.accept(groupId);
         isReconciled = false;
       }
     }
-    reconciledVersion = isReconciled ? topology.version() : 0;
+
+    try {
+      if (isTopologySaved) {
+        Map.copyOf(closedReplicas).forEach(this::deleteReplica);
+      }
+    } finally {
+      reconciledVersion = isReconciled ? topology.version() : 0;
+    }
   }
 
   void trackQueries(Supplier<Duration> ageSupplier) {
@@ -215,21 +234,26 @@ final class LocalReplicas {
     }
   }
 
+  private void closeReplica(int groupId, ReplicaStatus.Successors successors) {
+    replicas.remove(groupId);
+    timesSinceMove.remove(groupId);
+    if (groupId == Topology.METADATA_GROUP_ID) {
+      metadataService.setReplica(null);
+    } else {
+      shardService.removeReplica(groupId);
+    }
+    host.closeReplica(groupId);
+    closedReplicas.put(groupId, successors);
+  }
+
   private void deleteReplica(int groupId, ReplicaStatus.Successors successors) {
     LOG.info(
         "Deleting the replica of {}, which has moved to another node",
         RaftHost.getGroupName(groupId));
     try {
-      // First, so that a failure leaves the replica open here as well as in the host.
       host.saveSuccessors(groupId, successors);
-      replicas.remove(groupId);
-      timesSinceMove.remove(groupId);
-      if (groupId == Topology.METADATA_GROUP_ID) {
-        metadataService.setReplica(null);
-      } else {
-        shardService.removeReplica(groupId);
-      }
       host.deleteReplica(groupId);
+      closedReplicas.remove(groupId);
     } catch (IOException e) {
       throw new SqlException(
           SqlState.IO_ERROR,

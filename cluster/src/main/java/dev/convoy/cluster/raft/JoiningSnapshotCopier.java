@@ -11,7 +11,8 @@ import java.util.concurrent.FutureTask;
  */
 final class JoiningSnapshotCopier extends LocalSnapshotCopier {
   private final FutureTask<?> copy =
-      new FutureTask<>(() -> DurableFileCopier.invoke(LocalSnapshotCopier.class, this, "startCopy"));
+      new FutureTask<>(
+          () -> DurableFileCopier.invoke(LocalSnapshotCopier.class, this, "startCopy"));
 
   @Override
   public void start() {

@@ -150,19 +150,24 @@ public final class RaftHost implements AutoCloseable {
     }
   }
 
-  /**
-   * Stops the replica of {@code groupId} and deletes its files. Call after {@link #saveSuccessors}.
-   */
-  public void deleteReplica(int groupId) throws IOException {
+  /** Stops the replica of {@code groupId}, if it is open, and keeps its files. */
+  public void closeReplica(int groupId) {
     Replica<?> replica = replicas.get(groupId);
     if (replica != null) {
       replica.requestClose();
       replica.awaitClosed();
       replicas.remove(groupId);
     }
+  }
+
+  /** Deletes the files of a closed replica. Call after {@link #saveSuccessors}. */
+  public void deleteReplica(int groupId) throws IOException {
     DurableFiles.deleteDirectory(getTrashDirectory());
-    Files.move(getGroupDirectory(groupId), getTrashDirectory(), StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.deleteDirectory(getTrashDirectory());
+    // An earlier call may have failed after the move.
+    if (hasFiles(groupId)) {
+      Files.move(getGroupDirectory(groupId), getTrashDirectory(), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.deleteDirectory(getTrashDirectory());
+    }
   }
 
   /** Polls {@code nodeIds} in parallel, and returns the replies of those that answered. Blocks. */

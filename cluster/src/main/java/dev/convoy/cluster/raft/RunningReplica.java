@@ -120,7 +120,8 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   private boolean isDiskStalled() {
-    return disk.getLog().isWriteOverdue(stallTimeout) || disk.getVotes().isSaveOverdue(stallTimeout);
+    return disk.getLog().isWriteOverdue(stallTimeout)
+        || disk.getVotes().isSaveOverdue(stallTimeout);
   }
 
   /** Returns the term in which this replica believes that it leads, else 0. */
@@ -295,12 +296,13 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   /**
-   * Returns true periodically while no pending proposal is applied. An entry may wait for the disk to create a
-   * segment, and only a write to the log shows whether the disk is stalled.
+   * Returns true periodically while no pending proposal is applied. An entry may wait for the disk
+   * to create a segment, and only a write to the log shows whether the disk is stalled.
    */
   private boolean needsDiskProbe() {
     long index = node.getAppliedIndex();
-    blockedTickCount = pendingProposals.isEmpty() || index != lastTickIndex ? 0 : blockedTickCount + 1;
+    blockedTickCount =
+        pendingProposals.isEmpty() || index != lastTickIndex ? 0 : blockedTickCount + 1;
     lastTickIndex = index;
     return blockedTickCount > 0 && blockedTickCount % TICKS_PER_DISK_PROBE == 0;
   }
@@ -333,11 +335,14 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   /**
    * Entries stay in order, and heartbeats overtake them. An append of the current term only queues
-   * its entries, so a small one can run on the event loop, unless the save of a vote holds the lock.
+   * its entries, so a small one can run on the event loop, unless the save of a vote holds the
+   * lock.
    */
   private Executor selectExecutor(RaftProtocol.Call call) {
     boolean isCurrentAppend =
-        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES && call.term() == getTerm() && !disk.getVotes().isSaving();
+        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES
+            && call.term() == getTerm()
+            && !disk.getVotes().isSaving();
     if (!call.hasEntries()) {
       return isCurrentAppend ? Runnable::run : host.getExecutor();
     }

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.shard;
 
-import java.util.concurrent.Executor;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.convoy.types.SqlException;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -26,7 +26,8 @@ final class ByteWindow {
   private long admittedBytes;
 
   /** A request that fails at once releases its ticket, which must not recurse through the queue. */
-  private final Executor notifier = MoreExecutors.newSequentialExecutor(MoreExecutors.directExecutor());
+  private final Executor notifier =
+      MoreExecutors.newSequentialExecutor(MoreExecutors.directExecutor());
 
   private static final class Ticket {
     final int ownerId;

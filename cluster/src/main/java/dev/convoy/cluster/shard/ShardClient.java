@@ -110,7 +110,8 @@ public final class ShardClient {
       Supplier<byte[]> entry,
       CompletableFuture<?> cancellation) {
     long ticketId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    ByteWindow shardWindow = shardWindows.computeIfAbsent(shardId, _ -> new ByteWindow(WINDOW_BYTES));
+    ByteWindow shardWindow =
+        shardWindows.computeIfAbsent(shardId, _ -> new ByteWindow(WINDOW_BYTES));
     CompletableFuture<Void> admission = shardWindow.request(ticketId, byteCount);
     waitingAdmissions.put(ticketId, new Admission(shardId, admission));
 
@@ -139,18 +140,26 @@ public final class ShardClient {
     return admission;
   }
 
-  /** Holds the node's window only during an attempt, so that a shard without a leader blocks no other. */
+  /**
+   * Holds the node's window only during an attempt, so that a shard without a leader blocks no
+   * other.
+   */
   private CompletableFuture<ShardReply> sendLarge(
-      ShardProtocol.Reserve reservation, Supplier<ShardProtocol.Append> request, CompletableFuture<?> cancellation) {
+      ShardProtocol.Reserve reservation,
+      Supplier<ShardProtocol.Append> request,
+      CompletableFuture<?> cancellation) {
     Function<LeaderClient.Attempt, CompletableFuture<ShardReply>> requests =
         attempt ->
-            failOnCancellation(nodeWindow.request(reservation.ticketId(), reservation.byteCount()), cancellation)
+            failOnCancellation(
+                    nodeWindow.request(reservation.ticketId(), reservation.byteCount()),
+                    cancellation)
                 .thenCompose(
                     _ ->
                         cancellation.isDone()
                             ? CompletableFuture.failedFuture(createCancellationFailure())
                             : attempt.send(ShardProtocol.RESERVE, reservation, QUEUE_TIMEOUT))
-                .thenCompose(_ -> attempt.send(ShardProtocol.BULK_APPEND, request.get(), QUEUE_TIMEOUT))
+                .thenCompose(
+                    _ -> attempt.send(ShardProtocol.BULK_APPEND, request.get(), QUEUE_TIMEOUT))
                 .whenComplete((_, _) -> nodeWindow.release(reservation.ticketId()));
 
     return leaders

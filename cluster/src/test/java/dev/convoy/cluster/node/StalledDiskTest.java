@@ -1,36 +1,37 @@
 package dev.convoy.cluster.node;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.List;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
-import java.util.concurrent.CompletableFuture;
-import com.alipay.sofa.jraft.storage.LogStorage;
-import dev.convoy.transport.Endpoint;
-import dev.convoy.transport.TrafficClass;
-import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.raft.Replica;
-import dev.convoy.cluster.raft.RunningReplica;
-import dev.convoy.cluster.shard.ShardEntry;
-import dev.convoy.cluster.shard.ShardReply;
-import dev.convoy.cluster.shard.Resolution;
-import dev.convoy.cluster.metadata.ViewUpdate;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.io.RecordCodec;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.cluster.raft.Replica;
+import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.cluster.shard.Resolution;
+import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.cluster.shard.ShardReply;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.io.RecordCodec;
+import java.io.RandomAccessFile;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class StalledDiskTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final Endpoint<Echo, Echo> ECHO = new Endpoint<>("echo", TrafficClass.CONTROL, Echo.class, Echo.class);
+  private static final Endpoint<Echo, Echo> ECHO =
+      new Endpoint<>("echo", TrafficClass.CONTROL, Echo.class, Echo.class);
 
   record Echo() {}
 
@@ -64,22 +65,38 @@ final class StalledDiskTest {
       ClusterNode stalled = cluster.getNode(stalledId);
       int successorId = stalledId % 3 + 1;
       RunningReplica<?> replica = findShardReplica(stalled).getRunning();
-      cluster.getTransport(stalledId).registerHandler(ECHO, (_, echo) -> CompletableFuture.completedFuture(echo));
+      cluster
+          .getTransport(stalledId)
+          .registerHandler(ECHO, (_, echo) -> CompletableFuture.completedFuture(echo));
 
       // Opening a named pipe for writing blocks until it has a reader.
       Path pipe = cluster.getDirectory(stalledId).resolve("replicas/shard-0/vote.tmp");
       assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
       try {
-        waitUntil("the leader steps down", () -> {
-          Thread.startVirtualThread(() -> replica.transferLeadership(successorId));
-          return replica.peekLeaderId() != stalledId;
-        });
+        waitUntil(
+            "the leader steps down",
+            () -> {
+              Thread.startVirtualThread(() -> replica.transferLeadership(successorId));
+              return replica.peekLeaderId() != stalledId;
+            });
         accounts.commitInsert(successorId, 0, 10);
 
-        waitUntil("the control connection answers", () -> cluster.getTransport(successorId).call(stalledId, ECHO, new Echo(), TIMEOUT).handle((_, failure) -> failure == null).join());
+        waitUntil(
+            "the control connection answers",
+            () ->
+                cluster
+                    .getTransport(successorId)
+                    .call(stalledId, ECHO, new Echo(), TIMEOUT)
+                    .handle((_, failure) -> failure == null)
+                    .join());
         try (Snapshot snapshot = cluster.getNode(successorId).acquireSnapshot()) {
-          assertThat(CompletableFuture.supplyAsync(() -> stalled.openShard(0, snapshot.getReadToken(0)).join(), Thread::startVirtualThread))
-              .failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("lags behind");
+          assertThat(
+                  CompletableFuture.supplyAsync(
+                      () -> stalled.openShard(0, snapshot.getReadToken(0)).join(),
+                      Thread::startVirtualThread))
+              .failsWithin(TIMEOUT)
+              .withThrowableThat()
+              .withMessageContaining("lags behind");
         }
         waitUntil("the node reports the stall", () -> stalled.getState() == NodeState.RECOVERING);
       } finally {
@@ -107,15 +124,28 @@ final class StalledDiskTest {
         CompletableFuture<ShardReply> reply = leader.propose(entry, ShardReply.class);
         waitUntil("the entry is logged", () -> log.getLastLogIndex() > lastIndex);
         synchronized (findLastLogFile(replica)) {
-          assertThat(reply).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(SqlException.class);
+          assertThat(reply)
+              .failsWithin(TIMEOUT)
+              .withThrowableThat()
+              .withCauseInstanceOf(SqlException.class);
         }
       }
     }
   }
 
   private static int awaitPreferredLeader(TestCluster cluster) throws Exception {
-    int nodeId = cluster.createMetadataClient().read(new ViewUpdate.Request(0, 0, 0)).join().topology().getGroup(0).nodeIds().getFirst();
-    waitUntil("the preferred node leads", findShardReplica(cluster.getNode(nodeId)).getRunning()::isLeader);
+    int nodeId =
+        cluster
+            .createMetadataClient()
+            .read(new ViewUpdate.Request(0, 0, 0))
+            .join()
+            .topology()
+            .getGroup(0)
+            .nodeIds()
+            .getFirst();
+    waitUntil(
+        "the preferred node leads",
+        findShardReplica(cluster.getNode(nodeId)).getRunning()::isLeader);
     return nodeId;
   }
 
@@ -124,7 +154,9 @@ final class StalledDiskTest {
   }
 
   private static Object findLastLogFile(Object replica) throws Exception {
-    return ((NavigableMap<?, ?>) readField(replica, "session.disk.log.files")).lastEntry().getValue();
+    return ((NavigableMap<?, ?>) readField(replica, "session.disk.log.files"))
+        .lastEntry()
+        .getValue();
   }
 
   private static Object readField(Object root, String path) throws Exception {

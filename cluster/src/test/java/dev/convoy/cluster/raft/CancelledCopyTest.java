@@ -21,7 +21,6 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
-import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,16 +46,23 @@ final class CancelledCopyTest {
     copier.setStorage(createPausingStorage(directory));
     copier.init(
         "remote://source:1/1",
-        new SnapshotCopierOptions("copy", new Source(), null, new RaftOptions(), new NodeOptions()));
+        new SnapshotCopierOptions(
+            "copy", new Source(), null, new RaftOptions(), new NodeOptions()));
     copier.start();
     copyPaused.await();
     Path stagedFile = Files.createFile(directory.resolve("temp/staged"));
     copier.cancel();
 
-    FutureTask<Void> join = new FutureTask<>(() -> { copier.join(); return null; });
+    FutureTask<Void> join =
+        new FutureTask<>(
+            () -> {
+              copier.join();
+              return null;
+            });
     Thread.startVirtualThread(join);
     try {
-      assertThatThrownBy(() -> join.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+      assertThatThrownBy(() -> join.get(500, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
     } finally {
       copyResumed.countDown();
     }
@@ -71,7 +77,8 @@ final class CancelledCopyTest {
     return new LocalSnapshotStorage(directory.toString(), null, new RaftOptions()) {
       @Override
       public SnapshotWriter create(boolean isEmpty) {
-        SnapshotWriter writer = new StagingWriter(directory.resolve("temp"), this, new RaftOptions());
+        SnapshotWriter writer =
+            new StagingWriter(directory.resolve("temp"), this, new RaftOptions());
         writer.init(null);
         copyPaused.countDown();
         Uninterruptibles.awaitUninterruptibly(copyResumed);
@@ -93,13 +100,20 @@ final class CancelledCopyTest {
 
     @Override
     public Future<Message> getFile(
-        Endpoint endpoint, GetFileRequest request, int timeoutMillis, RpcResponseClosure<GetFileResponse> done) {
+        Endpoint endpoint,
+        GetFileRequest request,
+        int timeoutMillis,
+        RpcResponseClosure<GetFileResponse> done) {
       LocalSnapshotPbMeta manifest =
           LocalSnapshotPbMeta.newBuilder()
               .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(5).setLastIncludedTerm(1))
-              .addFiles(LocalSnapshotPbMeta.File.newBuilder().setName("rows").setMeta(LocalFileMeta.getDefaultInstance()))
+              .addFiles(
+                  LocalSnapshotPbMeta.File.newBuilder()
+                      .setName("rows")
+                      .setMeta(LocalFileMeta.getDefaultInstance()))
               .build();
-      done.setResponse(GetFileResponse.newBuilder().setEof(true).setData(manifest.toByteString()).build());
+      done.setResponse(
+          GetFileResponse.newBuilder().setEof(true).setData(manifest.toByteString()).build());
       done.run(Status.OK());
       return new CompletableFuture<>();
     }

@@ -29,7 +29,8 @@ final class LeaderlessShardTest {
 
   private final Transport transport =
       Transport.start(
-          new TransportConfiguration(1, "a", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
+          new TransportConfiguration(
+              1, "a", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
   private final LeaderClient leaders = new LeaderClient(transport, _ -> List.of(1));
   private final ShardClient client = new ShardClient(leaders);
   private final Set<Integer> ledShardIds = ConcurrentHashMap.newKeySet();
@@ -46,7 +47,9 @@ final class LeaderlessShardTest {
                 : CompletableFuture.failedFuture(Futures.createUnavailable("no leader")));
     transport.registerHandler(
         ShardProtocol.BULK_APPEND,
-        (_, _) -> CompletableFuture.completedFuture(new ShardReply.Applied(LogPosition.START, 0, List.of())));
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new ShardReply.Applied(LogPosition.START, 0, List.of())));
   }
 
   @AfterEach
@@ -55,13 +58,17 @@ final class LeaderlessShardTest {
     transport.close();
   }
 
-  private CompletableFuture<?> appendChunks(int shardId, int count, CompletableFuture<?> cancellation) {
+  private CompletableFuture<?> appendChunks(
+      int shardId, int count, CompletableFuture<?> cancellation) {
     return Futures.collectAll(
-        IntStream.range(0, count).mapToObj(_ -> client.appendChunk(shardId, this::createChunk, cancellation)).toList());
+        IntStream.range(0, count)
+            .mapToObj(_ -> client.appendChunk(shardId, this::createChunk, cancellation))
+            .toList());
   }
 
   private ShardCommand createChunk() {
-    return new ShardCommand.PayloadChunk(new TransactionId(1, 1), 0, createdChunkCount.getAndIncrement(), new byte[1], 0);
+    return new ShardCommand.PayloadChunk(
+        new TransactionId(1, 1), 0, createdChunkCount.getAndIncrement(), new byte[1], 0);
   }
 
   @Test
@@ -79,7 +86,10 @@ final class LeaderlessShardTest {
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
     CompletableFuture<?> waiting = appendChunks(0, 5000, cancellation);
     cancellation.complete(null);
-    assertThat(waiting.handle((_, failure) -> failure.getMessage())).succeedsWithin(TIMEOUT).asString().contains("abandoned");
+    assertThat(waiting.handle((_, failure) -> failure.getMessage()))
+        .succeedsWithin(TIMEOUT)
+        .asString()
+        .contains("abandoned");
 
     ledShardIds.add(0);
     assertThat(appendChunks(0, 40, new CompletableFuture<>())).succeedsWithin(TIMEOUT);
