@@ -4,7 +4,6 @@
 
 - A row above 64 MiB, which only 0.1.0 could store, fails its part with 54000. Every replica holds several copies of a row while it logs
   it, and cannot refuse to, so the limit was not lifted for `restore`. `KnownRestoreIssueTest` shows it.
-- Definitions above 64 MiB, also only from 0.1.0, exceed one commit record ([K59_large_catalog_restore.md](K59_large_catalog_restore.md)).
-  This follows from the limit, and was not run.
+- Views beyond [the raised catalog limit](K59_large_catalog_restore.md), also only from 0.1.0, are left out and listed. All rows are restored.
 - A node of 1 GB refused one of four parts whose rows had 62 MiB of line feeds, with 53200. Nodes of 2 GB restored them
   ([operator-14_unrestorable_values.md](operator-14_unrestorable_values.md)). Removing the escapes while reading would halve the need; it was not tried.

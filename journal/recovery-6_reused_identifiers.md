@@ -13,4 +13,4 @@ the metadata leader searches each such column, and drops the constraints that do
 
 **Test.** `MetadataStateTest.reusesNoNumberOfALostEra`, `RecoveryScenarioTest.showsNoValuesOfALostColumnInANewOne`.
 
-**Cost.** After a loss: that one rewrite per table, which a dependent view prevents, and one scan per `NOT NULL` column.
+**Cost.** After a loss: that one rewrite per table, and one scan per `NOT NULL` column.

@@ -132,9 +132,10 @@ class BackupFidelityTest {
     takeBackup(directory);
     client.execute(
         "DROP TABLE invoices CASCADE; DROP ROLE auditor; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO analyst");
-    assertThat(
-            runCommand(cluster, "restore", "--directory", directory, "--table=invoices")
-                .getCheckedOutput())
+    CommandResult result =
+        runCommand(cluster, "restore", "--directory", directory, "--table=invoices");
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(result.output())
         .contains("left out: GRANT SELECT ON public.\"invoices\" TO \"auditor\"");
     try (SqlClient analyst = cluster.connectAs(1, "analyst");
         SqlClient clerk = cluster.connectAs(1, "clerk")) {
@@ -230,7 +231,8 @@ class BackupFidelityTest {
         statement.2.kind=role
         statement.2.table=
         """);
-    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    CommandResult result = runCommand(cluster, "restore", "--directory", directory);
+    assertThat(result.output()).contains("left out: the role public", "as listed above: 1.");
     assertThat(client.queryValue("INSERT INTO public.pg_class DEFAULT VALUES RETURNING *"))
         .isEqualTo("), \"b\" DEFAULT |t");
     assertThat(String.join("\n", client.queryRows(DEFINITIONS_QUERY)))
@@ -257,28 +259,25 @@ class BackupFidelityTest {
   }
 
   @Test
-  void leavesOutOnlyWhatHasALiteralThatIsNoLongerValid() throws Exception {
-    Files.writeString(
-        directory.resolve("manifest.properties"),
-        """
-        format=2
-        snapshot_version=7
-        part_count=0
-        statement_count=3
-        statement.0=CREATE TABLE "jobs" ("id" integer NOT NULL DEFAULT 4, "started" timestamp DEFAULT '2026-01-05 10') WITH (shard_key = 'id')
-        statement.0.kind=table
-        statement.0.table=jobs
-        statement.1=CREATE INDEX "late" ON public."jobs" USING btree ("id") WHERE started > '2026-01-05T10'
-        statement.1.kind=index
-        statement.1.table=jobs
-        statement.2=CREATE VIEW "delay" ("length") AS SELECT interval '1-13'
-        statement.2.kind=view
-        statement.2.table=
-        """);
-    assertThat(runCommand(cluster, "restore", "--directory", directory).getCheckedOutput())
-        .contains("left out: ALTER TABLE", "left out: CREATE INDEX", "left out: CREATE VIEW");
-    assertThat(client.queryValue("INSERT INTO jobs DEFAULT VALUES RETURNING *"))
-        .isEqualTo("4|null");
+  void keepsTheOwnSettingsOfARoleApartFromItsLimits() throws Exception {
+    client.execute(
+        "CREATE USER clerk; ALTER ROLE clerk SET statement_timeout = '10min'; CREATE USER packer; ALTER ROLE packer SET statement_timeout = '10min'");
+    try (SqlClient clerk = cluster.connectAs(1, "clerk")) {
+      clerk.execute("ALTER ROLE clerk SET statement_timeout = '5min'");
+    }
+    takeBackup(directory);
+    TransferCommands.clearCluster(client);
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    try (SqlClient clerk = cluster.connectAs(1, "clerk")) {
+      assertThat(clerk.queryValue("SHOW statement_timeout")).isEqualTo("5min");
+      clerk.execute("SET statement_timeout = '8min'; ALTER ROLE clerk RESET ALL");
+    }
+    for (String roleName : List.of("clerk", "packer")) {
+      try (SqlClient session = cluster.connectAs(1, roleName)) {
+        assertThat(session.queryValue("SHOW statement_timeout")).isEqualTo("10min");
+        session.assertFails("42501", "SET statement_timeout = '11min'");
+      }
+    }
   }
 
   private void assertRestoredEqual(String query) throws SQLException {

@@ -135,6 +135,9 @@ class ImportFidelityTest {
         "\uFEFFcity,code\\nBonn,DE\\n\uFEFFcity,code\\nOslo,NO | line 3 starts with a byte-order mark",
         "city,code\\nBonn,DE\\ncode,city\\nNO,Oslo | line 3 repeats the header",
         "id,price\\n1,$5.00\\n2,$10.00 | line 2, column price, value \"$5.00\": the amounts have a currency sign",
+        "id,balance\\n1,5.00\\n2,(17.25) | line 3, column balance, value \"(17.25)\": a number must have",
+        "id,balance\\n1,5-\\n2,17.25- | or use --text balance",
+        "id,balance\\n1,\u22125\\n2,\uFF11\uFF0E\uFF15 | or use --text balance",
         "id,due_on\\n1,46054 | serial numbers of dates"
       })
   void refusesAnUnclearFileForANewTable(String content, String expectedMessage) throws Exception {

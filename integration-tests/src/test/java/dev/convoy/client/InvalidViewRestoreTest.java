@@ -2,6 +2,7 @@ package dev.convoy.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
@@ -38,10 +39,10 @@ class InvalidViewRestoreTest {
         statement.3.table=restored_sum
         """);
     TestCluster cluster = TestCluster.getShared();
-    String output =
-        TransferCommands.runCommand(cluster, "restore", "--directory", directory)
-            .getCheckedOutput();
-    assertThat(output.lines().filter(line -> line.startsWith("left out: "))).hasSize(3);
+    CommandResult result =
+        TransferCommands.runCommand(cluster, "restore", "--directory", directory);
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(result.output().lines().filter(line -> line.startsWith("left out: "))).hasSize(3);
     assertThat(TransferCommands.runCommand(cluster, "restore", "--directory", directory).output())
         .contains("\"restored_valid\" already exists")
         .doesNotContain("is restored");

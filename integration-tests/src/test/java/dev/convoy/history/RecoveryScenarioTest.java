@@ -296,7 +296,9 @@ class RecoveryScenarioTest {
       Scenario.waitUntil(
           "the table is readable",
           () -> catchThrowableOfType(SQLException.class, () -> scenario.countRows(2)) == null);
+      scenario.execute(2, "CREATE VIEW row_counts AS SELECT count(*) FROM t");
       scenario.execute(2, "ALTER TABLE t ADD COLUMN accident_count int");
+      assertThat(scenario.queryLong(2, "TABLE row_counts")).isEqualTo(scenario.countRows(2));
       assertThat(scenario.queryLong(2, "SELECT count(accident_count) FROM t")).isZero();
       String nullableCount =
           "SELECT count(*) FROM information_schema.columns WHERE table_name = 'lanes' AND is_nullable = 'YES'";

@@ -1,20 +1,22 @@
 package dev.convoy.cli.transfer;
 
-import dev.convoy.parser.ParsedStatement;
-import dev.convoy.parser.SqlParser;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.sql.SQLException;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Runs the definitions of a backup: all of them, or those of the tables in {@code tableNames}. */
-record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<String> tableNames) {
+final class DefinitionRestorer {
+  private static final int MAX_TRANSACTION_BYTES = 24 << 20;
+  private static final int MAX_REPORTED_LENGTH = 10_000;
   private static final Pattern CREATE_RELATION =
       Pattern.compile("CREATE (?:TABLE|VIEW) ((?:\"[^\"]*+\")++)");
 
@@ -22,67 +24,93 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
   private static final Pattern CREATE_RESERVED_ROLE =
       Pattern.compile("CREATE ROLE \"(public|convoy_own_all_tables)\"(?!\")");
 
+  private static final Pattern OMITTED_VIEW = Pattern.compile(SqlState.UNDEFINED_TABLE.getCode());
   private static final Pattern MISSING_ROLE = Pattern.compile(SqlState.UNDEFINED_OBJECT.getCode());
 
   /**
-   * The errors of a view that an earlier release has left invalid: wrong names, types or literals,
-   * or too many levels. They exclude wrong syntax, a missing privilege and a name in use.
+   * The errors of a definition that only an earlier release accepted, or that it has left invalid.
+   * They exclude a missing privilege, a name in use and every failure of the cluster.
    */
-  private static final Pattern INVALID_VIEW = Pattern.compile("42(?!501|601|P07)...|22...|54001");
+  private static final Pattern INVALID_DEFINITION =
+      Pattern.compile("42(?!501|P07)...|(?:0A|22|3F|54)...");
 
-  /** The errors of a literal that only an earlier release accepted. */
-  private static final Pattern INVALID_LITERAL = Pattern.compile("22...");
+  private final List<BackupManifest.Definition> definitions;
+  private final List<String> tableNames;
+  private final List<String> omissions = new ArrayList<>();
+
+  DefinitionRestorer(List<BackupManifest.Definition> definitions, List<String> tableNames) {
+    this.definitions = definitions;
+    this.tableNames = tableNames;
+  }
 
   /**
-   * Creates everything but the default settings, in the open transaction of {@code client}, which
-   * has just created {@code progressTable}.
+   * Creates all remaining objects but the default settings, in one transaction unless they are too
+   * large for that. Call it in an open transaction, which it commits.
    */
-  void createObjects(Client client, String progressTable) throws SQLException {
-    // Every new relation gets these grants from the cluster's default privileges.
-    String defaultGrantees = readGrantees(client, progressTable);
-    revokeGrants(client, progressTable, defaultGrantees);
-    Set<String> omittedViews = new HashSet<>();
-    for (BackupManifest.Definition definition : definitions) {
-      Matcher reservedRole = CREATE_RESERVED_ROLE.matcher(definition.sql());
-      if (definition.isPrivileges()
-          && omittedViews.contains(SchemaFormatter.quoteName(definition.table()))) {
-        System.out.println("left out: " + definition.sql());
-      } else if (tableNames.contains(definition.table()) && definition.isPrivileges()) {
-        for (ParsedStatement statement : SqlParser.parseStatements(definition.sql())) {
-          var _ = tryStatement(client, statement.sql(), MISSING_ROLE);
-        }
-      } else if (tableNames.isEmpty() && reservedRole.lookingAt()) {
-        System.out.println(
-            "left out: the role " + reservedRole.group(1) + ", whose name is reserved");
-      } else if ((tableNames.isEmpty() && !definition.isDefaultSettings())
-          || tableNames.contains(definition.table())) {
-        Matcher relation = CREATE_RELATION.matcher(definition.sql());
-        boolean isRelation = relation.lookingAt();
-        if (definition.kind().equals("index")) {
-          var _ = tryStatement(client, definition.sql(), INVALID_LITERAL);
-        } else if (!isRelation) {
-          client.execute(definition.sql());
-        } else if (definition.kind().equals("table")) {
-          createTable(client, definition);
-        } else if (!tryStatement(client, definition.sql(), INVALID_VIEW)) {
-          omittedViews.add(relation.group(1));
-          continue;
-        }
-        if (isRelation) {
-          revokeGrants(client, relation.group(1), defaultGrantees);
-        }
+  void createObjects(Client client, RestoreProgress progress) throws SQLException {
+    int index = progress.readNextDefinitionIndex(client);
+    if (index < definitions.size()) {
+      createObjects(client, progress, index);
+    }
+    client.execute("COMMIT");
+  }
+
+  private void createObjects(Client client, RestoreProgress progress, int firstIndex)
+      throws SQLException {
+    String defaultGrantees = readDefaultGrantees(client, progress.tableName() + "_probe");
+    revokeGrants(client, progress.tableName(), defaultGrantees);
+    long byteCount = 0;
+    for (int index = firstIndex; index < definitions.size(); index++) {
+      int definitionBytes = definitions.get(index).sql().getBytes(UTF_8).length;
+      if (byteCount + definitionBytes > MAX_TRANSACTION_BYTES) {
+        progress.recordDefinitions(client, index, omissions);
+        client.execute("COMMIT; BEGIN");
+        omissions.clear();
+        byteCount = 0;
       }
+      createObject(client, definitions.get(index), defaultGrantees);
+      byteCount += definitionBytes;
+    }
+    progress.recordDefinitions(client, definitions.size(), omissions);
+  }
+
+  private void createObject(
+      Client client, BackupManifest.Definition definition, String defaultGrantees)
+      throws SQLException {
+    if (tableNames.isEmpty()
+        ? definition.isDefaultSettings()
+        : !tableNames.contains(definition.table())) {
+      return;
+    }
+    Matcher reservedRole = CREATE_RESERVED_ROLE.matcher(definition.sql());
+    Matcher relation = CREATE_RELATION.matcher(definition.sql());
+    if (definition.isPrivileges() && tableNames.isEmpty()) {
+      var _ = tryStatement(client, definition.sql(), OMITTED_VIEW);
+    } else if (definition.isPrivileges()) {
+      for (String statement : DefinitionUpgrade.splitStatements(definition.sql())) {
+        var _ = tryStatement(client, statement, MISSING_ROLE);
+      }
+    } else if (reservedRole.lookingAt()) {
+      omissions.add("the role " + reservedRole.group(1) + ", whose name is reserved");
+    } else if (definition.kind().equals("index")) {
+      var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
+    } else if (!relation.lookingAt()) {
+      client.execute(definition.sql());
+    } else if (definition.kind().equals("table")) {
+      createTable(client, definition);
+      revokeGrants(client, relation.group(1), defaultGrantees);
+    } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
+      revokeGrants(client, relation.group(1), defaultGrantees);
     }
   }
 
-  /** Leaves out a default with an invalid literal, so that it does not cost the table. */
-  private static void createTable(Client client, BackupManifest.Definition table)
-      throws SQLException {
-    if (findFailure(client, table.sql(), INVALID_LITERAL).isPresent()) {
+  /** Leaves out each default that this release refuses. */
+  private void createTable(Client client, BackupManifest.Definition table) throws SQLException {
+    if (findFailure(client, table.sql(), INVALID_DEFINITION).isPresent()) {
       List<String> statements = DefinitionUpgrade.separateDefaults(table.sql(), table.table());
       client.execute(statements.getFirst());
       for (String alteration : statements.subList(1, statements.size())) {
-        var _ = tryStatement(client, alteration, INVALID_LITERAL);
+        var _ = tryStatement(client, alteration, INVALID_DEFINITION);
       }
     }
   }
@@ -94,6 +122,14 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
         client.execute(definition.sql());
       }
     }
+  }
+
+  /** Returns the roles to which the cluster's default privileges grant each new relation. */
+  private static String readDefaultGrantees(Client client, String unusedName) throws SQLException {
+    client.execute("SAVEPOINT before_probe; CREATE VIEW " + unusedName + " AS SELECT 1");
+    String grantees = readGrantees(client, unusedName);
+    client.execute("ROLLBACK TO before_probe; RELEASE before_probe");
+    return grantees;
   }
 
   private static String readGrantees(Client client, String table) throws SQLException {
@@ -115,11 +151,13 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
     }
   }
 
-  /** Prints the statement and returns false if it fails with one of {@code toleratedStates}. */
-  private static boolean tryStatement(Client client, String sql, Pattern toleratedStates)
+  /** Records an omission and returns false if {@code sql} fails with {@code toleratedStates}. */
+  private boolean tryStatement(Client client, String sql, Pattern toleratedStates)
       throws SQLException {
     Optional<String> failure = findFailure(client, sql, toleratedStates);
-    failure.ifPresent(message -> System.out.println("left out: " + sql + " (" + message + ")"));
+    failure.ifPresent(
+        message ->
+            omissions.add(Ascii.truncate(sql, MAX_REPORTED_LENGTH, "...") + " (" + message + ")"));
     return failure.isEmpty();
   }
 
@@ -133,7 +171,7 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
         throw failure;
       }
       client.execute("ROLLBACK TO before_statement; RELEASE before_statement");
-      return Optional.of(String.valueOf(failure.getMessage()));
+      return Optional.of(String.valueOf(failure.getMessage()).replaceAll("\\R *", "; "));
     }
     client.execute("RELEASE before_statement");
     return Optional.empty();

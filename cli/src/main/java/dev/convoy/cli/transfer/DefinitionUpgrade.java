@@ -2,7 +2,6 @@ package dev.convoy.cli.transfer;
 
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
-import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
@@ -22,10 +21,10 @@ final class DefinitionUpgrade {
       Pattern.compile("(?s)(%s)(.*?)(?: DEFAULT (.*))?".formatted(QUOTED_NAME));
   private static final Pattern SORT_KEY = Pattern.compile("sort_key = '((?:[^']++|'')*+)'\\)$");
 
-  /** A literal, a quoted name, a comment, a bracket or a comma. */
+  /** A literal, a quoted name, a comment, a bracket or a separator. */
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?s)\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|(\\$\\w*\\$).*?\\1|--[^\n]*+|/\\*.*?\\*/|[()\\[\\],]");
+          "(?s)\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|(\\$\\w*\\$).*?\\1|--[^\n]*+|/\\*.*?\\*/|[()\\[\\],;]");
 
   private DefinitionUpgrade() {}
 
@@ -48,7 +47,7 @@ final class DefinitionUpgrade {
     boolean needsParentheses = !isValid(sql);
     List<String> elements = new ArrayList<>();
     List<String> columnNames = new ArrayList<>();
-    for (String element : splitElements(table.group(2))) {
+    for (String element : splitElements(table.group(2), ",")) {
       Matcher column = COLUMN.matcher(element);
       boolean isColumn = column.matches();
       if (isColumn) {
@@ -66,12 +65,11 @@ final class DefinitionUpgrade {
 
   /** Returns CREATE TABLE without defaults, followed by an ALTER TABLE for each of them. */
   static List<String> separateDefaults(String sql, String tableName) {
-    List<String> statements =
-        new ArrayList<>(SqlParser.parseStatements(sql).stream().map(ParsedStatement::sql).toList());
+    List<String> statements = new ArrayList<>(splitStatements(sql));
     Matcher table = CREATE_TABLE.matcher(statements.getFirst());
     if (table.matches()) {
       List<String> elements = new ArrayList<>();
-      for (String element : splitElements(table.group(2))) {
+      for (String element : splitElements(table.group(2), ",")) {
         Matcher column = COLUMN.matcher(element);
         boolean hasDefault = column.matches() && column.group(3) != null;
         elements.add(hasDefault ? column.group(1) + column.group(2) : element);
@@ -122,7 +120,12 @@ final class DefinitionUpgrade {
     return Optional.empty();
   }
 
-  private static List<String> splitElements(String text) {
+  /** Splits by tokens alone, because the parser may refuse one of the statements. */
+  static List<String> splitStatements(String sql) {
+    return splitElements(sql, ";");
+  }
+
+  private static List<String> splitElements(String text, String separator) {
     List<String> elements = new ArrayList<>();
     int start = 0;
     int depth = 0;
@@ -130,13 +133,12 @@ final class DefinitionUpgrade {
       switch (token.group()) {
         case "(", "[" -> depth++;
         case ")", "]" -> depth--;
-        case "," -> {
-          if (depth == 0) {
+        default -> {
+          if (depth == 0 && token.group().equals(separator)) {
             elements.add(text.substring(start, token.start()).strip());
             start = token.end();
           }
         }
-        default -> {}
       }
     }
     elements.add(text.substring(start).strip());

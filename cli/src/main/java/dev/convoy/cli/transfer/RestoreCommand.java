@@ -29,6 +29,9 @@ import picocli.CommandLine.Option;
     description =
         "Load a backup, or some of its tables, into a cluster of any size that has none of these objects.")
 public final class RestoreCommand implements Callable<Integer> {
+  /** The exit status if all rows are restored, but not all definitions. */
+  private static final int INCOMPLETE_EXIT_STATUS = 3;
+
   private static final int BUFFER_BYTES = 1 << 16;
   private static final byte[] REPLACEMENT_CHARACTER = "\uFFFD".getBytes(UTF_8);
 
@@ -58,12 +61,12 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
     BackupManifest manifest = loadManifest();
-    // Each part commits together with its row in this table.
-    String progressTable =
-        "convoy_restore_%d_%x"
-            .formatted(
-                manifest.snapshotVersion(),
-                Set.copyOf(tableNames).hashCode() ^ manifest.snapshotId());
+    RestoreProgress progressTable =
+        new RestoreProgress(
+            "convoy_restore_%d_%x"
+                .formatted(
+                    manifest.snapshotVersion(),
+                    Set.copyOf(tableNames).hashCode() ^ manifest.snapshotId()));
     List<ParallelLoader.Load> loads = new ArrayList<>();
     for (BackupManifest.Part part : manifest.parts()) {
       if (tableNames.isEmpty() || tableNames.contains(part.table())) {
@@ -78,33 +81,38 @@ public final class RestoreCommand implements Callable<Integer> {
           return client;
         };
     try (Client client = connector.openClient(0)) {
-      boolean isInterrupted =
-          !client
-              .queryRows(
-                  "SELECT 1 FROM pg_catalog.pg_tables WHERE tablename = '" + progressTable + "'")
-              .isEmpty();
+      boolean isInterrupted = progressTable.hasTable(client);
       if (isInterrupted != isResumed) {
         throw new IOException(
             isResumed
                 ? "the cluster has no interrupted restore of this backup and these tables"
                 : "a restore of this backup was interrupted; continue it with --resume");
       }
+      client.execute("BEGIN");
       if (!isResumed) {
-        client.execute("BEGIN; CREATE TABLE " + progressTable + " (part text PRIMARY KEY)");
-        definitions.createObjects(client, progressTable);
-        client.execute("COMMIT");
+        progressTable.createTable(client);
       }
-      Set<List<String>> loadedLabels = Set.copyOf(client.queryRows("TABLE " + progressTable));
-      loads.removeIf(load -> loadedLabels.contains(List.of(load.label())));
+      definitions.createObjects(client, progressTable);
+      Set<String> loadedLabels = progressTable.readLoadedLabels(client);
+      loads.removeIf(load -> loadedLabels.contains(load.label()));
     }
     new ParallelLoader(connector, Math.max(1, jobCount)).runLoads(loads);
+    List<String> omissions;
     try (Client client = connector.openClient(0)) {
-      client.execute("BEGIN; DROP TABLE " + progressTable);
+      omissions = progressTable.readOmissions(client);
+      omissions.forEach(omission -> System.out.println("left out: " + omission));
+      client.execute("BEGIN; DROP TABLE " + progressTable.tableName());
       definitions.applyDefaultSettings(client);
       client.execute("COMMIT");
     }
-    System.out.printf("The backup of version %d is restored.%n", manifest.snapshotVersion());
-    return 0;
+    if (omissions.isEmpty()) {
+      System.out.printf("The backup of version %d is restored.%n", manifest.snapshotVersion());
+      return 0;
+    }
+    System.out.printf(
+        "All rows of the backup of version %d are restored. Definitions left out, as listed above: %d.%n",
+        manifest.snapshotVersion(), omissions.size());
+    return INCOMPLETE_EXIT_STATUS;
   }
 
   private BackupManifest loadManifest() throws IOException {
@@ -125,7 +133,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return manifest;
   }
 
-  private ParallelLoader.Load createLoad(BackupManifest.Part part, String progressTable)
+  private ParallelLoader.Load createLoad(BackupManifest.Part part, RestoreProgress progressTable)
       throws IOException {
     Path file = directory.resolve(part.fileName());
     String label = part.table() + " (" + part.fileName() + ")";
@@ -134,9 +142,8 @@ public final class RestoreCommand implements Callable<Integer> {
         part.table(),
         Files.size(file),
         (client, progress) -> {
-          client.execute(
-              "BEGIN; INSERT INTO %s VALUES (%s)"
-                  .formatted(progressTable, SchemaFormatter.quoteLiteral(label)));
+          client.execute("BEGIN");
+          progressTable.recordPart(client, label);
           MessageDigest digest = BackupManifest.Part.createDigest();
           long rowCount =
               client.copyIn(

@@ -27,7 +27,14 @@ final class TypeInference {
   private static final String TIME_PATTERN =
       "[ T]\\d{1,2}:\\d\\d(:\\d\\d(\\.\\d+)?)?( ?(?i:[ap]m))?";
 
+  private static final Pattern PLAIN_DIGITS = Pattern.compile("[-+]?[\\d.]+");
   private static final Pattern CODE = Pattern.compile("0\\d+");
+
+  /** Numbers with a sign or digits that the server does not read, as accountants write them. */
+  private static final Pattern FORMATTED_NUMBER =
+      Pattern.compile(
+          "\\(%1$s\\)|[-+\u2212\u2013]?%1$s|%1$s-".formatted("\\p{Nd}+([.\uFF0E]\\p{Nd}+)?"));
+
   private static final Pattern DATE_COLUMN_NAME =
       Pattern.compile("(.*_)?date|day|date_.*|.*_(on|at)");
 
@@ -80,6 +87,7 @@ final class TypeInference {
   private long typedCount;
   private long untypedCount;
   private boolean hasCode;
+  private boolean areUntypedValuesNumbers = true;
   private boolean hasTelephoneNumber;
   private String firstLocation = "";
   private String firstUntypedLocation = "";
@@ -112,6 +120,8 @@ final class TypeInference {
       typedCount++;
     } else {
       hasCode = CODE.matcher(value).matches();
+      areUntypedValuesNumbers &=
+          FORMATTED_NUMBER.matcher(value).matches() && !PLAIN_DIGITS.matcher(value).matches();
       if (untypedCount++ == 0) {
         firstUntypedLocation = file + ": " + CopyRowWriter.formatLocation(line, columnName, text);
       }
@@ -141,6 +151,7 @@ final class TypeInference {
     typedCount += later.typedCount;
     untypedCount += later.untypedCount;
     hasCode |= later.hasCode;
+    areUntypedValuesNumbers &= later.areUntypedValuesNumbers;
     hasTelephoneNumber |= later.hasTelephoneNumber;
     firstLocation = firstLocation.isEmpty() ? later.firstLocation : firstLocation;
     firstUntypedLocation =
@@ -166,6 +177,11 @@ final class TypeInference {
           ("%s: %d of the column's %d values are numbers, dates or booleans, but not this one;"
                   + " correct it, remove its row, name it with --null, or use --text %s")
               .formatted(firstUntypedLocation, typedCount, typedCount + untypedCount, name));
+    }
+    if (untypedCount > 0 && areUntypedValuesNumbers) {
+      throw new IllegalArgumentException(
+          "%s: a number must have ASCII digits and a leading sign, as in -17.25; correct it, or use --text %s"
+              .formatted(firstUntypedLocation, name));
     }
     if (commonSpellings.contains(Spelling.CURRENCY)) {
       throw new IllegalArgumentException(

@@ -16,10 +16,11 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the rows of {@code index} from those of {@code table}. Thread-safe. */
 public record IndexProjection(TableDescriptor table, IndexDescriptor index) {
-  private record PredicateKey(TableDescriptor table, String sql) {}
+  private record PredicateKey(TableDescriptor table, String sql, @Nullable Integer version) {}
 
   private static final Cache<PredicateKey, Expression> PREDICATES =
       CacheBuilder.newBuilder().maximumSize(1024).build();
@@ -32,8 +33,8 @@ public record IndexProjection(TableDescriptor table, IndexDescriptor index) {
         : PREDICATES
             .asMap()
             .computeIfAbsent(
-                new PredicateKey(table, sql),
-                _ -> IndexBinder.bindStoredPredicate(table, index, listColumns()));
+                new PredicateKey(table, sql, index.predicateVersion()),
+                _ -> IndexBinder.bindMaintainedPredicate(table, index, listColumns()));
   }
 
   /**

@@ -23,6 +23,10 @@ public final class CatalogLimit {
   private static final long MAX_SNAPSHOT_BYTES = 3 * MAX_BYTES;
   private static final int BYTES_PER_STRING = 8;
 
+  /** A node holds several copies of the catalog while it encodes a snapshot or a message. */
+  private static final long MAX_RAISED_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 12, 4 * MAX_BYTES, 12 * MAX_BYTES);
+
   /** Smaller properties are always accepted, so that grants work at the limit. */
   private static final int MIN_CHECKED_PROPERTY_BYTES = 4096;
 
@@ -31,7 +35,7 @@ public final class CatalogLimit {
   /**
    * Returns {@code changes}, followed by a check of the limit if they can add definitions.
    *
-   * @param isRaised whether the limit is that of one transaction
+   * @param isRaised whether the limit is the larger one for restoring a backup of version 0.1.0
    */
   public static List<SchemaChange> appendCheck(List<SchemaChange> changes, boolean isRaised) {
     long addedBytes = changes.stream().mapToLong(CatalogLimit::measureAddition).sum();
@@ -47,7 +51,7 @@ public final class CatalogLimit {
                 changes.stream(),
                 Stream.of(
                     new SchemaChange.RequireDefinitionSize(
-                        isRaised ? MAX_TRANSACTION_BYTES : MAX_BYTES)))
+                        isRaised ? MAX_RAISED_BYTES : MAX_BYTES)))
             .toList();
   }
 

@@ -15,6 +15,7 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,6 +50,9 @@ public final class IndexBinder {
 
   /** The access methods that serve equality on a column, as an index here does. */
   private static final Set<String> SUPPORTED_METHODS = Set.of("btree", "hash");
+
+  /** The errors of binding that depend on the text alone, so that every node raises them. */
+  private static final Pattern INVALID_TEXT_STATE = Pattern.compile("(?:0A|22|42)...");
 
   /** Differs from the default context in the time zone and in the date. */
   private static final EvaluationContext OTHER_CONTEXT =
@@ -84,6 +89,23 @@ public final class IndexBinder {
           "the predicate of index \"%s\" is no longer valid, so drop the index: %s"
               .formatted(index.storage().name(), failure.getMessage()),
           failure);
+    }
+  }
+
+  /**
+   * Returns the condition of the rows that writes add to {@code index}. That is FALSE if only an
+   * earlier release accepted its predicate, because no plan then reads the index.
+   */
+  public static Expression bindMaintainedPredicate(
+      TableDescriptor table, IndexDescriptor index, List<Column> columns) {
+    try {
+      return bindPredicate(table, requireNonNull(index.predicateSql()), columns);
+    } catch (SqlException failure) {
+      if (index.predicateVersion() == null
+          && INVALID_TEXT_STATE.matcher(failure.getState().getCode()).matches()) {
+        return Constant.FALSE;
+      }
+      throw failure;
     }
   }
 

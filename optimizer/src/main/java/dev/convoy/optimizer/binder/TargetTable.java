@@ -75,8 +75,18 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
     return context.coerce(value, column.type(), CoercionContext.ASSIGNMENT);
   }
 
+  /** An error names the column, because an earlier release may have stored an invalid default. */
   Expression bindDefault(int ordinal) {
-    return bindDefault(context, descriptor.columns().get(ordinal));
+    ColumnDescriptor column = descriptor.columns().get(ordinal);
+    try {
+      return bindDefault(context, column);
+    } catch (SqlException failure) {
+      throw new SqlException(
+          failure.getState(),
+          "in the default of column \"%s\" of table \"%s\": %s"
+              .formatted(column.name(), descriptor.name(), failure.getMessage()),
+          failure);
+    }
   }
 
   static Expression bindDefault(BindingContext context, ColumnDescriptor column) {

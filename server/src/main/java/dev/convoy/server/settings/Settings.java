@@ -32,6 +32,7 @@ public final class Settings {
   private static final Set<Setting> SUPERUSER_SETTINGS =
       Set.of(
           Setting.ALLOW_LARGE_CATALOG,
+          Setting.RESTORE_OWN_SETTINGS,
           Setting.REPLAN_ROW_COUNT,
           Setting.FALSE_DISTINCT_COUNT,
           Setting.FORWARDING_NODE_COUNT,

@@ -68,13 +68,14 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
           .getAssignedSettings(role)
           .checkLimit(Setting.getByName(alter.setting()), alter.value(), () -> isSuperuser);
     }
+    boolean isAssigned = isSuperuser && !context.settings().isEnabled(Setting.RESTORE_OWN_SETTINGS);
     store.putRole(
         role.withChanges(
             builder -> {
-              if (isSuperuser) {
+              if (isAssigned) {
                 changeValue(builder.settings, alter.setting(), alter.value());
               }
-              changeValue(builder.ownSettings, alter.setting(), isSuperuser ? null : alter.value());
+              changeValue(builder.ownSettings, alter.setting(), isAssigned ? null : alter.value());
             }));
   }
 

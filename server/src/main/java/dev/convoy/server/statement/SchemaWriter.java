@@ -76,8 +76,12 @@ public record SchemaWriter(StatementContext context) {
     Transaction transaction = context.transaction();
     new SchemaPreconditions(context)
         .prepareChange(SchemaPreconditions.getPermanentNames(List.of(alter.oldTable())));
-    List<IndexDescriptor> remainingIndexes = dropIndexesOfDroppedColumns(alter);
     BoundQuery rows = alter.rows();
+    // Binding the predicates fails if an earlier release has stored an invalid one.
+    List<IndexDescriptor> remainingIndexes =
+        rows == null && alter.droppedOrdinals().isEmpty()
+            ? List.of()
+            : dropIndexesOfDroppedColumns(alter);
     if (rows == null) {
       transaction.alterTable(alter.newTable());
     } else {

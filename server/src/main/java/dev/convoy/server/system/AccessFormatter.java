@@ -10,7 +10,6 @@ import dev.convoy.server.security.Privilege;
 import dev.convoy.server.security.Role;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
-import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Formats roles, owners, privileges and default settings as SQL. */
@@ -101,18 +99,17 @@ record AccessFormatter(AccessCatalog catalog) {
         .collect(Collectors.joining(", "));
   }
 
-  /** Emits the values with which a session of the role starts. */
-  private List<String> formatRoleSettings(Role role) {
-    Settings assigned = catalog.getAssignedSettings(role);
-    Map<String, String> settings = new TreeMap<>(role.settings());
-    role.ownSettings()
-        .forEach(
-            (name, value) -> {
-              if (assigned.isWithinLimit(Setting.getByName(name), value)) {
-                settings.put(name, value);
-              }
-            });
-    return formatSettings(quoteName(role.name()), settings);
+  /** An assigned value is also a limit, so the role's own values must remain distinct. */
+  private static List<String> formatRoleSettings(Role role) {
+    String name = quoteName(role.name());
+    List<String> statements = new ArrayList<>(formatSettings(name, role.settings()));
+    if (!role.ownSettings().isEmpty()) {
+      String assignment = "SET " + Setting.RESTORE_OWN_SETTINGS.getParameterName() + " = ";
+      statements.add(assignment + "on");
+      statements.addAll(formatSettings(name, role.ownSettings()));
+      statements.add(assignment + "off");
+    }
+    return statements;
   }
 
   private static List<String> formatSettings(String quotedRole, Map<String, String> settings) {
