@@ -16,5 +16,7 @@ error was lost. The operand is now a column that depends on the check.
 
 **Cost.** A statement that has such an operand runs twice after a real data error. An operand that can only overflow counts only after an overflow.
 
-**What remains.** An operand that is compared with volatile rows, or with the rows of a recursion, of a stored `WITH` query of the same subquery, or of two further levels of
-subqueries, which the test would have to copy; and an error after the first row (see K16).
+**Rows that the test cannot copy.** These are volatile rows, and those of a recursion, of a stored `WITH` query of the same subquery, or of two further levels of subqueries. There the strict
+plan does make the comparison a residual, and may compare all pairs (`unreached_errors.slt`).
+
+**What remains.** An error after the first row; see [K16](K16_errors_of_stored_queries.md).

@@ -9,16 +9,20 @@ Documented as a limit; confirmed by an independent tester (a model).
 **Fix.** Every result is checked. Dates end with 5874897 as in PostgreSQL, and the conversion to a timestamp checks its range. Timestamps end with 294000 instead of 290000. So
 the late values that released builds stored without a check are valid now: they can be read, backed up and restored.
 
-**Test.** `single_values.slt`. The tests of refused writes use the new ends.
+Casts to a timestamp, `date_trunc`, `AT TIME ZONE` and `make_timestamp` were missed at first, and are checked too. `extract` reads a date without converting it.
 
-**Cost.** The optimizer still treats these operations as unable to fail; otherwise no trailing-window join could use a range. So a value within the offset of an end of the range can
-raise 22008 in a row that the query does not read, or in a bound that a rewrite derives.
+**Values before 4714 BC.** Released builds could store them, and `timestamptz '4714-11-24 00:00+00 BC'::date` gives one west of UTC, as in PostgreSQL. They are printed, so `RETURNING` needs
+no check. A write and `COPY TO` refuse them and name the column, and `backup` adds the table. Such a backup could be restored only if input accepted dates that PostgreSQL refuses.
 
-**What remains, and why.**
+**Test.** `single_values.slt`, `calendar_limits.slt` and `TimeRangeTest`. By hand, a directory of 1ab9eb4e with `4714-11-14 BC` was opened: the row was printed, `backup` named its table and
+column, and succeeded after an `UPDATE`.
+
+**Cost.** The optimizer still treats these operations as unable to fail; otherwise no trailing-window join could use a range. See [templates-2](templates-2_unguarded_date_arithmetic.md).
+
+**What remains, and why.** Each has a file `known-issues/K19_*.slt`.
 
 - A stored timestamp counts microseconds from 1970 in 64 bits, which end in 294247. PostgreSQL's 294276 would need another encoding, and with it other hashes and shards.
-- `extract`, `to_char` and the other functions that convert a date to a timestamp raise 22008 after 294000.
 - `WHERE day - 10 < constant` on a table becomes a range of `day`, and so gives the arithmetically right rows where PostgreSQL overflows. Keeping the subtraction as a second
-  conjunct was considered. It would cost every such filter its answer from block summaries, only to raise an error. On `VALUES`, where nothing is pruned, the subtraction stays.
-- A value before 4714 BC that a released build stored still fails on output and in a backup. Printing it would give a backup that cannot be restored, unless input accepted dates that
-  PostgreSQL refuses. `WHERE day < '4714-11-24 BC' AND isfinite(day)` finds such rows for an `UPDATE`.
+  conjunct was tried, written in SQL: the median of six counts of 10 million rows rose from 21 to 37 ms on a busy machine. That still misses `day - 10 > constant`, whose range excludes
+  the failing row; without the range, that count rose from 16 to 30 ms, and reads all history. Both only replace right rows by an error. On `VALUES`, where nothing is pruned, the subtraction stays.
+- The overflow of a row that is not read fails a query whose result has begun; see [K16](K16_errors_of_stored_queries.md).

@@ -14,6 +14,8 @@ spellings of suites-8 are read: `1999 08 Jan`, `2026-063` and `P00021015T103020`
 The generated comparison refuted two drafts, with further differences each time: `AD2` as a zone, `1 ago`, `P1.2M`. It also showed texts that
 PostgreSQL reads by dropping a part: `9:00pm-3` loses its `pm`, and `1:30 0.25 days` its six hours. Convoy refuses these.
 
+The first version also refused `4-Mar-2026+0200`, `10:00Z+1` and `March 4-2026`, which PostgreSQL and 1ab9eb4e read. They are read again (`calendar_limits.slt`).
+
 **Test.** `RandomTimeInputTest` compares 20,000 usual and mistyped texts per type with PostgreSQL 15, and failed for all four types before. A usual
 spelling must have the same outcome, and any other accepted text the same value.
 

@@ -57,6 +57,8 @@ final class SqlLogicTest {
             "range_frames",
             "recursion",
             "rewrite_semantics",
+            "calendar_limits",
+            "unreached_errors",
             "subquery_edge_cases")
         .flatMap(
             name ->

@@ -211,6 +211,9 @@ public final class BackupCommand implements Callable<Integer> {
               "COPY (SELECT * FROM public.%s WHERE %s) TO STDOUT"
                   .formatted(SchemaFormatter.quoteName(part.table()), part.condition()),
               output);
+    } catch (SQLException failure) {
+      throw new SQLException(
+          "table " + part.table() + ": " + failure.getMessage(), failure.getSQLState(), failure);
     }
     BackupManifest.publishFile(file);
     return reportPart(part.withContent(rowCount, digest));

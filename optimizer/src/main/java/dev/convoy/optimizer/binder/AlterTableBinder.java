@@ -227,7 +227,7 @@ final class AlterTableBinder {
     sources.add(TargetTable.bindDefault(context, column));
     if (context.factory.foldConstants(sources.getLast()) instanceof Constant initial
         && (initial.value() != null || column.isNullable())) {
-      TimeRanges.checkValue(column.type(), initial.value());
+      TimeRanges.checkValue(column.name(), column.type(), initial.value());
       history = history.addColumn(column.type(), initial.value());
       rewritesRows |= history.estimateAddedBytes(history.getOriginalCount()) > MAX_ADDED_ROW_BYTES;
     } else {

@@ -7,6 +7,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.time.EvaluationContext;
@@ -46,9 +47,15 @@ final class SampleEstimator {
               .getVector(0);
     }
     int rowCount = vectors[0].getRowCount();
-    int matchCount =
-        ExpressionCompiler.compileFilter(predicate, columns, EvaluationContext.DEFAULT)
-            .selectRows(new Batch(rowCount, vectors), new int[rowCount]);
-    return OptionalDouble.of(Math.max(matchCount, 0.3) / rowCount);
+    try {
+      int matchCount =
+          ExpressionCompiler.compileFilter(predicate, columns, EvaluationContext.DEFAULT)
+              .selectRows(new Batch(rowCount, vectors), new int[rowCount]);
+      return OptionalDouble.of(Math.max(matchCount, 0.3) / rowCount);
+    } catch (SqlException outOfRange) {
+      // The sample has a time near an end of its range, which the query may never read.
+      Cancellation.checkCancellation();
+      return OptionalDouble.empty();
+    }
   }
 }

@@ -12,14 +12,18 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Mark;
+import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -59,7 +63,7 @@ final class OuterOperandErrors {
     Set<Column> outerColumns = new HashSet<>(context.properties.getFreeColumns(apply));
     outerColumns.addAll(apply.left().getOutputColumns());
     OuterOperandErrors errors = new OuterOperandErrors(context, apply, outerColumns, isSuspect);
-    PlanNode right = errors.catchErrors(apply.right());
+    PlanNode right = errors.catchErrors(apply.right(), List.of());
     Mark mark = apply.mark();
     if (mark != null && errors.canCopy(right)) {
       mark = new Mark(mark.output(), errors.catchErrors(mark.test(), right));
@@ -73,40 +77,105 @@ final class OuterOperandErrors {
   }
 
   /**
-   * Skips the subtrees that read columns or a work table which do not exist outside the subquery.
+   * Makes a residual of each comparison of {@code node} that still has a suspect outer operand
+   * after {@link #deferErrors}. It may then be evaluated on all pairs of rows.
    */
-  private PlanNode catchErrors(PlanNode node) {
-    if (node instanceof RecursiveUnion) {
+  static PlanNode hideComparisons(
+      PlanNode node, Predicate<Expression> isSuspect, RewriteContext context) {
+    if (!(node instanceof Filter || node instanceof Join)) {
       return node;
     }
-    if (node instanceof Apply nested) {
-      return Plans.replaceFirstInput(nested, catchErrors(nested.left()));
-    }
+    Set<Column> outerColumns = context.properties.getFreeColumns(node);
+    return NodeExpressions.mapExpressions(
+        node,
+        predicate ->
+            Expressions.rewrite(
+                predicate,
+                part ->
+                    part instanceof Comparison
+                            && part.getOperands().stream()
+                                .anyMatch(
+                                    operand ->
+                                        readsOnly(operand, outerColumns) && isSuspect.test(operand))
+                        ? StrictPlans.createOpaque(part)
+                        : part));
+  }
+
+  private static boolean readsOnly(Expression operand, Set<Column> outerColumns) {
+    Set<Column> columns = Expressions.getColumns(operand);
+    return !columns.isEmpty() && outerColumns.containsAll(columns);
+  }
+
+  /**
+   * Skips the subtrees that read columns or a work table which do not exist outside the subquery.
+   *
+   * @param enclosing pure conjuncts that later remove rows of {@code node}. PostgreSQL applies them
+   *     first, so those rows reach no operand.
+   */
+  private PlanNode catchErrors(PlanNode node, List<Expression> enclosing) {
     if (node instanceof With with) {
       innerSpoolIds.add(with.spoolId());
     }
-    return switch (Plans.mapInputs(node, this::catchErrors)) {
-      case Filter filter when canCopy(filter) ->
-          new Filter(
-              filter.input(),
-              catchErrors(
-                  filter.predicate(),
-                  Plans.createFilter(filter.input(), listPureConjuncts(filter.predicate()))));
-      case Join join when canCopy(join) ->
-          new Join(
-              join.kind(),
-              join.left(),
-              join.right(),
-              catchErrors(
-                  join.condition(),
-                  Plans.createJoin(
-                      JoinKind.SEMI,
-                      join.left(),
-                      join.right(),
-                      listPureConjuncts(join.condition()))),
-              join.mark());
-      case PlanNode other -> other;
+    return switch (node) {
+      case RecursiveUnion _ -> node;
+      case Apply nested ->
+          Plans.replaceFirstInput(
+              nested, catchErrors(nested.left(), selectComputable(enclosing, nested.left())));
+      case Project project -> {
+        Map<Column, Expression> definitions = Plans.getDefinitions(project);
+        List<Expression> inlined =
+            enclosing.stream()
+                .map(conjunct -> Expressions.substitute(conjunct, definitions))
+                .filter(conjunct -> Expressions.isSmall(conjunct) && Predicates.isPure(conjunct))
+                .toList();
+        yield Plans.replaceFirstInput(project, catchErrors(project.input(), inlined));
+      }
+      case Filter filter -> catchFilterErrors(filter, enclosing);
+      case Join join -> catchJoinErrors(join, join.kind() == JoinKind.FULL ? List.of() : enclosing);
+      default -> Plans.mapInputs(node, input -> catchErrors(input, List.of()));
     };
+  }
+
+  private PlanNode catchFilterErrors(Filter original, List<Expression> enclosing) {
+    List<Expression> conjuncts =
+        ImmutableLists.concatenate(listPureConjuncts(original.predicate()), enclosing);
+    Filter filter = new Filter(catchErrors(original.input(), conjuncts), original.predicate());
+    return canCopy(filter)
+        ? new Filter(
+            filter.input(),
+            catchErrors(filter.predicate(), Plans.createFilter(filter.input(), conjuncts)))
+        : filter;
+  }
+
+  private PlanNode catchJoinErrors(Join original, List<Expression> enclosing) {
+    boolean isInner = original.kind() == JoinKind.INNER;
+    List<Expression> leftConjuncts = selectComputable(enclosing, original.left());
+    PlanNode leftRows = catchErrors(original.left(), leftConjuncts);
+    PlanNode rightRows =
+        catchErrors(
+            original.right(), isInner ? selectComputable(enclosing, original.right()) : List.of());
+    Join join =
+        new Join(original.kind(), leftRows, rightRows, original.condition(), original.mark());
+    if (!canCopy(join)) {
+      return join;
+    }
+    PlanNode reached =
+        Plans.createJoin(
+            JoinKind.SEMI,
+            leftRows,
+            rightRows,
+            ImmutableLists.concatenate(
+                listPureConjuncts(join.condition()), isInner ? enclosing : leftConjuncts));
+    return new Join(
+        join.kind(), leftRows, rightRows, catchErrors(join.condition(), reached), join.mark());
+  }
+
+  private List<Expression> selectComputable(List<Expression> conjuncts, PlanNode rows) {
+    Set<Column> available = new HashSet<>(outerColumns);
+    available.addAll(rows.getOutputColumns());
+    return conjuncts.stream()
+        .filter(conjunct -> available.containsAll(Expressions.getColumns(conjunct)))
+        .toList();
   }
 
   /** Copies of subqueries that contain subqueries would grow exponentially with the depth. */
@@ -142,8 +211,7 @@ final class OuterOperandErrors {
   }
 
   private Expression catchError(Expression operand, PlanNode rows) {
-    Set<Column> columns = Expressions.getColumns(operand);
-    if (columns.isEmpty() || !outerColumns.containsAll(columns) || !isSuspect.test(operand)) {
+    if (!readsOnly(operand, outerColumns) || !isSuspect.test(operand)) {
       return operand;
     }
     Projection checked = context.createProjection(left);

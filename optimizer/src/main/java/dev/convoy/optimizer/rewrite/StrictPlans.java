@@ -1,7 +1,9 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
@@ -16,25 +18,20 @@ import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.NodeExpressions;
-import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
-import dev.convoy.plan.node.With;
-import dev.convoy.plan.property.Determinism;
-import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CastMode;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.time.EvaluationContext;
-import java.util.HashSet;
+import dev.convoy.types.time.Timestamps;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +43,7 @@ import java.util.stream.Stream;
  *   <li>the overflow of the inner operand of a correlation, and any error of its outer operand;
  *   <li>the overflow of an operand in the condition of a join with correlated rows;
  *   <li>an infinite time or an extreme bigint in a difference that is compared with a constant;
+ *   <li>a shifted, truncated or converted time outside the range of its type;
  *   <li>the overflow of the distance to a row that a search for the nearest one excludes;
  *   <li>any error of a WITH query that only subqueries read, or of {@link RepeatedAggregates}.
  * </ul>
@@ -53,51 +51,81 @@ import java.util.stream.Stream;
  * <p>A strict plan is an equivalent bound plan in which the optimizer recognizes none of these.
  */
 public final class StrictPlans {
-  /** Bounds the copies of WITH queries that read each other, which grow exponentially. */
-  private static final int MAX_COPY_COUNT = 64;
+  /** The errors that a strict plan does not speculate on. Each includes the preceding ones. */
+  private enum ErrorClass {
+    CARDINALITY,
+    INVALID_VALUE,
+    OVERFLOW,
+    TIME_RANGE;
+
+    static ErrorClass of(SqlException failure) {
+      return switch (failure.getState()) {
+        case CARDINALITY_VIOLATION -> CARDINALITY;
+        case NUMERIC_VALUE_OUT_OF_RANGE, DATETIME_FIELD_OVERFLOW ->
+            Timestamps.isRangeError(failure) ? TIME_RANGE : OVERFLOW;
+        default -> INVALID_VALUE;
+      };
+    }
+
+    boolean includes(ErrorClass other) {
+      return compareTo(other) >= 0;
+    }
+
+    boolean canBeRaisedBy(Expression value) {
+      return switch (this) {
+        case CARDINALITY -> false;
+        case INVALID_VALUE -> !ExpressionFailures.canOnlyOverflow(value);
+        case OVERFLOW, TIME_RANGE -> ExpressionFailures.canFail(value);
+      };
+    }
+  }
 
   private final RewriteContext context;
-  private final Set<Integer> failingSpoolIds = new HashSet<>();
-  private final boolean copiesUnrepeatablePlans;
-  private int copyCount;
 
-  private StrictPlans(RewriteContext context, boolean copiesUnrepeatablePlans) {
+  private StrictPlans(RewriteContext context) {
     this.context = context;
-    this.copiesUnrepeatablePlans = copiesUnrepeatablePlans;
   }
 
   /**
    * Returns the strict forms of {@code boundPlan}, each to be run if the previous one fails; none
-   * if no speculation can have raised {@code state}. Only the last one evaluates a stored plan that
-   * is not repeatable once per reader: its error is then the only speculated one left, so two
-   * copies that read the same rows do not both succeed.
+   * if no speculation can have raised {@code failure}. The first one evaluates a stored plan that
+   * is not repeatable only once. After it, that plan's error is the only speculated one left, so
+   * two copies that read the same rows do not both succeed.
    */
   public static List<PlanNode> listPlans(
-      PlanNode boundPlan, SqlState state, IdAllocator ids, EvaluationContext evaluation) {
-    if (!isDataError(state)) {
+      PlanNode boundPlan, SqlException failure, IdAllocator ids, EvaluationContext evaluation) {
+    if (!isDataError(failure.getState())) {
       return List.of();
     }
     RewriteContext context = new RewriteContext(ids, evaluation);
-    StrictPlans plans = new StrictPlans(context, false);
-    boolean isOverflow =
-        state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW;
-    Predicate<Expression> isSuspect =
-        value ->
-            isOverflow
-                ? ExpressionFailures.canFail(value)
-                : state != SqlState.CARDINALITY_VIOLATION
-                    && !ExpressionFailures.canOnlyOverflow(value);
-    PlanNode shared =
+    ErrorClass errors = ErrorClass.of(failure);
+    PlanNode shared = boundPlan;
+    if (errors.includes(ErrorClass.TIME_RANGE)) {
+      shared = Plans.rewriteBottomUp(shared, StrictPlans::markTimeArithmetic);
+    }
+    shared =
         Plans.rewriteBottomUp(
-            plans.moveSpoolsToReaders(boundPlan),
-            node -> OuterOperandErrors.deferErrors(node, isSuspect, context));
-    if (isOverflow) {
-      shared = Plans.rewriteBottomUp(shared, plans::exposeOverflows);
+            FailingSpools.copyRepeatablePlans(shared, context),
+            node -> OuterOperandErrors.deferErrors(node, errors::canBeRaisedBy, context));
+    shared =
+        Plans.rewriteBottomUp(
+            shared,
+            node -> OuterOperandErrors.hideComparisons(node, errors::canBeRaisedBy, context));
+    if (errors.includes(ErrorClass.OVERFLOW)) {
+      shared = Plans.rewriteBottomUp(shared, new StrictPlans(context)::exposeOverflows);
     }
     PlanNode copied =
         RepeatedAggregates.separateFailingAggregates(
-            new StrictPlans(context, true).moveSpoolsToReaders(shared), context);
-    return Stream.of(boundPlan, shared, copied).distinct().skip(1).toList();
+            FailingSpools.copyNonVolatilePlans(shared, context), context);
+    PlanNode unread = FailingSpools.raiseInReaders(copied, failure, context);
+    return Stream.of(boundPlan, shared, copied, unread).distinct().skip(1).toList();
+  }
+
+  /**
+   * Returns whether the strict plans for {@code failure} still speculate on {@code nextFailure}.
+   */
+  public static boolean needsStricterPlans(SqlException failure, SqlException nextFailure) {
+    return !ErrorClass.of(failure).includes(ErrorClass.of(nextFailure));
   }
 
   public static boolean isDataError(SqlState state) {
@@ -105,57 +133,19 @@ public final class StrictPlans {
   }
 
   /**
-   * Gives each reader of a failing WITH query its own copy, which is evaluated only if the reader
-   * is.
+   * Includes the casts of comparisons, from which a range join derives checked casts of its bounds.
    */
-  private PlanNode moveSpoolsToReaders(PlanNode original) {
-    if (original instanceof With with
-        && Plans.containsMatch(
-            with.producer(),
-            part ->
-                part instanceof SpoolScan scan
-                    ? failingSpoolIds.contains(scan.spoolId())
-                    : PlanProperties.canNodeFail(part))) {
-      failingSpoolIds.add(with.spoolId());
-    }
-    PlanNode node = Plans.mapInputs(original, this::moveSpoolsToReaders);
-    if (!(node instanceof With with)
-        || !failingSpoolIds.contains(with.spoolId())
-        || isAlwaysRead(with.body(), with.spoolId())) {
-      return node;
-    }
-    int readerCount = Plans.countScans(with.body(), with.spoolId());
-    if (copyCount + readerCount > MAX_COPY_COUNT
-        || context.properties.isVolatile(with.producer())
-        || (!copiesUnrepeatablePlans
-            && readerCount > 1
-            && Plans.containsMatch(with.producer(), part -> !Determinism.isDeterministic(part)))) {
-      return node;
-    }
-    copyCount += readerCount;
-    return Plans.rewriteBottomUp(
-        with.body(),
-        part -> {
-          if (!(part instanceof SpoolScan scan) || scan.spoolId() != with.spoolId()) {
-            return part;
-          }
-          PlanCopier.Copy producer = PlanCopier.copy(with.producer(), context.ids);
-          int spoolId = context.ids.allocateId();
-          return new With(
-              spoolId,
-              producer.plan(),
-              new SpoolScan(
-                  spoolId,
-                  scan.columns(),
-                  scan.producerColumns().stream().map(producer::getColumn).toList()));
-        });
-  }
-
-  private static boolean isAlwaysRead(PlanNode node, int spoolId) {
-    return node instanceof Apply apply
-        ? isAlwaysRead(apply.left(), spoolId)
-        : Plans.isScan(node, spoolId)
-            || node.getInputs().stream().anyMatch(input -> isAlwaysRead(input, spoolId));
+  private static PlanNode markTimeArithmetic(PlanNode node) {
+    return NodeExpressions.mapExpressions(
+        node,
+        expression ->
+            Expressions.rewrite(
+                expression,
+                part ->
+                    ExpressionFailures.canExceedTimeRange(part)
+                            || (part instanceof Cast cast && cast.mode() == CastMode.COMPARISON)
+                        ? DeferredErrors.markFailing(part)
+                        : part));
   }
 
   private PlanNode exposeOverflows(PlanNode original) {
@@ -312,7 +302,7 @@ public final class StrictPlans {
    * Returns an expression with the value of {@code value}, in which no rewrite finds a comparison
    * or a difference.
    */
-  private static Expression createOpaque(Expression value) {
+  static Expression createOpaque(Expression value) {
     return Expressions.isVolatile(value) || !Expressions.isSmall(value)
         ? value
         : Predicates.createGuarded(Predicates.createIsNotNull(value), value);

@@ -23,6 +23,7 @@ public final class DeferredErrors {
   private static final String TRY = "try";
   private static final String ERROR_OF = "error_of";
   private static final String RAISE = "raise";
+  private static final String MAY_FAIL = "may_fail";
 
   private DeferredErrors() {}
 
@@ -56,6 +57,11 @@ public final class DeferredErrors {
                 new Constant(SqlType.TEXT, null))));
   }
 
+  /** Returns the value of {@code expression}, which the optimizer then treats as able to fail. */
+  public static Expression markFailing(Expression expression) {
+    return createCall(MAY_FAIL, expression, expression.type(), true);
+  }
+
   private static String encodeError(SqlState state, String message) {
     return state.name() + " " + message;
   }
@@ -66,12 +72,17 @@ public final class DeferredErrors {
   }
 
   static boolean isApplicable(Call call) {
-    return catchesErrors(call) || call.function().name().equals(RAISE);
+    return catchesErrors(call)
+        || call.function().name().equals(RAISE)
+        || call.function().name().equals(MAY_FAIL);
   }
 
   static CompiledExpression compile(Call call, ExpressionCompiler compiler) {
     Expression operand = call.arguments().getFirst();
     CompiledExpression whole = compiler.compileValue(operand);
+    if (call.function().name().equals(MAY_FAIL)) {
+      return whole;
+    }
     FlatVector nullValue = ConstantVector.of(call.type(), null, 1).getSingleRow();
     if (!catchesErrors(call)) {
       return batch -> {

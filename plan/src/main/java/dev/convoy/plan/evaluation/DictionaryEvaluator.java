@@ -38,7 +38,7 @@ final class DictionaryEvaluator implements CompiledExpression {
     Column column = columns.size() == 1 ? columns.iterator().next() : null;
     return column != null
             && column.type().getPhysicalType() == PhysicalType.TEXT
-            && !ExpressionFailures.canRaise(expression)
+            && !ExpressionFailures.needsGuard(expression)
             && !Expressions.isVolatile(expression)
         ? column
         : null;

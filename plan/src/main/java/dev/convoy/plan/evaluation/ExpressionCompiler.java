@@ -122,8 +122,7 @@ public final class ExpressionCompiler {
           Casts.isIdentity(cast.operand().type(), cast.type())
               ? compileValue(cast.operand())
               : compileKernel(
-                  Casts.createKernel(
-                      cast.operand().type(), cast.type(), cast.isExplicit(), context),
+                  Casts.createKernel(cast.operand().type(), cast.type(), cast.mode(), context),
                   cast.getOperands(),
                   false);
       case Comparison comparison ->

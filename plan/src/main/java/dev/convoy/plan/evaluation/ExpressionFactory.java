@@ -15,6 +15,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CastMode;
 import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.FunctionRegistry;
@@ -128,7 +129,7 @@ public final class ExpressionFactory {
     }
     SqlType type =
         TypeCoercion.removeModifiers(TypeCoercion.getComparisonType(left.type(), elementType));
-    Expression elements = convert(array, SqlType.createArray(type), false);
+    Expression elements = convertCompared(array, SqlType.createArray(type));
     if (operator == (isAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL)
         && elements instanceof Constant(SqlType _, List<?> values)) {
       Expression inList =
@@ -138,7 +139,7 @@ public final class ExpressionFactory {
     }
     return createCall(
         operator.name().toLowerCase(Locale.ROOT) + (isAll ? "_all" : "_any"),
-        List.of(convert(left, type, false), elements));
+        List.of(convertCompared(left, type), elements));
   }
 
   /**
@@ -196,7 +197,15 @@ public final class ExpressionFactory {
   }
 
   private Expression convertForComparison(Expression operand, SqlType type) {
-    return Casts.isIdentity(operand.type(), type) ? operand : convert(operand, type, false);
+    return Casts.isIdentity(operand.type(), type) ? operand : convertCompared(operand, type);
+  }
+
+  /** As {@link #convert}, but a time outside the range of {@code type} keeps its order. */
+  private Expression convertCompared(Expression operand, SqlType type) {
+    return operand.type().kind() != TypeKind.UNKNOWN
+            && Casts.canExceedTimeRange(operand.type(), type)
+        ? ConstantEvaluator.foldNode(new Cast(operand, type, CastMode.COMPARISON), context)
+        : convert(operand, type, false);
   }
 
   /**

@@ -6,6 +6,8 @@ import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CastMode;
 import dev.convoy.types.function.Casts;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +18,9 @@ import java.util.Set;
  */
 public final class ExpressionFailures {
   private static final Set<String> OVERFLOWING_OPERATORS = Set.of("+", "-", "*");
+  private static final Set<String> TIME_ARITHMETIC = Set.of("+", "-", "date_trunc");
+  private static final Set<TypeKind> TIME_KINDS =
+      Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
   private ExpressionFailures() {}
 
@@ -26,6 +31,28 @@ public final class ExpressionFailures {
   /**
    * Returns whether an evaluator must keep {@code expression} from the rows that do not reach it.
    */
+  public static boolean needsGuard(Expression expression) {
+    return canRaise(expression)
+        || Expressions.containsMatch(expression, ExpressionFailures::canExceedTimeRange);
+  }
+
+  /**
+   * Returns whether {@code node} itself raises 22008 for a time near an end of its range. The
+   * optimizer moves it as if it could not, and a strict plan confirms its error.
+   */
+  public static boolean canExceedTimeRange(Expression node) {
+    return switch (node) {
+      case Cast cast ->
+          cast.mode() != CastMode.COMPARISON
+              && Casts.canExceedTimeRange(cast.operand().type(), cast.type());
+      case Call call ->
+          TIME_KINDS.contains(call.type().kind())
+              && TIME_ARITHMETIC.contains(call.function().name());
+      default -> false;
+    };
+  }
+
+  /** Returns whether {@code expression} can fail or contains a speculative check. */
   public static boolean canRaise(Expression expression) {
     return canFail(expression)
         || Expressions.containsMatch(expression, ExpressionFailures::isSpeculativeCheck);

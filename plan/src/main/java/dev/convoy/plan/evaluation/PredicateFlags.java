@@ -60,7 +60,7 @@ final class PredicateFlags {
    * less than gathering the others.
    */
   static boolean isCheap(Expression expression) {
-    return !ExpressionFailures.canRaise(expression)
+    return !ExpressionFailures.needsGuard(expression)
         && !Expressions.containsMatch(
             expression,
             node ->

@@ -10,6 +10,7 @@ import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.time.TimeRanges;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
@@ -22,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
     return sendRows(
         source.readBatch(),
         source,
+        _ -> {},
         target -> {
           ValueWriter[] writers = new ValueWriter[types.size()];
           Arrays.setAll(
@@ -83,6 +86,8 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
         sendRows(
             firstBatch,
             rows.source(),
+            // A backup must not contain a value that COPY FROM refuses.
+            batch -> TimeRanges.checkRows(batch, rows.columns().names()::get),
             target -> {
               CopyFormatter formatter = target == writer ? firstFormatter : formatters.get();
               return (vectors, row) ->
@@ -94,13 +99,17 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
   }
 
   private long sendRows(
-      @Nullable Batch firstBatch, BatchSource source, Function<MessageWriter, RowEncoder> encoders)
+      @Nullable Batch firstBatch,
+      BatchSource source,
+      Consumer<Batch> checkBatch,
+      Function<MessageWriter, RowEncoder> encoders)
       throws IOException {
     RowEncoder encoder = encoders.apply(writer);
     Deque<CompletableFuture<EncodingTask>> tasks = new ArrayDeque<>();
     long rowCount = 0;
     for (Batch encoded = firstBatch; encoded != null; encoded = source.readBatch()) {
       Batch batch = new Batch(encoded.getRowCount(), Tuples.flattenVectors(encoded));
+      checkBatch.accept(batch);
       if (PARALLELISM == 1
           || rowCount < Batch.MAX_ROW_COUNT
           || batch.getRetainedBytes() > MAX_PARALLEL_BATCH_BYTES) {

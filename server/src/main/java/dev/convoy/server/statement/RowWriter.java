@@ -99,7 +99,6 @@ public record RowWriter(StatementContext context) {
               if (returningColumns.length > 0) {
                 // The rows are sent only after the write has succeeded.
                 returning.add(batch.selectColumns(returningColumns).copy());
-                TimeRanges.checkRows(returning.getLast());
                 if (returningBytes.addAndGet(returning.getLast().getRetainedBytes())
                     > MAX_RETURNING_BYTES) {
                   throw new SqlException(
@@ -251,7 +250,7 @@ public record RowWriter(StatementContext context) {
 
   private static void checkRows(TableDescriptor table, Batch rows) {
     NotNullConstraint.checkRows(table, rows);
-    TimeRanges.checkRows(rows);
+    TimeRanges.checkRows(rows, index -> table.columns().get(index).name());
     if (rows.getRetainedBytes() <= MAX_ROW_BYTES) {
       return;
     }

@@ -51,8 +51,7 @@ final class StrictRetry implements BatchSource {
   private @Nullable Batch readStrictPlans(SqlException firstFailure) {
     BoundQuery bound = query.get();
     SqlException failure = firstFailure;
-    for (PlanNode plan :
-        StrictPlans.listPlans(bound.plan(), failure.getState(), bound.ids(), evaluation)) {
+    for (PlanNode plan : StrictPlans.listPlans(bound.plan(), failure, bound.ids(), evaluation)) {
       source.close();
       source =
           openQuery.apply(
@@ -62,6 +61,9 @@ final class StrictRetry implements BatchSource {
       } catch (SqlException nextFailure) {
         if (!StrictPlans.isDataError(nextFailure.getState())) {
           throw nextFailure;
+        }
+        if (StrictPlans.needsStricterPlans(firstFailure, nextFailure)) {
+          return readStrictPlans(nextFailure);
         }
         failure = nextFailure;
       }

@@ -227,7 +227,7 @@ public final class ScanFilter implements RowFilter {
       this.predicate = predicate;
       this.columns = columns;
       columnIndexes = columns.stream().mapToInt(ScanFilter.this::getColumnIndex).toArray();
-      isPure = !ExpressionFailures.canRaise(predicate) && !Expressions.isVolatile(predicate);
+      isPure = !ExpressionFailures.needsGuard(predicate) && !Expressions.isVolatile(predicate);
     }
 
     Expression getPredicate() {

@@ -14,9 +14,7 @@ import dev.convoy.storage.table.RowLocations;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.Visibility;
 import dev.convoy.storage.table.WriteStamp;
-import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -172,7 +170,11 @@ final class ConflictChecks {
     for (int i = 0; i < table.primaryKey().size(); i++) {
       ColumnDescriptor column = table.columns().get(table.primaryKey().get(i));
       names.add(column.name());
-      values.add(formatKeyValue(column.type(), requireNonNull(keys.getVector(i).getValue(row))));
+      values.add(
+          TextFormat.format(
+              column.type(),
+              requireNonNull(keys.getVector(i).getValue(row)),
+              EvaluationContext.DEFAULT));
     }
     return "duplicate key value violates unique constraint \""
         + table.name()
@@ -181,14 +183,5 @@ final class ConflictChecks {
         + ")=("
         + values
         + ") already exists";
-  }
-
-  /** Released builds stored dates and timestamps outside their range, which have no text form. */
-  private static String formatKeyValue(SqlType type, Object value) {
-    try {
-      return TextFormat.format(type, value, EvaluationContext.DEFAULT);
-    } catch (SqlException e) {
-      return "<" + e.getMessage() + ">";
-    }
   }
 }

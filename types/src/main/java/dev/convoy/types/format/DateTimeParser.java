@@ -35,7 +35,7 @@ final class DateTimeParser {
               + "(?<earlyEra>\\s++(?:bc|ad)(?!-))?"
               + "(?:(?:(?<=\\d)t|\\s++t|[,\\s]++)(?:(?<clock>\\d++:\\d++(?::\\d++)?(?:\\.\\d*+)?)"
               + "|(?<compactClock>\\d{4}(?:\\d\\d)?(?:\\.\\d++|(?!\\d|-\\d+:))))(?:\\s*+(?<meridiem>[ap]m)(?![-a-z]))?)?"
-              + "(?:\\s*+(?<zone>[+-]\\d[\\d:]*+|z|w-su|(?!(?:am|pm|bc|ad)(?![a-z]))[a-z]{2}[\\w/+-]*+(?:(?<=\\d):\\d++)*+)(?![a-z]))?"
+              + "(?:\\s*+(?<zone>[+-]\\d[\\d:]*+|z(?:[+-]\\d[\\d:]*+)?|w-su|(?!(?:am|pm|bc|ad)(?![a-z]))[a-z]{2}[\\w/+-]*+(?:(?<=\\d):\\d++)*+)(?![a-z]))?"
               + "(?:\\s*+(?<era>bc|ad))?");
   private static final int MAX_LENGTH = 128;
 
@@ -192,14 +192,23 @@ final class DateTimeParser {
   private static boolean hasDistinctFields(Matcher fields, String input) {
     String separator = fields.group("separator");
     String secondSeparator = fields.group("secondSeparator");
-    if (!Objects.equals(separator, secondSeparator)) {
+    int monthIndex = findNamedMonth(fields);
+    // In "March 4-2026" the numbers are one field; with a period they would be a fraction.
+    boolean hasSeparateMonth =
+        monthIndex == 0
+            && fields.start("first") == 0
+            && separator == null
+            && fields.group("second").length() <= 2
+            && !".".equals(secondSeparator);
+    if (!Objects.equals(separator, secondSeparator) && !hasSeparateMonth) {
       return false;
     }
     int dateEnd = fields.end("third");
-    boolean hasMonthName = findNamedMonth(fields) >= 0;
     if (dateEnd >= 0 && dateEnd < input.length()) {
       char next = input.charAt(dateEnd);
-      if (next == '-' || (hasMonthName && separator != null && ", ".indexOf(next) < 0)) {
+      // A field that starts with a word may be a zone, and so continues over a plus sign.
+      String terminators = monthIndex == 0 ? ", " : ", +";
+      if (next == '-' || (monthIndex >= 0 && separator != null && terminators.indexOf(next) < 0)) {
         return false;
       }
     }

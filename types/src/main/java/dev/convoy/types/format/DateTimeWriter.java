@@ -6,7 +6,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
-/** Writes dates and timestamps in the ISO style. */
+/** Writes dates and timestamps in the ISO style, also those outside the range of their type. */
 final class DateTimeWriter {
   private DateTimeWriter() {}
 
@@ -15,7 +15,7 @@ final class DateTimeWriter {
       writeInfinity(date, output);
       return;
     }
-    LocalDate fields = LocalDate.ofEpochDay(Timestamps.checkDate(date));
+    LocalDate fields = LocalDate.ofEpochDay(date);
     writeDateFields(fields, output);
     writeEra(fields, output);
   }
@@ -27,8 +27,7 @@ final class DateTimeWriter {
       return;
     }
     int offsetSeconds = zone == null ? 0 : Timestamps.getOffsetSeconds(timestamp, zone);
-    long local =
-        Timestamps.checkTimestamp(timestamp) + offsetSeconds * Timestamps.MICROSECONDS_PER_SECOND;
+    long local = timestamp + offsetSeconds * Timestamps.MICROSECONDS_PER_SECOND;
     LocalDate fields = Timestamps.toLocalDate(local);
     writeDateFields(fields, output);
     long time = Timestamps.getTime(local);

@@ -47,7 +47,21 @@ public final class Casts {
             || (source.precision() >= 0 && source.scale() == target.scale()));
   }
 
-  /** Returns whether the conversion raises an error for some value. */
+  /**
+   * Returns whether the conversion of a date or timestamp can exceed the range of {@code target}.
+   */
+  public static boolean canExceedTimeRange(SqlType source, SqlType target) {
+    if (source.elementType() != null && target.elementType() != null) {
+      return canExceedTimeRange(source.elementType(), target.elementType());
+    }
+    return source.kind() != target.kind()
+        && (target.kind() == TypeKind.TIMESTAMP || target.kind() == TypeKind.TIMESTAMPTZ);
+  }
+
+  /**
+   * Returns whether the conversion raises an error for some value, apart from {@link
+   * #canExceedTimeRange}.
+   */
   public static boolean canFail(SqlType source, SqlType target) {
     if (source.equals(target)) {
       return false;
@@ -86,37 +100,37 @@ public final class Casts {
     };
   }
 
-  /** Returns a kernel of one argument. Only an explicit cast truncates text. */
+  /** Returns a kernel of one argument. */
   public static FunctionKernel createKernel(
-      SqlType source, SqlType target, boolean isExplicit, EvaluationContext context) {
+      SqlType source, SqlType target, CastMode mode, EvaluationContext context) {
     Arguments arguments =
         new Arguments(
             new FunctionSignature("cast", List.of(source), target, true, true, false), context);
     return new FunctionKernel(
         arguments,
         true,
-        call -> convertValue(requireNonNull(call.getValue(0)), source, target, isExplicit, call),
+        call -> convertValue(requireNonNull(call.getValue(0)), source, target, mode, call),
         createFastPath(source, target, arguments));
   }
 
   static Object convertValue(
-      Object value, SqlType source, SqlType target, boolean isExplicit, Arguments call) {
+      Object value, SqlType source, SqlType target, CastMode mode, Arguments call) {
     if (TypeCoercion.isString(target)) {
       String text =
           source.kind() == TypeKind.CHAR && target.equals(SqlType.BPCHAR)
               ? Strings.pad(value.toString(), source)
               : convertToText(value, source, call.getContext());
-      return Strings.constrain(text, target, isExplicit);
+      return Strings.constrain(text, target, mode == CastMode.EXPLICIT);
     }
     if (value instanceof String || value instanceof PaddedText) {
       SqlType element = target.elementType();
-      if (isExplicit && element != null && TypeCoercion.isString(element)) {
+      if (mode == CastMode.EXPLICIT && element != null && TypeCoercion.isString(element)) {
         SqlType texts = SqlType.createArray(SqlType.TEXT);
         return convertValue(
             TextFormat.parse(texts, value.toString(), call.getContext()),
             texts,
             target,
-            true,
+            mode,
             call);
       }
       return TextFormat.parse(target, value.toString(), call.getContext());
@@ -127,7 +141,7 @@ public final class Casts {
       case NUMERIC -> Decimals.constrain(convertToDecimal(value, source), target);
       case REAL, DOUBLE -> convertToFloat((Number) value, target);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
-          convertTime((Long) value, source, target, call.getZone());
+          convertTime((Long) value, source, target, mode, call.getZone());
       case ARRAY ->
           ((List<?>) value)
               .stream()
@@ -139,7 +153,7 @@ public final class Casts {
                                   element,
                                   requireNonNull(source.elementType()),
                                   requireNonNull(target.elementType()),
-                                  isExplicit,
+                                  mode,
                                   call))
                   .toList();
       case TEXT, VARCHAR, CHAR, UNKNOWN, INTERVAL, UUID -> value;
@@ -197,17 +211,23 @@ public final class Casts {
         isZero);
   }
 
-  private static long convertTime(long value, SqlType source, SqlType target, ZoneId zone) {
+  private static long convertTime(
+      long value, SqlType source, SqlType target, CastMode mode, ZoneId zone) {
     if (source.kind() == target.kind()) {
       return value;
     }
+    boolean isCompared = mode == CastMode.COMPARISON;
     long local =
         switch (source.kind()) {
-          case DATE -> Timestamps.fromDate(value);
+          case DATE -> Timestamps.fromDate(isCompared ? Timestamps.clampDate(value) : value);
           case TIMESTAMPTZ -> Timestamps.toLocal(value, zone);
           default -> value;
         };
-    return Timestamps.convertLocal(local, target, zone);
+    long result = Timestamps.convertLocal(local, target, zone);
+    // As in PostgreSQL, the local date of the first instant may precede the first date.
+    return isCompared || target.kind() == TypeKind.DATE
+        ? result
+        : Timestamps.checkUnlessInfinite(result);
   }
 
   private static @Nullable FastPath createFastPath(SqlType source, SqlType target, Arguments call) {
@@ -232,11 +252,11 @@ public final class Casts {
       long unit = source.kind() == TypeKind.DATE ? Timestamps.MICROSECONDS_PER_DAY : 1;
       return LongPaths.createMapping(
           0,
-          Timestamps.MIN_TIMESTAMP / unit,
-          Timestamps.MAX_TIMESTAMP / unit,
+          (Timestamps.MIN_TIMESTAMP + Timestamps.MAX_ZONE_OFFSET) / unit,
+          (Timestamps.MAX_TIMESTAMP - Timestamps.MAX_ZONE_OFFSET) / unit,
           source.equals(SqlType.TIMESTAMP) && target.equals(SqlType.DATE)
               ? Timestamps::toDate
-              : value -> convertTime(value, source, target, zone));
+              : value -> convertTime(value, source, target, CastMode.COMPARISON, zone));
     }
     if (!source.isInteger() && source.kind() != TypeKind.NUMERIC) {
       return null;

@@ -32,19 +32,26 @@ import java.util.concurrent.TimeUnit;
 final class DateTimeFunctions {
   private static final long SECONDS_UNTIL_2000 = 946_684_800;
 
+  /** From here on, even the start of the millennium is in the range of timestamps. */
+  private static final long MIN_TRUNCATABLE_TIMESTAMP =
+      Timestamps.MIN_TIMESTAMP + 366_000 * Timestamps.MICROSECONDS_PER_DAY;
+
   private DateTimeFunctions() {}
 
   static void register(FunctionTable table) {
     registerClock(table);
     ExtractFunctions.register(table);
     registerConstructors(table);
+    table.define(
+        "isfinite", BOOLEAN, List.of(DATE), call -> !Timestamps.isInfiniteDate(call.getLong(0)));
+    table.define("date", DATE, List.of(DATE), call -> call.getLong(0));
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       table
           .define(
               "date_trunc",
               type,
               List.of(TEXT, type),
-              call -> truncate(FieldArguments.getUnit(call), call.getLong(1), call.getZoneOf(1)))
+              call -> truncateArgument(call, call.getZoneOf(1)))
           .markFailingUnless(call -> FieldArguments.hasField(call, TimeField::isUnit))
           .withFastPath(
               call -> {
@@ -57,7 +64,7 @@ final class DateTimeFunctions {
                     new DayCache(local -> Timestamps.toInstant(unit.truncate(local), zone));
                 return LongPaths.createMapping(
                     1,
-                    Timestamps.MIN_TIMESTAMP,
+                    MIN_TRUNCATABLE_TIMESTAMP,
                     Timestamps.MAX_TIMESTAMP,
                     unit.isTimeOfDay()
                         ? value -> truncate(unit, value, zone)
@@ -99,9 +106,10 @@ final class DateTimeFunctions {
                 type.equals(TIMESTAMP) ? TIMESTAMPTZ : TIMESTAMP,
                 List.of(zoneType, type),
                 call ->
-                    type.equals(TIMESTAMP)
-                        ? Timestamps.toInstant(call.getLong(1), getNamedZone(call, 0))
-                        : Timestamps.toLocal(call.getLong(1), getNamedZone(call, 0)))
+                    Timestamps.checkUnlessInfinite(
+                        type.equals(TIMESTAMP)
+                            ? Timestamps.toInstant(call.getLong(1), getNamedZone(call, 0))
+                            : Timestamps.toLocal(call.getLong(1), getNamedZone(call, 0))))
             .markFailing();
       }
     }
@@ -110,7 +118,7 @@ final class DateTimeFunctions {
             "date_trunc",
             TIMESTAMPTZ,
             List.of(TEXT, TIMESTAMPTZ, TEXT),
-            call -> truncate(FieldArguments.getUnit(call), call.getLong(1), getNamedZone(call, 2)))
+            call -> truncateArgument(call, getNamedZone(call, 2)))
         .markFailing();
     table
         .define(
@@ -192,7 +200,7 @@ final class DateTimeFunctions {
             "make_timestamp",
             TIMESTAMP,
             List.of(INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE),
-            DateTimeFunctions::createTimestamp)
+            call -> Timestamps.checkTimestamp(createTimestamp(call)))
         .markFailing();
     table
         .define(
@@ -200,11 +208,12 @@ final class DateTimeFunctions {
             TIMESTAMPTZ,
             List.of(INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE, TEXT),
             call ->
-                Timestamps.toInstant(
-                    createTimestamp(call),
-                    call.hasValue(6)
-                        ? TimeZones.resolveLiteralZone(call.getText(6))
-                        : call.getZone()))
+                Timestamps.checkTimestamp(
+                    Timestamps.toInstant(
+                        createTimestamp(call),
+                        call.hasValue(6)
+                            ? TimeZones.resolveLiteralZone(call.getText(6))
+                            : call.getZone())))
         .requireOnly(6)
         .markFailing();
     table
@@ -296,6 +305,11 @@ final class DateTimeFunctions {
           (int) (offset.microseconds() / Timestamps.MICROSECONDS_PER_SECOND));
     }
     return call.getCompiled(call.getText(index), ZoneId.class, TimeZones::resolveZone);
+  }
+
+  private static long truncateArgument(Arguments call, ZoneId zone) {
+    return Timestamps.checkUnlessInfinite(
+        truncate(FieldArguments.getUnit(call), call.getLong(1), zone));
   }
 
   private static long truncate(TimeField unit, long timestamp, ZoneId zone) {

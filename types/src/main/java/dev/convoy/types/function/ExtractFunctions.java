@@ -21,10 +21,11 @@ import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -143,8 +144,20 @@ final class ExtractFunctions {
     if (call.getValue(1) instanceof Interval interval) {
       return extractFromInterval(call, field, interval);
     }
+    if (call.getType(1).equals(DATE) && !Timestamps.isInfiniteDate(call.getLong(1))) {
+      // A date may be later than all timestamps.
+      long date = call.getLong(1);
+      if (field.isInteger() && !field.isTimeOfDay()) {
+        return BigDecimal.valueOf(field.extractFromDate(LocalDate.ofEpochDay(date)));
+      }
+      if (isDateOnly && (field == TimeField.EPOCH || field == TimeField.JULIAN)) {
+        return BigDecimal.valueOf(
+            field == TimeField.EPOCH
+                ? TimeUnit.DAYS.toSeconds(date)
+                : date + Timestamps.EPOCH_JULIAN_DAY);
+      }
+    }
     long local = call.getLocalTimestamp(1);
-
     boolean hasZone = call.getType(1).equals(TIMESTAMPTZ);
     if ((isDateOnly && field.isTimeOfDay())
         || (!hasZone && field.compareTo(TimeField.TIMEZONE) >= 0)) {
@@ -161,17 +174,13 @@ final class ExtractFunctions {
     long offsetSeconds = (local - instant) / Timestamps.MICROSECONDS_PER_SECOND;
     return switch (field) {
       case MILLISECOND, SECOND -> extractSeconds(field, Timestamps.getTime(local));
-      case EPOCH ->
-          BigDecimal.valueOf(instant, MICROSECOND_SCALE)
-              .setScale(isDateOnly ? 0 : MICROSECOND_SCALE, RoundingMode.UNNECESSARY);
+      case EPOCH -> BigDecimal.valueOf(instant, MICROSECOND_SCALE);
       case JULIAN ->
           BigDecimal.valueOf(Timestamps.toDate(local) + Timestamps.EPOCH_JULIAN_DAY)
               .add(
-                  isDateOnly
-                      ? BigDecimal.ZERO
-                      : Decimals.divide(
-                          BigDecimal.valueOf(Timestamps.getTime(local)),
-                          BigDecimal.valueOf(Timestamps.MICROSECONDS_PER_DAY)));
+                  Decimals.divide(
+                      BigDecimal.valueOf(Timestamps.getTime(local)),
+                      BigDecimal.valueOf(Timestamps.MICROSECONDS_PER_DAY)));
       case TIMEZONE -> BigDecimal.valueOf(offsetSeconds);
       case TIMEZONE_HOUR -> BigDecimal.valueOf(offsetSeconds / 3600);
       case TIMEZONE_MINUTE -> BigDecimal.valueOf(offsetSeconds / 60 % 60);

@@ -267,7 +267,8 @@ final class GenericFunctions {
                       || BoxedValues.compare(
                               type.hasSameRepresentation(boxed)
                                   ? value
-                                  : Casts.convertValue(value, type, boxed, false, call),
+                                  : Casts.convertValue(
+                                      value, type, boxed, CastMode.COMPARISON, call),
                               call.getValue(1))
                           == 0
                   ? null

@@ -88,7 +88,8 @@ public enum TimeField {
     };
   }
 
-  private long extractFromDate(LocalDate date) {
+  /** Returns an integer field that is no time of day. */
+  public long extractFromDate(LocalDate date) {
     return switch (this) {
       case DAY -> date.getDayOfMonth();
       case WEEK -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);

@@ -25,6 +25,13 @@ public final class Timestamps {
   public static final long MAX_TIMESTAMP =
       LocalDate.of(294_001, 1, 1).toEpochDay() * MICROSECONDS_PER_DAY - 1;
 
+  /** Exceeds the offset from UTC of every time zone, in microseconds. */
+  public static final long MAX_ZONE_OFFSET = MICROSECONDS_PER_DAY;
+
+  /** A date whose midnight is after the last instant in every time zone. */
+  private static final long MAX_LOCAL_DATE =
+      (MAX_TIMESTAMP + MAX_ZONE_OFFSET) / MICROSECONDS_PER_DAY + 1;
+
   /** The date {@code infinity}; its negation is {@code -infinity}. */
   public static final long INFINITE_DATE = Integer.MAX_VALUE;
 
@@ -58,6 +65,17 @@ public final class Timestamps {
       throw createOutOfRange("timestamp");
     }
     return timestamp;
+  }
+
+  /** As {@link #checkTimestamp}, but accepts an infinite {@code timestamp}. */
+  public static long checkUnlessInfinite(long timestamp) {
+    return isInfinite(timestamp) ? timestamp : checkTimestamp(timestamp);
+  }
+
+  /** Returns whether {@code failure} reports a computed date or timestamp outside its range. */
+  public static boolean isRangeError(SqlException failure) {
+    return failure.getState() == SqlState.DATETIME_FIELD_OVERFLOW
+        && failure.getMessage().matches("(date|timestamp) out of range.*");
   }
 
   public static SqlException createOutOfRange(String typeName) {
@@ -98,12 +116,20 @@ public final class Timestamps {
     return time;
   }
 
-  /** Raises 22008 for a date after the last timestamp, with a day's room for a zone's offset. */
+  /** Returns the date nearest to {@code date} that {@link #fromDate} accepts. */
+  public static long clampDate(long date) {
+    return isInfiniteDate(date) ? date : Math.clamp(date, -MAX_LOCAL_DATE, MAX_LOCAL_DATE);
+  }
+
+  /**
+   * Returns a local timestamp. Raises 22008 for a date far after the last timestamp; the caller
+   * checks the exact range after applying a zone's offset.
+   */
   public static long fromDate(long date) {
     if (isInfiniteDate(date)) {
       return Long.signum(date) * INFINITE_TIMESTAMP;
     }
-    if (Math.abs(date) > MAX_TIMESTAMP / MICROSECONDS_PER_DAY + 1) {
+    if (Math.abs(date) > MAX_LOCAL_DATE) {
       throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date out of range for timestamp");
     }
     return date * MICROSECONDS_PER_DAY;
