@@ -82,6 +82,38 @@ class DumpImportTest {
   }
 
   @Test
+  void replacesNoObjectOfTheDumpByABuiltInOne() throws Exception {
+    String output =
+        importDump(
+                formatTable("public.dumped", "id integer", "created oracle.date")
+                    + """
+                    CREATE VIEW public.dumped_function AS SELECT public.abs(dumped.id) AS n FROM public.dumped;
+                    CREATE VIEW public.dumped_operator AS SELECT (dumped.id OPERATOR(oracle./) 2) AS n FROM public.dumped;
+                    INSERT INTO public.dumped VALUES (1, '2026-01-01 12:30:00');
+                    """)
+            .getCheckedOutput();
+    assertThat(output)
+        .contains(
+            "the type oracle.date",
+            "left out: CREATE VIEW dumped_function",
+            "left out: CREATE VIEW dumped_operator");
+    assertThat(client.queryRows("TABLE dumped")).containsExactly("1|2026-01-01 12:30:00");
+  }
+
+  @Test
+  void readsAPrimaryKeyWithParenthesesInAColumnName() throws Exception {
+    importDump(
+            formatTable("public.dumped", "weight integer", "kg integer", "\"weight (kg)\" integer")
+                + """
+                INSERT INTO public.dumped VALUES (0, 0, 1), (0, 0, 2) ON CONFLICT DO NOTHING;
+                ALTER TABLE ONLY public.dumped ADD CONSTRAINT dumped_pkey PRIMARY KEY ("weight (kg)") INCLUDE (kg);
+                """)
+        .getCheckedOutput();
+    assertThat(client.queryRows("TABLE dumped")).containsExactlyInAnyOrder("0|0|1", "0|0|2");
+    client.assertFails("23505", "INSERT INTO dumped VALUES (1, 1, 1)");
+  }
+
+  @Test
   void takesNoTimeoutForAnUnsupportedDefault() throws Exception {
     client.execute(
         "CREATE USER dumped_loader; GRANT CREATE ON SCHEMA public TO dumped_loader; ALTER ROLE dumped_loader SET statement_timeout = '2s'");

@@ -10,10 +10,11 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
-import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.Trees;
 
 /**
@@ -28,6 +29,11 @@ public final class SqlParser {
 
   /** Parses statements separated by semicolons; empty ones are skipped. */
   public static List<ParsedStatement> parseStatements(String sql) {
+    return parseStatements(sql, SchemaQualifiers::checkSchemas);
+  }
+
+  private static List<ParsedStatement> parseStatements(
+      String sql, Consumer<ParserRuleContext> validator) {
     StatementTokenizer tokenizer = new StatementTokenizer(sql);
     List<ParsedStatement> statements = new ArrayList<>();
     for (List<CommonToken> tokens = tokenizer.readStatement();
@@ -35,6 +41,7 @@ public final class SqlParser {
         tokens = tokenizer.readStatement()) {
       PostgresParser.StatementContext context =
           BoundedParser.parse(tokens, PostgresParser::singleStatement).statement();
+      validator.accept(context);
       statements.add(
           new ParsedStatement(
               new StatementBuilder().visit(context),
@@ -82,9 +89,12 @@ public final class SqlParser {
         : tokens.get(index).getStartIndex() + 1;
   }
 
-  /** Parses text that holds exactly one query, such as the definition of a view. */
+  /**
+   * Parses text that holds exactly one query, such as the definition of a view. It ignores the
+   * schemas of functions and types, as the release that stored the text may have.
+   */
   public static Query parseQuery(String sql) {
-    List<ParsedStatement> statements = parseStatements(sql);
+    List<ParsedStatement> statements = parseStatements(sql, _ -> {});
     if (statements.size() == 1
         && statements.getFirst().statement() instanceof Statement.Select(Query query)) {
       return query;
@@ -97,22 +107,41 @@ public final class SqlParser {
    * or view that it reads.
    */
   public static String replaceRelationNames(String sql, Function<QualifiedName, String> replacer) {
-    ParseTree tree =
+    return replaceNodes(
+        sql,
+        tree ->
+            Trees.findAllRuleNodes(tree, PostgresParser.RULE_qualifiedName).stream()
+                .map(PostgresParser.QualifiedNameContext.class::cast)
+                .filter(
+                    name ->
+                        name.getParent() instanceof PostgresParser.TablePrimaryContext
+                            || name.getParent() instanceof PostgresParser.QueryPrimaryContext)
+                .toList(),
+        name -> replacer.apply(Lexemes.getQualifiedName(name)));
+  }
+
+  /**
+   * Returns the stored statement {@code sql} with {@code pg_catalog} for each schema that earlier
+   * releases ignored, and {@link #parseStatements} refuses.
+   */
+  public static String replaceInvalidSchemas(String sql) {
+    return replaceNodes(sql, SchemaQualifiers::listInvalidSchemas, _ -> "pg_catalog");
+  }
+
+  private static <T extends ParserRuleContext> String replaceNodes(
+      String sql, Function<ParserRuleContext, List<T>> finder, Function<T, String> replacer) {
+    ParserRuleContext tree =
         BoundedParser.parse(
             new StatementTokenizer(sql).readStatement(), PostgresParser::singleStatement);
     StringBuilder text = new StringBuilder();
     int copiedEnd = 0;
     int copiedCodePointCount = 0;
-    for (ParseTree node : Trees.findAllRuleNodes(tree, PostgresParser.RULE_qualifiedName)) {
-      if (node instanceof PostgresParser.QualifiedNameContext name
-          && (name.getParent() instanceof PostgresParser.TablePrimaryContext
-              || name.getParent() instanceof PostgresParser.QueryPrimaryContext)) {
-        int startIndex = name.getStart().getStartIndex();
-        int start = sql.offsetByCodePoints(copiedEnd, startIndex - copiedCodePointCount);
-        text.append(sql, copiedEnd, start).append(replacer.apply(Lexemes.getQualifiedName(name)));
-        copiedCodePointCount = name.getStop().getStopIndex() + 1;
-        copiedEnd = sql.offsetByCodePoints(start, copiedCodePointCount - startIndex);
-      }
+    for (T node : finder.apply(tree)) {
+      int startIndex = node.getStart().getStartIndex();
+      int start = sql.offsetByCodePoints(copiedEnd, startIndex - copiedCodePointCount);
+      text.append(sql, copiedEnd, start).append(replacer.apply(node));
+      copiedCodePointCount = node.getStop().getStopIndex() + 1;
+      copiedEnd = sql.offsetByCodePoints(start, copiedCodePointCount - startIndex);
     }
     return text.append(sql, copiedEnd, sql.length()).toString();
   }

@@ -32,7 +32,7 @@ final class DumpImporter {
               + QUALIFIED_NAME
               + "\\s+ADD CONSTRAINT "
               + NAME
-              + " PRIMARY KEY \\((.*?)\\).*");
+              + " PRIMARY KEY \\(((?:\"[^\"]*+\"|[^\")]++)*+)\\).*");
   private static final Pattern ATTACH_PARTITION =
       compilePattern(
           "ALTER TABLE (?:ONLY )?"

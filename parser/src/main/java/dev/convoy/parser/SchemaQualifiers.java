@@ -1,0 +1,81 @@
+package dev.convoy.parser;
+
+import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the schemas of functions, operators, types and collations, all of which are built in. */
+final class SchemaQualifiers {
+  private static final Set<String> BUILT_IN_SCHEMAS = Set.of("pg_catalog", "information_schema");
+
+  private SchemaQualifiers() {}
+
+  /** Raises 42883 or 42704 for the first name in {@code tree} whose schema cannot have it. */
+  static void checkSchemas(ParserRuleContext tree) {
+    List<ParserRuleContext> schemas = listInvalidSchemas(tree);
+    if (schemas.isEmpty()) {
+      return;
+    }
+    ParserRuleContext name = schemas.getFirst().getParent();
+    String text = Lexemes.getSourceText(name);
+    throw switch (name) {
+      case PostgresParser.FunctionNameContext _ ->
+          new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + text + " does not exist");
+      case PostgresParser.OtherOperatorContext _ ->
+          new SqlException(SqlState.UNDEFINED_FUNCTION, "operator does not exist: " + text);
+      default ->
+          new SqlException(
+              SqlState.UNDEFINED_OBJECT,
+              "%s \"%s\" does not exist"
+                  .formatted(
+                      name.getParent() instanceof PostgresParser.BaseTypeContext
+                          ? "type"
+                          : "collation",
+                      text));
+    };
+  }
+
+  /** Returns the schema names that {@link #checkSchemas} refuses, in the order of the text. */
+  static List<ParserRuleContext> listInvalidSchemas(ParserRuleContext tree) {
+    List<ParserRuleContext> schemas = new ArrayList<>();
+    // Not recursive: a chain of operators makes a tree as deep as the chain is long.
+    Deque<ParserRuleContext> stack = new ArrayDeque<>(List.of(tree));
+    while (!stack.isEmpty()) {
+      ParserRuleContext node = stack.pop();
+      ParserRuleContext schema = findSchema(node);
+      if (schema != null && !BUILT_IN_SCHEMAS.contains(Lexemes.getName(schema))) {
+        schemas.add(schema);
+      }
+      for (int i = node.getChildCount() - 1; i >= 0; i--) {
+        if (node.getChild(i) instanceof ParserRuleContext child) {
+          stack.push(child);
+        }
+      }
+    }
+    return schemas;
+  }
+
+  private static @Nullable ParserRuleContext findSchema(ParserRuleContext node) {
+    return switch (node) {
+      case PostgresParser.FunctionNameContext name -> name.identifier();
+      case PostgresParser.OtherOperatorContext operator -> operator.identifier();
+      case PostgresParser.QualifiedNameContext name
+          when name.getChildCount() > 1 && isTypeOrCollation(name) ->
+          name.label().size() == 1 ? name.identifier() : name.label(0);
+      default -> null;
+    };
+  }
+
+  private static boolean isTypeOrCollation(PostgresParser.QualifiedNameContext name) {
+    return name.getParent() instanceof PostgresParser.BaseTypeContext
+        || name.getParent() instanceof PostgresParser.CollateContext
+        || name.getParent() instanceof PostgresParser.ColumnConstraintContext;
+  }
+}
