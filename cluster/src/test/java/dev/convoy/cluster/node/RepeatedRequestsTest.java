@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ final class RepeatedRequestsTest {
 
   private final Random random = new Random(1);
   private final LongAdder pageCount = new LongAdder();
+  private final AtomicInteger choiceCount = new AtomicInteger();
 
   @Test
   void keepsAnIndexEqualToItsTable(@TempDir Path directory) {
@@ -97,12 +100,12 @@ final class RepeatedRequestsTest {
       pageCount.increment();
       return Futures.collectSuccesses(
               List.of(1, 2, 3), id -> transport.call(id, endpoint, request, timeout))
-          .thenApply(replies -> List.copyOf(replies.values()))
+          .thenApply(replies -> List.copyOf(new TreeMap<>(replies).values()))
           .thenCompose(
               replies ->
                   replies.isEmpty()
                       ? transport.call(nodeId, endpoint, request, timeout)
-                      : CompletableFuture.completedFuture(replies.get(otherId % replies.size())));
+                      : CompletableFuture.completedFuture(chooseReply(replies)));
     }
     int delayMillis = random.nextInt(MAX_DELAY_MILLIS);
     CompletableFuture<R> reply = transport.call(nodeId, endpoint, request, timeout);
@@ -110,6 +113,11 @@ final class RepeatedRequestsTest {
         Futures.delay(delayMillis)
             .thenCompose(_ -> transport.call(otherId, endpoint, request, timeout));
     return reply;
+  }
+
+  /** Takes the replicas in turn, from the one with the smallest pages. */
+  private <R> R chooseReply(List<R> replies) {
+    return replies.get(replies.size() == 1 ? 0 : choiceCount.getAndIncrement() % replies.size());
   }
 
   private static IndexDescriptor createIndex(Accounts accounts) {
