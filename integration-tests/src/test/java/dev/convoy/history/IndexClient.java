@@ -10,13 +10,14 @@ record IndexClient(WorkloadClient client, History history) {
 
   /**
    * Returns whether {@code index} became ready. A build must also finish after its statement has
-   * lost the connection.
+   * lost the connection, or has reported that it no longer waits for the build.
    */
   boolean buildIndex(RandomIndex index) throws InterruptedException {
     if (!client.ensureConnected()) {
       return false;
     }
-    if (client.executeAll("CREATE INDEX", index.formatCreate())) {
+    if (client.executeAll("CREATE INDEX", index.formatCreate())
+        && !client.hasNotice("its build continues in the background")) {
       return true;
     }
     long startTime = System.nanoTime();
