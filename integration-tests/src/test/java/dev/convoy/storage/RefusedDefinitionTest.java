@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Defaults and index predicates that an earlier release has stored, and this one refuses. */
 final class RefusedDefinitionTest {
@@ -40,6 +42,21 @@ final class RefusedDefinitionTest {
           0,
           List.of(),
           List.of());
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER finished DROP DEFAULT",
+        "ALTER finished SET DEFAULT '2026-01-05 10:00'",
+        "ALTER finished SET NOT NULL",
+        "ADD note text",
+        "RENAME TO tasks"
+      })
+  void altersATableWithAnInvalidDefault(String action) {
+    BoundStatement.AlterTable alter =
+        (BoundStatement.AlterTable) bindStatement("ALTER TABLE jobs " + action);
+    assertThat(alter.newTable().columns().getFirst()).isEqualTo(JOBS.columns().getFirst());
+  }
 
   @Test
   void namesTheColumnOfAnInvalidDefault() {

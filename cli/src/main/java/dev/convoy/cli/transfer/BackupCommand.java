@@ -39,6 +39,9 @@ import picocli.CommandLine.Option;
 public final class BackupCommand implements Callable<Integer> {
   private static final int BUFFER_BYTES = 1 << 16;
 
+  /** The version in a plan that has only a snapshot id, because its tables are not divided yet. */
+  private static final long UNKNOWN_VERSION = -1;
+
   @Option(names = "--directory", required = true, description = "The directory to create.")
   private Path directory = Path.of("");
 
@@ -60,7 +63,11 @@ public final class BackupCommand implements Callable<Integer> {
           "--jobs " + jobCount + " and --part-rows " + partRowCount + " must be positive");
     }
     try (Client client = Client.connectWithFixedSettings(connection, 0)) {
-      BackupManifest plan = isResumed ? loadPlan() : createPlan(client);
+      BackupManifest stored = isResumed ? loadPlan() : startPlan(client);
+      BackupManifest plan =
+          stored.snapshotVersion() == UNKNOWN_VERSION
+              ? createPlan(client, stored.snapshotId())
+              : stored;
       BackupManifest.Part[] parts = plan.parts().toArray(BackupManifest.Part[]::new);
       boolean isShared = plan.snapshotId() != 0;
       MemoryRetry retry = new MemoryRetry();
@@ -79,8 +86,11 @@ public final class BackupCommand implements Callable<Integer> {
               plan.snapshotId(), plan.snapshotVersion(), plan.definitions(), List.of(parts))
           .store(directory.resolve(BackupManifest.FILE_NAME));
       if (isShared) {
+        // The first connection has been idle, and its node may have restarted.
+        try (Client releaser = Client.connectWithFixedSettings(connection, 0)) {
+          releaser.execute("SELECT convoy_release_snapshot(" + plan.snapshotId() + ")");
+        }
         Files.delete(directory.resolve(BackupManifest.PLAN_FILE_NAME));
-        client.execute("SELECT convoy_release_snapshot(" + plan.snapshotId() + ")");
       }
       System.out.printf("The backup of version %d is in %s.%n", plan.snapshotVersion(), directory);
     }
@@ -97,10 +107,10 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /**
-   * Only a superuser can retain a snapshot. Another role reads in one transaction of {@code
-   * client}.
+   * Only a superuser can retain a snapshot. Its id is stored first, so that a resumed backup
+   * releases it.
    */
-  private BackupManifest createPlan(Client client) throws IOException, SQLException {
+  private BackupManifest startPlan(Client client) throws IOException, SQLException {
     createEmptyDirectory();
     boolean isSuperuser =
         Sql.queryLong(
@@ -108,7 +118,13 @@ public final class BackupCommand implements Callable<Integer> {
                 "SELECT count(*) FROM pg_catalog.pg_roles WHERE rolname = current_user AND rolsuper")
             > 0;
     int snapshotId = isSuperuser ? ThreadLocalRandom.current().nextInt(1, 1_000_000_000) : 0;
-    if (isSuperuser) {
+    return storePlan(new BackupManifest(snapshotId, UNKNOWN_VERSION, List.of(), List.of()));
+  }
+
+  /** If {@code snapshotId} is 0, the backup reads in one transaction of {@code client}. */
+  private BackupManifest createPlan(Client client, int snapshotId)
+      throws IOException, SQLException {
+    if (snapshotId != 0) {
       client.execute(
           "SELECT convoy_retain_snapshot(%1$d); SET convoy.snapshot_id = %1$d"
               .formatted(snapshotId));
@@ -140,8 +156,11 @@ public final class BackupCommand implements Callable<Integer> {
         }
       }
     }
-    BackupManifest plan = new BackupManifest(snapshotId, version, definitions, parts);
-    if (isSuperuser) {
+    return storePlan(new BackupManifest(snapshotId, version, definitions, parts));
+  }
+
+  private BackupManifest storePlan(BackupManifest plan) throws IOException {
+    if (plan.snapshotId() != 0) {
       plan.store(directory.resolve(BackupManifest.PLAN_FILE_NAME));
     }
     return plan;

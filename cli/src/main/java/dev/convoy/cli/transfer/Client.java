@@ -60,9 +60,17 @@ public record Client(Connection connection) implements AutoCloseable {
     return client;
   }
 
-  /** Connects in the time zone of the role. The driver would choose that of this machine. */
-  static Client connectInDefaultZone(ConnectionOptions options, int hostIndex) throws SQLException {
-    Client client = connect(options, hostIndex);
+  /**
+   * Connects in the time zone of the role. The driver would choose that of this machine.
+   *
+   * @param isPipelined whether to use the extended protocol, in which a batch is one pipeline
+   */
+  static Client connectInDefaultZone(ConnectionOptions options, int hostIndex, boolean isPipelined)
+      throws SQLException {
+    Client client =
+        isPipelined
+            ? new Client(options.openStreamingConnection(hostIndex))
+            : connect(options, hostIndex);
     String zone = client.queryRows("SHOW convoy.default_time_zone").getFirst().getFirst();
     client.execute("SET TimeZone = " + SchemaFormatter.quoteLiteral(zone));
     return client;

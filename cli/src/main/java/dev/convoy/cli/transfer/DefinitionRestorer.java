@@ -61,8 +61,8 @@ final class DefinitionRestorer {
     revokeGrants(client, progress.tableName(), defaultGrantees);
     long byteCount = 0;
     for (int index = firstIndex; index < definitions.size(); index++) {
-      int definitionBytes = definitions.get(index).sql().getBytes(UTF_8).length;
-      if (byteCount + definitionBytes > MAX_TRANSACTION_BYTES) {
+      long definitionBytes = estimateLoggedBytes(definitions.get(index));
+      if (byteCount > 0 && byteCount + definitionBytes > MAX_TRANSACTION_BYTES) {
         progress.recordDefinitions(client, index, omissions);
         client.execute("COMMIT; BEGIN");
         omissions.clear();
@@ -85,9 +85,11 @@ final class DefinitionRestorer {
     Matcher reservedRole = CREATE_RESERVED_ROLE.matcher(definition.sql());
     Matcher relation = CREATE_RELATION.matcher(definition.sql());
     if (definition.isPrivileges() && tableNames.isEmpty()) {
-      var _ = tryStatement(client, definition.sql(), OMITTED_VIEW);
+      var _ = tryStatement(client, String.join("; ", listStatements(definition)), OMITTED_VIEW);
     } else if (definition.isPrivileges()) {
-      for (String statement : DefinitionUpgrade.splitStatements(definition.sql())) {
+      List<List<String>> roles = client.queryRows("SELECT rolname FROM pg_catalog.pg_roles");
+      for (String statement :
+          DefinitionUpgrade.mergeGrants(definition.sql(), name -> roles.contains(List.of(name)))) {
         var _ = tryStatement(client, statement, MISSING_ROLE);
       }
     } else if (reservedRole.lookingAt()) {
@@ -95,13 +97,24 @@ final class DefinitionRestorer {
     } else if (definition.kind().equals("index")) {
       var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
     } else if (!relation.lookingAt()) {
-      client.execute(definition.sql());
+      client.execute(String.join("; ", listStatements(definition)));
     } else if (definition.kind().equals("table")) {
       createTable(client, definition);
       revokeGrants(client, relation.group(1), defaultGrantees);
     } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
       revokeGrants(client, relation.group(1), defaultGrantees);
     }
+  }
+
+  private static List<String> listStatements(BackupManifest.Definition definition) {
+    return definition.isPrivileges() || definition.kind().equals("configuration")
+        ? DefinitionUpgrade.mergeGrants(definition.sql(), _ -> true)
+        : List.of(definition.sql());
+  }
+
+  /** Each statement logs the whole object. */
+  private static long estimateLoggedBytes(BackupManifest.Definition definition) {
+    return (long) listStatements(definition).size() * definition.sql().getBytes(UTF_8).length;
   }
 
   /** Leaves out each default that this release refuses. */

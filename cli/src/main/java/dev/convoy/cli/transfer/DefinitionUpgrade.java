@@ -6,8 +6,12 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -19,6 +23,10 @@ final class DefinitionUpgrade {
       Pattern.compile("(?s)(CREATE TABLE %s \\()(.*)(\\) WITH \\(.*\\))".formatted(QUOTED_NAME));
   private static final Pattern COLUMN =
       Pattern.compile("(?s)(%s)(.*?)(?: DEFAULT (.*))?".formatted(QUOTED_NAME));
+  private static final Pattern GRANT =
+      Pattern.compile(
+          "((?:ALTER DEFAULT PRIVILEGES FOR ROLE %1$s )?GRANT [^\"]*?(?:%1$s)? TO )(%1$s)"
+              .formatted(QUOTED_NAME));
   private static final Pattern SORT_KEY = Pattern.compile("sort_key = '((?:[^']++|'')*+)'\\)$");
 
   /** A literal, a quoted name, a comment, a bracket or a separator. */
@@ -120,8 +128,29 @@ final class DefinitionUpgrade {
     return Optional.empty();
   }
 
+  /**
+   * Returns the statements of {@code sql}, with one GRANT for all grantees that get the same
+   * privileges and pass {@code isMerged}. Each GRANT logs its object's whole access control list.
+   */
+  static List<String> mergeGrants(String sql, Predicate<String> isMerged) {
+    List<String> statements = new ArrayList<>();
+    Map<String, StringJoiner> grantsByPrefix = new LinkedHashMap<>();
+    for (String statement : splitStatements(sql)) {
+      Matcher grant = GRANT.matcher(statement);
+      if (grant.matches() && isMerged.test(DumpSyntax.unquoteName(grant.group(2)))) {
+        grantsByPrefix
+            .computeIfAbsent(grant.group(1), prefix -> new StringJoiner(", ", prefix, ""))
+            .add(grant.group(2));
+      } else {
+        statements.add(statement);
+      }
+    }
+    grantsByPrefix.values().forEach(grant -> statements.add(grant.toString()));
+    return statements;
+  }
+
   /** Splits by tokens alone, because the parser may refuse one of the statements. */
-  static List<String> splitStatements(String sql) {
+  private static List<String> splitStatements(String sql) {
     return splitElements(sql, ";");
   }
 

@@ -2,19 +2,22 @@ package dev.convoy.cli.transfer;
 
 import static dev.convoy.cli.transfer.DumpSyntax.unquoteName;
 
-import dev.convoy.bench.client.Sql;
 import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.sql.BatchUpdateException;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,12 @@ record DumpedRows(
           "((?:\\((?:[^\")]++|\"[^\"]*+\")*+\\))?)\\s*(?:OVERRIDING SYSTEM VALUE )?VALUES\\s*(.*)");
 
   private static final int INSERT_BATCH_LENGTH = 1 << 20;
+
+  /**
+   * The server writes the rows of pipelined statements together. A shard's share of a single one
+   * may be a small write, of which a transaction can hold only 64 MB.
+   */
+  private static final int PIPELINED_STATEMENT_COUNT = 32;
 
   /**
    * A range of the file with the rows of the table or partition {@code dumpedTable}.
@@ -85,6 +94,18 @@ record DumpedRows(
 
   /** Runs the statements of {@code pg_dump --inserts}, merging neighbours with the same columns. */
   private long runInserts(Client client, DumpScanner scanner) throws IOException, SQLException {
+    try (Statement pipeline = client.connection().createStatement()) {
+      pipeline.setEscapeProcessing(false);
+      return runInserts(pipeline, scanner);
+    } catch (BatchUpdateException failure) {
+      // The driver's message quotes the whole statement.
+      throw Objects.requireNonNullElse(failure.getNextException(), failure);
+    }
+  }
+
+  private long runInserts(Statement pipeline, DumpScanner scanner)
+      throws IOException, SQLException {
+    int statementCount = 0;
     StringBuilder batch = new StringBuilder();
     String batchPrefix = "";
     String batchSuffix = "";
@@ -124,13 +145,17 @@ record DumpedRows(
           && (!prefix.equals(batchPrefix)
               || !suffix.equals(batchSuffix)
               || batch.length() > INSERT_BATCH_LENGTH)) {
-        rowCount += Sql.executeStatement(client.connection(), batch + batchSuffix);
+        pipeline.addBatch(batch + batchSuffix);
+        if (++statementCount % PIPELINED_STATEMENT_COUNT == 0) {
+          rowCount += LongStream.of(pipeline.executeLargeBatch()).sum();
+        }
         batch.setLength(0);
       }
       batchPrefix = prefix;
       batchSuffix = suffix;
       batch.append(batch.isEmpty() ? prefix : ",").append(rows, 0, rows.length() - suffix.length());
     }
-    return rowCount + Sql.executeStatement(client.connection(), batch + batchSuffix);
+    pipeline.addBatch(batch + batchSuffix);
+    return rowCount + LongStream.of(pipeline.executeLargeBatch()).sum();
   }
 }

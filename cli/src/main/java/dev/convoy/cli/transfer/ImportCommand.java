@@ -5,6 +5,7 @@ import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,9 +66,16 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
+    for (Path file : files) {
+      if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+        throw new IllegalArgumentException(
+            file
+                + " is not a regular file; import reads each FILE several times, so save the output of a pipe first");
+      }
+    }
     jobCount = Math.max(1, jobCount);
     ParallelLoader.Connector connector =
-        hostIndex -> Client.connectInDefaultZone(connection, hostIndex);
+        hostIndex -> Client.connectInDefaultZone(connection, hostIndex, false);
     try (Client client = connector.openClient(0)) {
       if (files.stream().noneMatch(file -> getFormat(file) == Format.SQL)) {
         List<ParallelLoader.Load> loads = prepareLoads(client);
@@ -80,7 +88,12 @@ public final class ImportCommand implements Callable<Integer> {
         throw new IllegalArgumentException("--upsert does not apply to a pg_dump file");
       } else if (files.size() == 1) {
         new DumpImporter(files.getFirst(), client)
-            .importDump(keys, valueOptions, new ParallelLoader(connector, jobCount));
+            .importDump(
+                keys,
+                valueOptions,
+                new ParallelLoader(
+                    hostIndex -> Client.connectInDefaultZone(connection, hostIndex, true),
+                    jobCount));
       } else {
         throw new IllegalArgumentException("a pg_dump file must be the only FILE");
       }

@@ -187,7 +187,9 @@ final class AlterTableBinder {
           replaceColumn(
               columnName,
               column ->
-                  new ColumnDescriptor(columnName, column.type(), column.isNullable(), defaultSql));
+                  definitions.bindNewDefault(
+                      new ColumnDescriptor(
+                          columnName, column.type(), column.isNullable(), defaultSql)));
       case TableChange.SetNullable(String columnName, boolean isNullable) -> {
         if (isNullable && primaryKey.contains(columnName)) {
           throw new SqlException(
@@ -222,7 +224,7 @@ final class AlterTableBinder {
           SqlState.DUPLICATE_COLUMN,
           "column \"" + column.name() + "\" of relation \"" + name + "\" already exists");
     }
-    columns.add(column);
+    columns.add(definitions.bindNewDefault(column));
     rewritesRows |= context.catalog.mayHaveLostColumns(table.tableId());
     sources.add(TargetTable.bindDefault(context, column));
     if (context.factory.foldConstants(sources.getLast()) instanceof Constant initial

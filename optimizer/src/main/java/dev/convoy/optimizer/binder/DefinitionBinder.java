@@ -63,11 +63,26 @@ final class DefinitionBinder {
         column.defaultSql());
   }
 
+  /** Validates the default of {@code column}, and makes its time literals absolute. */
+  ColumnDescriptor bindNewDefault(ColumnDescriptor column) {
+    return column.defaultSql() == null
+        ? column
+        : new ColumnDescriptor(
+            column.name(),
+            column.type(),
+            column.isNullable(),
+            context.timeLiterals.makeAbsolute(
+                column.defaultSql(), () -> TargetTable.bindDefault(context, column)));
+  }
+
   BoundStatement bindCreateTable(Statement.CreateTable create) {
     TableElements elements = new TableElements(context, create);
     return new BoundStatement.CreateTable(
         createNamedTable(
-            create.name(), elements.getColumns(), elements.getPrimaryKey(), elements.getOptions()),
+            create.name(),
+            elements.getColumns().stream().map(this::bindNewDefault).toList(),
+            elements.getPrimaryKey(),
+            elements.getOptions()),
         create.ifNotExists(),
         null);
   }
@@ -201,11 +216,7 @@ final class DefinitionBinder {
                         column.name(),
                         column.type(),
                         column.isNullable() && !primaryKeyNames.contains(column.name()),
-                        column.defaultSql() == null
-                            ? null
-                            : context.timeLiterals.makeAbsolute(
-                                column.defaultSql(),
-                                () -> TargetTable.bindDefault(context, column))))
+                        column.defaultSql()))
             .toList();
     return new TableDescriptor(
         0,
