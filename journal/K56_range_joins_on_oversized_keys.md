@@ -11,8 +11,9 @@ A documented limit, confirmed by an independent tester (a model): `count(DISTINC
 **Cost.** A key above the query's memory limit is now sorted on disk, where it was held in memory if the node had room.
 
 **What remains.** The span of one range must fit in the node's query memory, so a range without a lower bound on such a key still fails. Reading each such range
-from disk would take quadratic time, which replaces a clear error by a query that does not end.
+from disk would take quadratic time, which replaces a clear error by a query that does not end. `known-issues/K56_long_range.slt` shows it.
 
 **Recursive `UNION`.** Its distinct rows had to fit in memory too. `DistinctRows` now moves them to a file, and finds each iteration's new rows by an anti join, which
-spills by itself (`OversizedInputTest.spillsDistinctRowsOfRecursiveUnion`). Every iteration then reads the file, so a recursion that is more than 256 iterations deep when
-memory runs out keeps its table, and can still fail with 53200.
+spills by itself (`OversizedInputTest.spillsDistinctRowsOfRecursiveUnion`). At first every iteration then read the file, so a recursion deeper than 256 iterations did not spill, and still failed.
+Now new rows go to a new table, and a Bloom filter of the file selects the rows that need the join (`spillsDistinctRowsOfDeepRecursion`). 3,000 iterations with 860 MB of rows take
+under 10 s on a node of 1 GB. A deep recursion that returns to a spilled row in every iteration, or that saturates the filter, reads the file each time: it is slow instead of failing.

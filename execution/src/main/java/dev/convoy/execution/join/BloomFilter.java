@@ -5,18 +5,35 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 
-/** A Bloom filter that sets 4 bits in one word per key, with at least 16 bits per key. */
-final class BloomFilter {
+/** A Bloom filter that sets 4 bits in one word per key. */
+public final class BloomFilter {
   private final long[] words;
 
+  /** Creates an empty filter of at most {@code maxWordCount} longs, but at least two. */
+  public BloomFilter(int maxWordCount) {
+    words = new long[Integer.highestOneBit(Math.max(2, maxWordCount))];
+  }
+
+  /** Uses at least 16 bits per key. */
   BloomFilter(FlatVector keys) {
-    words = new long[Integer.highestOneBit(Math.max(2, keys.getRowCount() / 2))];
+    this(keys.getRowCount() / 2);
     for (int row = 0; row < keys.getRowCount(); row++) {
       if (!keys.isNull(row)) {
-        long hash = VectorHasher.hashRow(keys, row);
-        words[(int) hash & (words.length - 1)] |= getMask(hash);
+        addHash(VectorHasher.hashRow(keys, row));
       }
     }
+  }
+
+  public void addHash(long hash) {
+    words[(int) hash & (words.length - 1)] |= getMask(hash);
+  }
+
+  public boolean mayContain(long hash) {
+    return testHash(hash, getWord(hash)) != 0;
+  }
+
+  public long getRetainedBytes() {
+    return (long) Long.BYTES * words.length;
   }
 
   // The highest bits of the hash select the shard, so they are nearly equal on one worker.

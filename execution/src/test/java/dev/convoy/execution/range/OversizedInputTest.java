@@ -153,6 +153,37 @@ class OversizedInputTest {
     assertThat(resultCount).isEqualTo(found.cardinality()).isEqualTo(rowCount);
   }
 
+  /** K56. Each iteration repeats a recent row, and every 200th one a row that has been spilled. */
+  @Test
+  void spillsDistinctRowsOfDeepRecursion() {
+    int rowCount = 1500;
+    List<Column> columns = List.of(POSITION, new Column(2, "note", SqlType.TEXT));
+    List<SqlType> types = List.of(SqlType.BIGINT, SqlType.TEXT);
+    LongFunction<List<Object>> createRow = n -> List.of(n, n < 300 ? "" : n + "x".repeat(60_000));
+    Values rows = new Values(columns, List.of());
+    Function<Spool, BatchSource> createStep =
+        workTable -> {
+          assertThat(workTable.getRowCount()).isEqualTo(1);
+          try (BatchSource reader = workTable.openReader()) {
+            long n = (Long) reader.readBatch().getVector(0).getValue(0);
+            long[] next = {(n + 1) % rowCount, n, n % 200 == 0 ? n / 2 : n};
+            return generateRows(types, next.length, 2, index -> createRow.apply(next[(int) index]));
+          }
+        };
+    long resultCount = 0;
+    try (BatchSource union =
+        RecursiveUnionOperator.create(
+            new RecursiveUnion(0, rows, rows, columns, List.of(columns, columns), true),
+            generateRows(types, 1, 1, createRow),
+            createStep,
+            createContext())) {
+      for (Batch batch = union.readBatch(); batch != null; batch = union.readBatch()) {
+        assertThat(batch.getVector(0).getValue(0)).isEqualTo(resultCount++);
+      }
+    }
+    assertThat(resultCount).isEqualTo(rowCount);
+  }
+
   private OperatorContext createContext() {
     NodeResources node = new NodeResources(1, NODE_HEAP_BYTES, directory, Long.MAX_VALUE);
     return new OperatorContext(
