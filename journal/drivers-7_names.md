@@ -5,7 +5,12 @@ Found by an independent tester (a model). The fixed parts are in [suites-6_catal
 **Open: identifiers.** PostgreSQL cuts them to 63 bytes. Released builds have stored longer names of tables, columns and roles, also inside the text of views. Cutting
 them in the lexer would make those unreachable, and a migration would merge names that share 63 bytes. Neither was built. So a long name stays whole, and its cut form is an unknown name.
 
-**Open: `regclass`.** A name that is cast to it is a `bigint`. The binder prints the name where it sees the cast itself being printed. Behind a subquery, a grouping, `DISTINCT` or `UNION`
-it sees only a column, and prints the OID. That needs OID types in the type system.
+Cutting only new names was considered too. A backup of such a release would then restore other names, and programs that use the long name would find no table.
+
+**`regclass`.** A name that is cast to it is a `bigint`, and printed its OID behind a subquery, a view, a grouping, `DISTINCT` or `UNION`. The type of that `bigint` now carries a mark (`ObjectNames`), by
+which a result column and a conversion to text print the name (`object_names.slt`). So does the result of `to_regclass`. A program that read the number casts to `oid`, as in PostgreSQL.
+
+**Open: arrays and tables.** Both drop the mark, and show the OID; and an integer that is cast to `regclass` is the text of its name. Refusing such arrays would break `oid = ANY (ARRAY['t'::regclass])`.
+A full fix needs OID types in the catalog and the protocol.
 
 **Tests.** `known-issues/drivers-7_*.slt`, which are expected to fail.

@@ -58,6 +58,7 @@ final class SqlLogicTest {
             "recursion",
             "rewrite_semantics",
             "calendar_limits",
+            "object_names",
             "unreached_errors",
             "subquery_edge_cases")
         .flatMap(

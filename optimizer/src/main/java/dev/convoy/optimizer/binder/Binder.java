@@ -186,7 +186,9 @@ public final class Binder {
   private static BoundQuery bindQuery(BindingContext context, Query query) {
     return createQuery(
         context,
-        QueryBinder.bindQuery(Scope.createRoot(context), query, QueryBinder.Usage.PRINTED));
+        ObjectNames.bindNames(
+            context,
+            QueryBinder.bindQuery(Scope.createRoot(context), query, QueryBinder.Usage.PRINTED)));
   }
 
   private static BoundStatement bindCopyFrom(BindingContext context, Statement.CopyFrom copy) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
-import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
@@ -56,6 +55,11 @@ final class CompositeValues {
 
   /** Binds a term whose value is only printed, so that it may be a row. */
   Expression bindPrinted(Term term) {
+    return ObjectNames.bindName(scope, expressions, bindResultItem(term));
+  }
+
+  /** As {@link #bindPrinted}, but a column of OIDs is named only after it has been sorted. */
+  Expression bindResultItem(Term term) {
     return switch (resolveWholeRow(scope, term)) {
       case Term.Row(List<Term> fields) ->
           formatRow(
@@ -75,18 +79,16 @@ final class CompositeValues {
       }
       case Term.Subquery(Query query) when !scope.block().grouping.isAggregated() ->
           expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
-      default -> bindNamed(term);
+      case Term.TypeCast _ -> bindNamed(term);
+      default -> expressions.bindTerm(term);
     };
   }
 
-  /** Binds a term whose value becomes text. A cast to a type such as regclass then gives a name. */
+  /**
+   * Binds a term whose value becomes text. A value of a type such as regclass then gives a name.
+   */
   Expression bindNamed(Term term) {
-    Expression value = expressions.bindTerm(term);
-    return term instanceof Term.TypeCast(_, TypeName type)
-            && TypeResolver.isObjectName(type)
-            && value.type().isInteger()
-        ? new CallBinder(scope, expressions).bindScalarCall(type.name() + "out", List.of(value))
-        : value;
+    return ObjectNames.bindName(scope, expressions, expressions.bindTerm(term));
   }
 
   /**
@@ -121,7 +123,8 @@ final class CompositeValues {
   private Expression formatRow(List<Expression> fields) {
     context.printedRowCount++;
     List<Expression> parts = new ArrayList<>(List.of(new Constant(SqlType.TEXT, "(")));
-    for (Expression field : fields) {
+    for (Expression rawField : fields) {
+      Expression field = ObjectNames.bindName(scope, expressions, rawField);
       if (parts.size() > 1) {
         parts.add(new Constant(SqlType.TEXT, ","));
       }

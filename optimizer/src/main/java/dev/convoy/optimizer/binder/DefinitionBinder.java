@@ -113,7 +113,7 @@ final class DefinitionBinder {
     return relation.getColumns().stream()
         .map(
             column ->
-                modifiers.isDeclared(column)
+                modifiers.isDeclared(column) && !ObjectNames.isMarked(column.type())
                     ? column
                     : context.coerce(column, TypeCoercion.removeModifiers(column.type())))
         .toList();

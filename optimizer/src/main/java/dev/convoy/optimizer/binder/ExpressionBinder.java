@@ -140,7 +140,8 @@ final class ExpressionBinder {
                   context.coerceArgument("a subscript", bindTerm(index), SqlType.INTEGER)));
       case Term.CaseWhen caseWhen -> bindCase(caseWhen);
       case Term.TypeCast(Term operand, TypeName type) -> bindCast(operand, type);
-      case Term.FunctionCall call -> new CallBinder(scope, this).bindCall(call);
+      case Term.FunctionCall call ->
+          ObjectNames.markLookup(new CallBinder(scope, this).bindCall(call), call.name());
     };
   }
 
@@ -250,7 +251,8 @@ final class ExpressionBinder {
         throw SqlException.createUnsupported(
             "a cast from " + value.type() + " to " + typeName.name());
       }
-      return new CallBinder(scope, this).bindScalarCall(conversion, List.of(value));
+      return ObjectNames.markOid(
+          new CallBinder(scope, this).bindScalarCall(conversion, List.of(value)), typeName.name());
     }
     if (typeName.name().equals("oid")) {
       context.parameters.inferOidType(value, typeName.isArray());

@@ -84,7 +84,7 @@ final class SelectList {
         values.set(
             index,
             new CompositeValues(scope, new ExpressionBinder(scope))
-                .bindPrinted(requireNonNull(terms.get(index))));
+                .bindResultItem(requireNonNull(terms.get(index))));
         if (scope.context().printedRowCount > rowCount
             && !(terms.get(index) instanceof Term.TypeCast)) {
           printedRowIndexes.add(index);
