@@ -180,3 +180,5 @@ Against 1ab9eb4e, six extended faults on three nodes (seed 31100) found three of
 | 2 processes that were never fenced, and 258 errors without an affected node | [leads-1](leads-1_two_processes_one_node_id.md) |
 
 `ExtendedHistoryTest` does not judge availability: on a loaded machine, a duplicate may replace a process that misses a ping for 2 s.
+
+The first long run hung in the check itself, as it stopped its cluster. A node had exited minutes earlier, a thread of another process had its id by then, and `Process.onExit` waited for that thread.

@@ -287,11 +287,22 @@ final class FaultyCluster implements AutoCloseable {
   /** Sends SIGTERM to all the nodes, and then waits for them. */
   void stopNodes(List<Integer> nodeIds) {
     nodeIds.forEach(nodeId -> processes.get(nodeId).destroy());
-    nodeIds.forEach(nodeId -> processes.get(nodeId).onExit().join());
+    nodeIds.forEach(nodeId -> awaitExit(processes.get(nodeId)));
+  }
+
+  /** For a process that has exited, onExit waits for whichever process now has its id. */
+  private static void awaitExit(Process process) {
+    if (process.isAlive()) {
+      process.onExit().join();
+    }
   }
 
   void signalNode(int nodeId, String signal) {
-    runCommand("kill", "-" + signal, Long.toString(processes.get(nodeId).pid()));
+    Process process = processes.get(nodeId);
+    if (!process.isAlive()) {
+      throw new IllegalStateException("node " + nodeId + " has exited before SIG" + signal);
+    }
+    runCommand("kill", "-" + signal, Long.toString(process.pid()));
   }
 
   /**
@@ -494,7 +505,7 @@ final class FaultyCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+    processes.values().forEach(process -> awaitExit(process.destroyForcibly()));
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     proxy.close();
   }
