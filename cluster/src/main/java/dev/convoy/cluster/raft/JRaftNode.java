@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.Ballot;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -37,11 +38,15 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle LEADER_ID = findField("leaderId", PeerId.class);
   private static final VarHandle CURRENT_TERM = findField("currTerm", long.class);
   private static final VarHandle CONFIGURATION = findField("conf", ConfigurationEntry.class);
+  private static final VarHandle PRE_VOTES = findField("prevVoteCtx", Ballot.class);
   private static final Method INCREASE_TERM =
       findMethod("increaseTermTo", long.class, Status.class);
   private static final Method ELECTION_TIMEOUT = findMethod("handleElectionTimeout");
 
   private final Set<Thread> votingThreads = new HashSet<>();
+
+  /** The last term in which this replica left an election to a peer. Guarded by writeLock. */
+  private long yieldedTerm = -1;
 
   JRaftNode(GroupOptions options) {
     super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
@@ -153,7 +158,35 @@ final class JRaftNode extends NodeImpl implements LogView {
 
   @Override
   public Message handlePreVoteRequest(RpcRequests.RequestVoteRequest request) {
-    return trackVote(() -> super.handlePreVoteRequest(request));
+    Message response = trackVote(() -> super.handlePreVoteRequest(request));
+    if (response instanceof RpcRequests.RequestVoteResponse vote
+        && vote.getGranted()
+        && PeerIds.toNodeId(PeerId.parsePeer(request.getServerId()))
+            < PeerIds.toNodeId(getServerId())) {
+      return vote.toBuilder().setTerm(yieldElection()).build();
+    }
+    return response;
+  }
+
+  /**
+   * Discards the pre-votes that this replica has collected, because two followers whose pre-votes
+   * cross would split the votes. It does so once per term: the peer may be unable to receive.
+   *
+   * @return the current term, which stops the peer if this replica has just become a candidate
+   */
+  private long yieldElection() {
+    writeLock.lock();
+    try {
+      long term = (long) CURRENT_TERM.get(this);
+      if (term > yieldedTerm) {
+        yieldedTerm = term;
+        // A ballot without voters is never granted.
+        ((Ballot) PRE_VOTES.get(this)).init(PeerIds.toConfiguration(List.of()), null);
+      }
+      return term;
+    } finally {
+      writeLock.unlock();
+    }
   }
 
   @Override
