@@ -30,7 +30,7 @@ public record RelationEstimate(
   private static final double CONSTANT_BYTE_COUNT = 0.25;
 
   public RelationEstimate {
-    rowCount = Math.clamp(rowCount, 1, MAX_ROW_COUNT);
+    rowCount = Double.isNaN(rowCount) ? 1 : Math.clamp(rowCount, 1, MAX_ROW_COUNT);
   }
 
   public RelationEstimate(double rowCount, Map<Column, ColumnEstimate> columns) {
@@ -175,6 +175,9 @@ public record RelationEstimate(
    * fraction} of its rows.
    */
   private double countSampledValues(double valueCount, double fraction, boolean isSkewed) {
+    if (valueCount == 0 || fraction == 0) {
+      return 0;
+    }
     double survivorCount =
         isSkewed
             ? valueCount

@@ -109,7 +109,7 @@ final class ValueCounts {
                 : Double.NaN)
         .filter(count -> !Double.isNaN(count))
         .min()
-        .orElseThrow();
+        .orElse(input.rowCount());
   }
 
   private static double estimateCall(
