@@ -39,7 +39,9 @@ record OuterScope(Map<Column, Expression> replacements, Map<Column, ValueRange> 
             (column, range) -> {
               newRanges.put(column, range);
               Object value = range.findSingleValue();
-              if (value != null && isInterchangeable(column.type())) {
+              if (value != null
+                  && isInterchangeable(column.type())
+                  && ValueRange.isWithinType(column.type(), value)) {
                 newReplacements.put(column, ValueRange.createConstant(column.type(), value));
               }
             });

@@ -175,7 +175,11 @@ final class PerKeyEvaluation {
             roundsDown ? "floor" : "ceil",
             context.createCall(
                 "*", value, new Constant(SqlType.NUMERIC, BigDecimal.TEN.pow(type.scale()))));
-Expression rounded = context.createCall("*", unscaled, new Constant(SqlType.NUMERIC, BigDecimal.ONE.movePointLeft(type.scale())));
+    Expression rounded =
+        context.createCall(
+            "*",
+            unscaled,
+            new Constant(SqlType.NUMERIC, BigDecimal.ONE.movePointLeft(type.scale())));
     Expression clamped =
         new Case(
             List.of(
@@ -183,7 +187,9 @@ Expression rounded = context.createCall("*", unscaled, new Constant(SqlType.NUME
                 maximum,
                 new Comparison(ComparisonOperator.LESS, value, minimum),
                 minimum,
-rounded.type().equals(SqlType.NUMERIC) ? rounded : new Cast(rounded, SqlType.NUMERIC, false)));
+                rounded.type().equals(SqlType.NUMERIC)
+                    ? rounded
+                    : new Cast(rounded, SqlType.NUMERIC, false)));
     return new Cast(
         clamped,
         type.isInteger() ? SqlType.BIGINT : SqlType.createNumeric(precision + 1, type.scale()),

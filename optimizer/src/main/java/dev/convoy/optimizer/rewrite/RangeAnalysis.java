@@ -355,10 +355,10 @@ final class RangeAnalysis {
   /** {@code direction} is 1 for a lower end and -1 for an upper end. */
   private ValueRange.@Nullable End mapEnd(
       Expression expression, ValueRange.@Nullable End end, int direction) {
-    if (end == null) {
+    SqlType type = getVariable(expression).type();
+    if (end == null || !ValueRange.isWithinType(type, end.value())) {
       return null;
     }
-    SqlType type = getVariable(expression).type();
     boolean isInjective =
         isMonotonic(expression)
             && expression instanceof Call call

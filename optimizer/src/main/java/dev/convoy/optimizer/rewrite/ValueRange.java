@@ -105,18 +105,29 @@ record ValueRange(@Nullable End lower, @Nullable End upper) {
    * value}.
    */
   static Constant createConstant(SqlType type, Object value) {
-    if (type.isInteger()
-        && Math.abs((double) (Long) value)
-            > (type.kind() == TypeKind.SMALLINT ? Short.MAX_VALUE : Integer.MAX_VALUE)) {
-      return new Constant(SqlType.BIGINT, value);
+    if (isWithinType(type, value) || type.getPhysicalType() != PhysicalType.LONG) {
+      return new Constant(type, value);
     }
-    if (type.precision() > 0
-        && value instanceof BigDecimal number
-        && number.precision() > type.precision()
-        && type.getPhysicalType() == PhysicalType.LONG) {
-      return new Constant(SqlType.createNumeric(SqlType.MAX_LONG_PRECISION, type.scale()), value);
-    }
-    return new Constant(type, value);
+    return new Constant(
+        type.isInteger()
+            ? SqlType.BIGINT
+            : SqlType.createNumeric(SqlType.MAX_LONG_PRECISION, type.scale()),
+        value);
+  }
+
+  /**
+   * Only such a {@code value} may replace an operand of {@code type}: a function omits the overflow
+   * checks that the types of its operands make unnecessary.
+   */
+  static boolean isWithinType(SqlType type, Object value) {
+    return switch (value) {
+      case Long number when type.kind() == TypeKind.SMALLINT -> number == number.shortValue();
+      case Long number when type.kind() == TypeKind.INTEGER -> number == number.intValue();
+      case BigDecimal number when type.precision() > 0 ->
+          number.abs().compareTo(BigDecimal.ONE.movePointRight(type.precision() - type.scale()))
+              < 0;
+      default -> true;
+    };
   }
 
   private static Comparison createComparison(
