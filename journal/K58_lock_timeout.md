@@ -11,4 +11,9 @@ timeout is longer than the default limits. `docs/guarantees.md` states both limi
 
 **Tests.** `LockTimeoutTest`, `WriteWaitTest.endsWaitForReservationAtLockTimeout`.
 
-**Cost.** A session that sets `lock_timeout` to shorten retries can now get 55P03. The other cases of K58, which end with 40001, are unchanged.
+**Cost.** A session that sets `lock_timeout` to shorten retries can now get 55P03.
+
+**What remains.** These end with 40001 and store nothing, where PostgreSQL waits. No fix was built.
+
+- A rewriting `ALTER TABLE` beside writes, and a batch or `COPY` beside a rewrite or `TRUNCATE`. Waiting needs table locks, and a retry needs input that is already consumed.
+- A [large `UPDATE`](large_updates.md) beside transactions that have already written to its table, which cannot wait for it without a deadlock.

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Import, backup and restore with large inputs, a pipe and a lost connection. */
 @Timeout(600)
 final class TransferLimitTest {
-  private static final int DUMP_ROW_COUNT = 13_000;
+  private static final int DUMP_ROW_COUNT = 15_500;
   private static final int NOTE_LENGTH = 16 << 10;
 
   private static TestCluster cluster;
