@@ -10,6 +10,3 @@ that was in a disk operation goes on, and rewrites the manifest of that director
 **Test.** `CancelledCopyTest`.
 
 **Cost.** The next copy waits for the disk operation of the cancelled one.
-
-**A lead that was no bug.** A sender verifies only the files of its current snapshot, although a copy may still read an older one. By the code, no wrong value can follow: each manifest part, metadata file, segment header
-and block has its own checksum, which the receiver checks when it reads it. It then restarts the replica, and copies the file again.

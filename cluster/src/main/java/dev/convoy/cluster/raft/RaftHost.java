@@ -269,7 +269,7 @@ public final class RaftHost implements AutoCloseable {
   private RaftProtocol.Reply readFile(RaftProtocol.Call call) {
     if (call.parseRequest() instanceof RpcRequests.GetFileRequest request
         && request.getOffset() == 0) {
-      getReplica(call.groupId()).requireIntactFile(request.getFilename());
+      getReplica(call.groupId()).requireIntactFile(request);
     }
     RaftProtocol.Reply reply = RequestDispatcher.readFile(call);
     copyLimiter.acquire(Math.max(1, reply.body().length));

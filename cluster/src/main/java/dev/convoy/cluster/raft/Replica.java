@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
 import dev.convoy.transport.RetryHint;
@@ -222,15 +223,19 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   /** Keeps a corrupt file from spreading to a peer, which then copies from another replica. */
-  void requireIntactFile(String name) {
+  void requireIntactFile(GetFileRequest request) {
+    SnapshotDirectory snapshots = getSession().disk().getSnapshots();
     try {
-      if (hasPeers() && getSession().disk().getSnapshots().isFileCorrupt(factory, name)) {
-        reportCorruption();
+      if (hasPeers() && OfferedFiles.isCorrupt(factory, request)) {
+        // A replaced snapshot needs no repair: the peer's next copy gets the current one.
+        if (snapshots.isFileCorrupt(factory, request.getFilename())) {
+          reportCorruption();
+        }
         throw new IOException("it is corrupt");
       }
     } catch (IOException e) {
       throw new SqlException(
-          SqlState.IO_ERROR, "cannot send " + name + " of " + directory + ": " + e.getMessage(), e);
+          SqlState.IO_ERROR, "cannot send " + request.getFilename() + " of " + directory + ": " + e.getMessage(), e);
     }
   }
 

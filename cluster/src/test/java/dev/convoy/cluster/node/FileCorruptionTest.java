@@ -1,5 +1,7 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.raft.OfferedSnapshot;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -112,6 +114,24 @@ final class FileCorruptionTest {
       cluster.waitUntilUp();
       cluster.stop(1);
       assertThat(accounts.read(3).size()).isEqualTo(rowCount);
+    }
+  }
+
+  @Test
+  void sendsNoCorruptFileOfAReplacedSnapshot() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      long nextId = accounts.insertUntilLogsAreTruncated(1, 0);
+      OfferedSnapshot offered = OfferedSnapshot.requestOffer(cluster.getTransport(1));
+      String pathFormat = "replicas/shard-0/snapshot/snapshot_%s/manifest";
+      for (; cluster.listFiles(1, pathFormat.formatted(".*")).size() < 2; nextId += 10) {
+        accounts.commitInsert(1, nextId, nextId + 10);
+      }
+      assertThat(offered.readFile("manifest")).isNotEmpty();
+
+      Damage.FLIPPED_BIT.applyTo(cluster.getDirectory(1).resolve(pathFormat.formatted(offered.readIndex())));
+
+      assertThatThrownBy(() -> offered.readFile("manifest")).hasMessageContaining("it is corrupt");
     }
   }
 
