@@ -22,6 +22,6 @@ Marking the table at the first failed check was rejected: one failed insert woul
 **Cost.** Two new checkpoint entries. A damaged replica is not repaired automatically. The rejections of a transaction without an accepted write are kept for
 only the last 256 such transactions, and not in checkpoints.
 
-**Still open.** If the header of a checkpointed segment is corrupt, a replica without peers does not start, so all tables of its shard are unavailable
-(`KnownCorruptionIssueTest`). Marking only that table as damaged would start it, but the next checkpoint would then drop the file for good, also when the error
-only means that a later release wrote it. A fix must keep the file without opening it.
+**A corrupt header** of a checkpointed segment kept a replica without peers from starting, and so all tables of its shard. The loader now keeps such a file without opening it, and only its table answers XX001.
+Later checkpoints link the file and store its marks, so the table serves again once the file is repaired, unless a replayed delete has missed its rows. Marking the table as damaged was rejected: the next checkpoint
+would drop the file for good. A missing file, and a corrupt manifest or log, still keep a single replica from starting.

@@ -182,6 +182,67 @@ final class DamagedTableTest {
     assertThat(shard.scan(SECOND_COLUMN)).hasSize(5 * ROW_COUNT);
   }
 
+  /** The header ends 16 bytes before the end of the file. */
+  private static void flipHeaderBit(Path checkpoint) throws IOException {
+    Path segment = checkpoint.resolve("0.segment");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length - 20] ^= 1;
+    Files.write(segment, bytes);
+  }
+
+  /** Flips a bit in the header of the first segment, which a second call repairs. */
+  private void reloadWithFlippedHeaderBit() throws IOException {
+    Path checkpoint = Files.createTempDirectory(directory, "checkpoint");
+    shard.writeCheckpoint(checkpoint);
+    flipHeaderBit(checkpoint);
+    shard.store.restoreCheckpoint(checkpoint);
+  }
+
+  @Test
+  void failsOnlyTheTableOfCorruptHeaderAndKeepsItsFile() throws IOException {
+    shard.write(TABLE, List.of(), 1);
+    reloadWithFlippedHeaderBit();
+
+    assertThatThrownBy(() -> shard.scan(SECOND_COLUMN)).hasMessageContaining("its header has a wrong checksum");
+    TransactionId refused = shard.begin();
+    assertCorrupt(shard.prepare(refused, TABLE, createEvenKeys(5, 6)));
+    shard.abort(refused);
+    assertThat(shard.store.planTableRemovals()).isEmpty();
+    shard.write(OTHER, NEW_ROW);
+    reloadState();
+    assertSameRows(shard.scan(requestAll(OTHER)), NEW_ROW);
+
+    reloadWithFlippedHeaderBit();
+    assertSameRows(shard.scan(requestAll(TABLE)), createEvenKeys(1, ROW_COUNT));
+  }
+
+  @Test
+  void staysDamagedIfDeleteCommitsWhileHeaderIsCorrupt() throws IOException {
+    reloadWithFlippedHeaderBit();
+    TransactionId replayed = shard.begin();
+    assertCorrupt(shard.prepare(replayed, TABLE, List.of(), 1));
+    shard.commit(replayed);
+
+    reloadWithFlippedHeaderBit();
+    assertThatThrownBy(() -> shard.scan(SECOND_COLUMN)).hasMessageContaining("lacks a committed write");
+  }
+
+  @Test
+  void deletesSegmentWithCorruptHeaderWithItsTable() throws IOException {
+    reloadWithFlippedHeaderBit();
+    shard.apply(new ShardCommand.DropTable(TABLE.tableId(), shard.version));
+    shard.setHorizon(shard.version);
+
+    assertThat(directory.resolve("work")).isEmptyDirectory();
+  }
+
+  @Test
+  void loadsNoCorruptHeaderIfThereIsPeer() {
+    shard.hasPeers = true;
+
+    assertRaisesCorruption(this::reloadWithFlippedHeaderBit);
+  }
+
   /** Another replica has accepted the prepare that this one rejected. */
   @Test
   void servesNoTableInWhichItHasRejectedCommittedWrite() {

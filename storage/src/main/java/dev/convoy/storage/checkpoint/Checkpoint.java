@@ -1,5 +1,6 @@
 package dev.convoy.storage.checkpoint;
 
+import dev.convoy.storage.table.UnreadableSegment;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
@@ -50,6 +51,7 @@ public final class Checkpoint implements AutoCloseable {
       TableDescriptor descriptor,
       long lastCommitVersion,
       boolean isDamaged,
+      List<UnreadableSegment> unreadableSegments,
       SegmentIndex segments,
       RecentRows recentRows,
       List<@Nullable WriteStamp> deleteStamps) {}
@@ -73,6 +75,7 @@ public final class Checkpoint implements AutoCloseable {
                         table.getDescriptor(),
                         table.getLastCommitVersion(),
                         table.isDamaged(),
+                        table.getUnreadableSegments(),
                         table.getSegmentIndex(),
                         table.getRecentRows(),
                         table.getRecentRows().copyDeleteStamps()))
@@ -138,7 +141,13 @@ public final class Checkpoint implements AutoCloseable {
         stored.segment().sync(path -> hasChecksum(path, file.checksum()));
         Files.createLink(directory.resolve(file.name()), stored.segment().getPath());
         files.add(file);
-        manifest.writeEntry(encodeSegment(stored));
+        manifest.writeEntry(encodeSegment(stored.id(), stored.checksum(), stored.stamp(), stored.marks()));
+      }
+      for (UnreadableSegment kept : table.unreadableSegments()) {
+        File file = new File(getSegmentFileName(kept.id()), kept.checksum());
+        Files.createLink(directory.resolve(file.name()), kept.path());
+        files.add(file);
+        manifest.writeEntry(encodeSegment(kept.id(), kept.checksum(), kept.stamp(), kept.marks()));
       }
       for (int start = 0; start < table.deleteStamps().size(); ) {
         ManifestEntry.Rows rows = encodeRows(table, start);
@@ -167,12 +176,9 @@ public final class Checkpoint implements AutoCloseable {
         : pendingReferences.getOrDefault(stamp, stamp.getVersion());
   }
 
-  private ManifestEntry encodeSegment(StoredSegment stored) {
-    DeleteMarks marks = stored.marks();
+  private ManifestEntry encodeSegment(long id, String checksum, WriteStamp stamp, DeleteMarks marks) {
     return new ManifestEntry.SegmentFile(
-        stored.id(),
-        stored.checksum(),
-        getReference(stored.stamp()),
+id, checksum, getReference(stamp),
         marks.positions(),
         Arrays.stream(marks.stamps()).mapToLong(this::getReference).toArray(),
         marks.layers().stream().map(this::encodeLayer).toList());

@@ -1,5 +1,8 @@
 package dev.convoy.storage.checkpoint;
 
+import dev.convoy.storage.table.UnreadableSegment;
+import java.util.Optional;
+import dev.convoy.types.SqlException;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -191,7 +194,7 @@ public final class CheckpointLoader {
                   .map(
                       task ->
                           CompletableFuture.runAsync(
-                              () -> task.forEach(segment -> opened.add(openSegment(segment))),
+                              () -> task.forEach(segment -> openSegment(table, segment).ifPresent(opened::add)),
                               executor))
                   .toArray(CompletableFuture<?>[]::new))
           .join();
@@ -202,17 +205,29 @@ public final class CheckpointLoader {
     }
   }
 
-  private StoredSegment openSegment(UnopenedSegment entry) {
+  private Optional<StoredSegment> openSegment(StoredTable table, UnopenedSegment entry) {
     try {
-      return new StoredSegment(
-          entry.id(),
-          state.files.link(directory.resolve(Checkpoint.getSegmentFileName(entry.id()))),
-          entry.checksum(),
-          entry.stamp(),
-          entry.marks(),
-          System.nanoTime());
+      return linkSegment(table, entry);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Adds a corrupt file that no peer can replace to {@code table} as unreadable instead. */
+  private Optional<StoredSegment> linkSegment(StoredTable table, UnopenedSegment entry) throws IOException {
+    Path source = directory.resolve(Checkpoint.getSegmentFileName(entry.id()));
+    try {
+      return Optional.of(
+          new StoredSegment(entry.id(), state.files.link(source), entry.checksum(), entry.stamp(), entry.marks(), System.nanoTime()));
+    } catch (SqlException e) {
+      if (!state.files.isPermanentCorruption(e)) {
+        throw e;
+      }
+      if (!entry.stamp().isAborted()) {
+        table.addUnreadableSegment(
+            new UnreadableSegment(entry.id(), state.files.linkUnreadable(source), entry.checksum(), entry.stamp(), entry.marks(), e.getMessage()));
+      }
+      return Optional.empty();
     }
   }
 }

@@ -89,10 +89,20 @@ public final class SegmentFiles {
   /** {@code source} is a file of a checkpoint, and so durable. */
   public Segment link(Path source) throws IOException {
     long fileNumber = createFileNumber();
-    Files.createLink(Segment.getPath(directory, fileNumber), source);
-    Segment segment = open(fileNumber);
-    segment.markSynced();
-    return segment;
+    Path path = Files.createLink(Segment.getPath(directory, fileNumber), source);
+    try {
+      Segment segment = open(fileNumber);
+      segment.markSynced();
+      return segment;
+    } catch (IOException | SqlException e) {
+      deleteFile(path);
+      throw e;
+    }
+  }
+
+  /** Links {@code source} without opening it, and returns the link. */
+  public Path linkUnreadable(Path source) throws IOException {
+    return Files.createLink(Segment.getPath(directory, createFileNumber()), source);
   }
 
   // Random, because scans of an earlier store may still use and then delete files in this
@@ -159,7 +169,7 @@ public final class SegmentFiles {
     deleteFile(segment.getPath());
   }
 
-  private static void deleteFile(Path path) {
+  static void deleteFile(Path path) {
     try {
       Files.deleteIfExists(path);
     } catch (IOException e) {

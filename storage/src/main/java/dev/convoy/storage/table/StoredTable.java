@@ -1,5 +1,8 @@
 package dev.convoy.storage.table;
 
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.concurrent.CopyOnWriteArrayList;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
@@ -27,6 +30,7 @@ public final class StoredTable {
   private volatile long recentBytes;
   private long lastCommitVersion;
   private volatile boolean isDamaged;
+  private final List<UnreadableSegment> unreadableSegments = new CopyOnWriteArrayList<>();
 
   public StoredTable(TableDescriptor table, SegmentFiles files) {
     descriptor = StoredColumns.intern(StoredColumns.describeOriginal(table));
@@ -64,7 +68,7 @@ public final class StoredTable {
    * Returns whether the table is intact, and has no segment and no recent row that is not aborted.
    */
   public boolean isEmpty() {
-    return !isDamaged
+    return !isDamaged && unreadableSegments.isEmpty()
         && segments.getTotals().segmentCount() == 0
         && !recentRows.hasInsert(stamp -> !stamp.isAborted());
   }
@@ -90,6 +94,33 @@ public final class StoredTable {
 
   public void markDamaged() {
     isDamaged = true;
+  }
+
+  public List<UnreadableSegment> getUnreadableSegments() {
+    return List.copyOf(unreadableSegments);
+  }
+
+  public void addUnreadableSegment(UnreadableSegment segment) {
+    unreadableSegments.add(segment);
+  }
+
+  private void removeUnreadableSegments(Predicate<UnreadableSegment> isRemoved) {
+    for (UnreadableSegment segment : getUnreadableSegments()) {
+      if (isRemoved.test(segment) && unreadableSegments.remove(segment)) {
+        SegmentFiles.deleteFile(segment.path());
+      }
+    }
+  }
+
+  /** Returns the XX001 for every read and write of {@code table}, if some of its rows are missing. */
+  public Optional<SqlException> findDamageError(TableDescriptor table) {
+    if (isDamaged) {
+      return Optional.of(createDamageError(table));
+    }
+    return unreadableSegments.stream()
+        .findFirst()
+        .map(segment -> new SqlException(SqlState.DATA_CORRUPTED,
+            "cannot open segment %d of table \"%s\": %s".formatted(segment.id(), table.name(), segment.failureMessage())));
   }
 
   public static SqlException createDamageError(TableDescriptor table) {
@@ -208,6 +239,7 @@ public final class StoredTable {
   }
 
   public void removeAllSegments() {
+    removeUnreadableSegments(_ -> true);
     List<StoredSegment> removed = getSegments();
     synchronized (this) {
       segments = SegmentIndex.EMPTY;
@@ -217,6 +249,7 @@ public final class StoredTable {
 
   /** Removes the aborted segments, whose ids are at least {@code firstSegmentId}. */
   public void removeAbortedSegments(long firstSegmentId) {
+    removeUnreadableSegments(segment -> segment.stamp().isAborted());
     replaceContents(
         getSegmentIndex().findByIds(ValueSet.ofRange(firstSegmentId, Long.MAX_VALUE)).stream()
             .filter(stored -> stored.stamp().isAborted())

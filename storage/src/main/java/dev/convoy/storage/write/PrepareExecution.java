@@ -99,9 +99,7 @@ final class PrepareExecution {
     StoredTable table =
         state.tables.computeIfAbsent(
             prepare.table().tableId(), _ -> new StoredTable(prepare.table(), state.files));
-    if (table.isDamaged()) {
-      corruption = StoredTable.createDamageError(prepare.table());
-    }
+    corruption = table.findDamageError(prepare.table()).orElse(null);
     CommandResult result = runReadingSegments(() -> checkRows(table), CommandResult.ACCEPTED);
     if (result instanceof CommandResult.Accepted) {
       result = runReadingSegments(() -> deleteRows(table), new CommandResult.Conflict());

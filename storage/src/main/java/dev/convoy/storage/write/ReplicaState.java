@@ -320,8 +320,9 @@ public final class ReplicaState {
       StoredTable table =
           Objects.requireNonNullElseGet(
               tables.get(request.table().tableId()), () -> new StoredTable(request.table(), files));
-      if (table.isDamaged()) {
-        throw StoredTable.createDamageError(request.table());
+      Optional<SqlException> damage = table.findDamageError(request.table());
+      if (damage.isPresent()) {
+        throw damage.get();
       }
       StoredTable.Contents contents = table.captureContents(filter, visibility);
       // Both versions are read again after the capture. Rows are removed only after the horizon has
