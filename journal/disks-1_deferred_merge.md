@@ -16,5 +16,13 @@ until space is freed.
 
 **Cost.** None.
 
-**What remains.** `DELETE` frees the space again, but the garbage between two merges can still exceed 55 MiB, because the leader plans for its own disk. On a busy
-machine the disk filled in one of two runs with the fix, in neither of two runs without any deferral, and in one run of 1ab9eb4e. No test shows this remainder.
+**A second fix.** The disk still filled in one of two runs. The code had three further causes:
+
+| Cause | Fix |
+|---|---|
+| A leader planned nothing else while a flush was due, which steady updates make permanent | While a member is short of space, up to eight cleanups follow the flushes |
+| It considered only its own disk, and paused for 5 s after a fruitless search | It uses the heartbeats' list of full nodes, and then searches each second |
+| A larger merge still blocked all later jobs | A job passes the deferred merges with which it shares no segment, which changes no output |
+
+`FullDiskTest` shows the first and the third, and compares the files with those of a replica that kept the order. The cost is up to one search of the shard's segments a second while a disk is nearly full.
+A follower whose live rows outgrow its disk still falls behind, because a full minority stops no writes.

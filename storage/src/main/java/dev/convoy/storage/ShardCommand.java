@@ -118,5 +118,9 @@ public sealed interface ShardCommand {
       long[] segmentIds,
       long recentRowsVersion,
       int clusteringOrdinal)
-      implements ShardCommand {}
+      implements ShardCommand {
+    public Compact withNumber(long number) {
+      return new Compact(number, tableId, segmentIds, recentRowsVersion, clusteringOrdinal);
+    }
+  }
 }

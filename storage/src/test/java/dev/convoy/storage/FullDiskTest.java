@@ -1,5 +1,8 @@
 package dev.convoy.storage;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.IOException;
 import static dev.convoy.storage.TestShard.createRow;
 import static dev.convoy.storage.TestShard.createRows;
 import static dev.convoy.storage.TestShard.createTable;
@@ -75,5 +78,57 @@ final class FullDiskTest {
     shard.store.scheduleCompaction();
     shard.runBackgroundTasks();
     assertThat(shard.store.getDeletedBytes()).isPositive();
+  }
+
+  /** Under steady updates, a flush is due whenever the leader plans. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsDeadSegmentBesideDueFlush(boolean isPeerFull) {
+    shard.store.setFullPeer(isPeerFull);
+    shard.usableDiskBytes = isPeerFull ? 1L << 30 : 55 << 20;
+    deleteFirstRows(SEGMENT_ROW_COUNT);
+    insertRecentRows();
+
+    assertThat(shard.logCompaction()).isTrue();
+    shard.runBackgroundTasks();
+
+    assertThat(shard.store.getDeletedBytes()).isPositive();
+    assertThat(shard.store.estimateWriteHeapBytes()).isZero();
+  }
+
+  @Test
+  void runsOnlyIndependentJobsBeforeDeferredMerge(@TempDir Path directory) throws IOException {
+    logJob(0, 1, 2, 3, 4);
+    // Rewrites the output of the first job.
+    logJob(1, 5);
+    deleteFirstRows(SEGMENT_ROW_COUNT);
+    logJob(2, 0);
+    insertRecentRows();
+    assertThat(shard.logCompaction()).isTrue();
+
+    shard.usableDiskBytes = 0;
+    shard.runBackgroundTasks();
+    assertThat(shard.store.getDeletedBytes()).isPositive();
+    assertThat(shard.store.estimateWriteHeapBytes()).isZero();
+
+    shard.usableDiskBytes = 1L << 30;
+    shard.store.scheduleCompaction();
+    shard.runBackgroundTasks();
+    try (TestShard peer = new TestShard(directory.resolve("work"))) {
+      shard.log.forEach(peer::apply);
+      peer.runBackgroundTasks();
+      assertThat(shard.writeCheckpoint(directory.resolve("deferred")))
+          .isEqualTo(peer.writeCheckpoint(directory.resolve("ordered")));
+    }
+  }
+
+  private void logJob(long compactionNumber, long... segmentIds) {
+    shard.apply(new ShardCommand.Compact(compactionNumber, TABLE.tableId(), segmentIds, 0, -1));
+  }
+
+  private void insertRecentRows() {
+    for (int write = 0; write < 21; write++) {
+      shard.write(TABLE, createRows(0, 100, id -> createRow((long) id)));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.Replica;
@@ -121,6 +122,7 @@ public final class ShardService {
       if (!replica.isLeader()) {
         continue;
       }
+      store.setFullPeer(replica.listMemberIds().stream().anyMatch(fullPeerIds::contains));
       List<ShardCommand> commands = new ArrayList<>(store.planCompactions());
       commands.addAll(store.planTableRemovals());
       if (!commands.isEmpty()) {
@@ -225,7 +227,8 @@ public final class ShardService {
         .whenComplete((_, _) -> window.release(ticketId));
   }
 
-  private ByteWindow getWindow(int shardId) {
+  @VisibleForTesting
+  ByteWindow getWindow(int shardId) {
     return windows.computeIfAbsent(shardId, _ -> new ByteWindow(WINDOW_BYTES));
   }
 

@@ -109,8 +109,8 @@ public final class CompactionPlanner {
   }
 
   /** Returns a job that only frees disk space, and whose output has at most {@code maxBytes}. */
-  public Optional<ShardCommand.Compact> planCleanup(long maxBytes) {
-    List<StoredSegment> committed = listCommittedSegments();
+  public Optional<ShardCommand.Compact> planCleanup(long maxBytes, Set<Long> excludedIds) {
+    List<StoredSegment> committed = listCommittedSegments().stream().filter(stored -> !excludedIds.contains(stored.id())).toList();
     return findDeadSegments(committed)
         .or(
             () ->

@@ -1,5 +1,8 @@
 package dev.convoy.storage.replica;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -60,6 +63,7 @@ public final class ReplicaStore implements AutoCloseable {
   public static final long MAX_RECENT_BYTES = 16 << 20;
 
   private static final int MAX_REMOVAL_COUNT = 2048;
+  private static final int MAX_CLEANUP_COUNT = 8;
 
   // Beyond this multiple of the limit, commands wait for the logged flushes.
   private static final int STALL_FACTOR = 4;
@@ -77,6 +81,7 @@ public final class ReplicaStore implements AutoCloseable {
   // Held while a job runs, and taken before commandLock.
   private final Object compactionLock = new Object();
   private volatile long recentByteLimit = MAX_RECENT_BYTES;
+  private volatile boolean hasFullPeer;
   private volatile ReplicaState state;
   private volatile long searchEndNanos = System.nanoTime();
   // The pause before the next search for a merge, in units of the settling time.
@@ -169,6 +174,11 @@ public final class ReplicaStore implements AutoCloseable {
     recentByteLimit = byteCount;
   }
 
+  /** Sets whether the disk of another member of the shard is nearly full. */
+  public void setFullPeer(boolean isPresent) {
+    hasFullPeer = isPresent;
+  }
+
   private long getRecentBytes() {
     return sumOverTables(StoredTable::getRecentBytes);
   }
@@ -259,7 +269,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   /**
    * Returns the compactions for the leader to log, in order: flushes, or one merge if no job is
-   * running here.
+   * running here. While a member is short of disk space, jobs that free some follow the flushes.
    */
   public List<ShardCommand.Compact> planCompactions() {
     return planCompactions(SETTLING_TIME, COLD_MERGE_INTERVAL);
@@ -269,11 +279,18 @@ public final class ReplicaStore implements AutoCloseable {
       Duration settlingTime, Duration coldMergeInterval) {
     long now = System.nanoTime();
     List<CompactionPlanner> planners;
+    List<ShardCommand.Compact> commands;
+    List<CompactionJob> queuedJobs;
+    long compactionCount;
+    boolean isShortOfSpace = isShortOfSpace();
+    boolean needsCleanup = isShortOfSpace || hasFullPeer;
     synchronized (commandLock) {
       ReplicaState current = state;
-      List<ShardCommand.Compact> flushes = CompactionPlanner.planFlushes(current, recentByteLimit);
-      if (!flushes.isEmpty() || !current.compactionJobs.isEmpty()) {
-        return flushes;
+      commands = new ArrayList<>(CompactionPlanner.planFlushes(current, recentByteLimit));
+      queuedJobs = List.copyOf(current.compactionJobs);
+      compactionCount = current.compactionCount;
+      if (!needsCleanup && (!commands.isEmpty() || !queuedJobs.isEmpty())) {
+        return commands;
       }
       planners =
           current.tables.values().stream()
@@ -284,23 +301,29 @@ public final class ReplicaStore implements AutoCloseable {
     // The search visits every segment, so one that is slow or finds nothing is not repeated at
     // once.
     if (now - searchEndNanos < searchPause * (double) settlingTime.toNanos()) {
-      return List.of();
+      return commands;
     }
-    boolean isShortOfSpace = isShortOfSpace();
-    Optional<ShardCommand.Compact> merge =
-        isShortOfSpace ? planCleanup(planners) : planMerge(planners, false);
-    boolean isFruitless = merge.isEmpty();
-    if (isFruitless && !isShortOfSpace && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
-      coldSearchNanos = now;
-      merge = planMerge(planners, true);
+    if (needsCleanup) {
+      planCleanups(planners, queuedJobs)
+          .forEach(cleanup -> commands.add(cleanup.withNumber(compactionCount + commands.size())));
+    }
+    boolean isFruitless = false;
+    if (!isShortOfSpace && commands.isEmpty() && queuedJobs.isEmpty()) {
+      Optional<ShardCommand.Compact> merge = planMerge(planners, false);
+      isFruitless = merge.isEmpty();
+      if (isFruitless && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
+        coldSearchNanos = now;
+        merge = planMerge(planners, true);
+      }
+      merge.ifPresent(commands::add);
     }
     searchEndNanos = System.nanoTime();
     searchPause =
         Math.clamp(
             (double) (searchEndNanos - now) / SLOW_SEARCH_NANOS,
-            isFruitless ? 1 : 0,
+            isFruitless && !needsCleanup ? 1 : 0,
             MAX_SEARCH_PAUSE);
-    return merge.stream().toList();
+    return commands;
   }
 
   /** Returns the removals of empty tables for the leader to log. */
@@ -315,10 +338,14 @@ public final class ReplicaStore implements AutoCloseable {
     }
   }
 
-  /** A job that waited for space would block those that free some. */
-  private Optional<ShardCommand.Compact> planCleanup(List<CompactionPlanner> planners) {
-    long maxBytes = diskSpace.measureMergeLimitBytes();
-    return planners.stream().flatMap(planner -> planner.planCleanup(maxBytes).stream()).findFirst();
+  /** Plans one job for each of some tables. Behind {@code queuedJobs}, it only drops segments. */
+  private List<ShardCommand.Compact> planCleanups(List<CompactionPlanner> planners, List<CompactionJob> queuedJobs) {
+    long maxBytes = queuedJobs.isEmpty() ? diskSpace.measureMergeLimitBytes() : 0;
+    Set<Long> queuedIds = queuedJobs.stream().flatMap(CompactionJob::streamSegmentIds).collect(Collectors.toSet());
+    return planners.stream()
+        .flatMap(planner -> planner.planCleanup(maxBytes, queuedIds).stream())
+        .limit(MAX_CLEANUP_COUNT)
+        .toList();
   }
 
   /** Returns whether the disk's reserve is in use. */
@@ -376,15 +403,38 @@ public final class ReplicaStore implements AutoCloseable {
     return false;
   }
 
+  /**
+   * Runs the first job that has disk space. It passes only merges with which it shares no segment,
+   * so its output is the same as in log order.
+   */
+  private boolean runNextCompaction() {
+    List<CompactionJob> jobs;
+    synchronized (commandLock) {
+      jobs = List.copyOf(state.compactionJobs);
+    }
+
+    Set<Long> deferredIds = new HashSet<>();
+    for (CompactionJob job : jobs) {
+      if (job.streamSegmentIds().noneMatch(deferredIds::contains) && tryRunJob(job)) {
+        return true;
+      }
+      if (job.command().recentRowsVersion() > 0) {
+        // Flushes depend on each other.
+        return false;
+      }
+      job.streamSegmentIds().forEach(deferredIds::add);
+    }
+    return false;
+  }
+
+  /** Returns false if {@code job} lacks disk space. */
   @SuppressWarnings(
       "ReferenceEquality") // A restored checkpoint can hold an equal job for other table objects.
-  private boolean runNextCompaction() {
-    CompactionJob job;
+  private boolean tryRunJob(CompactionJob job) {
     Compaction compaction;
     synchronized (commandLock) {
-      job = state.compactionJobs.peek();
-      if (job == null) {
-        return false;
+      if (state.compactionJobs.stream().noneMatch(queued -> queued == job)) {
+        return true;
       }
       compaction =
           new Compaction(job, requireNonNull(state.tables.get(job.command().tableId())), files);
@@ -401,11 +451,11 @@ public final class ReplicaStore implements AutoCloseable {
         diskSpace.finishMerge(outputBytes);
       }
       synchronized (commandLock) {
-        if (state.compactionJobs.peek() == job) {
+        if (state.compactionJobs.stream().anyMatch(queued -> queued == job)) {
           if (isMerged) {
             compaction.install();
           }
-          state.compactionJobs.remove();
+          state.compactionJobs.remove(job);
         }
       }
     }

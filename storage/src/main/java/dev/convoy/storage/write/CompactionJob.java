@@ -1,12 +1,14 @@
 package dev.convoy.storage.write;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.types.io.Appended;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A logged compaction. Its output depends only on the log: rows and marks through {@code horizon}
- * and the command's {@code recentRowsVersion} are final when it is logged, and jobs run in log
+ * and the command's {@code recentRowsVersion} are final when it is logged, and jobs with common rows run in log
  * order.
  *
  * @param columnCount the stored columns of the output, or null for the original ones
@@ -15,4 +17,9 @@ public record CompactionJob(
     ShardCommand.Compact command,
     long horizon,
     long outputSegmentId,
-    @Appended @Nullable Integer columnCount) {}
+    @Appended @Nullable Integer columnCount) {
+  /** Returns the ids of the inputs and of the output. */
+  public Stream<Long> streamSegmentIds() {
+    return Stream.concat(Arrays.stream(command.segmentIds()).boxed(), Stream.of(outputSegmentId));
+  }
+}
