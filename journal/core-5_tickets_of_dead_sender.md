@@ -11,6 +11,6 @@ whole entries.
 **Fix.** A reservation names its sender. The leader pings the senders of unused ones, and releases those of an unreachable node, which also covers a pause. A gateway sends
 each command of a refused entry again by itself.
 
-**Tests.** `ByteWindowTest.releasesAdmittedAndWaitingTicketsOfDeadSender`, `RefusedWriteTest`.
+**Tests.** `ByteWindowTest.releasesAdmittedAndWaitingTicketsOfDeadSender`, `DeadSenderTest`, `RefusedWriteTest`.
 
 **Cost.** A refused small write takes two requests. A reservation that came through a relay still waits for its timeout.

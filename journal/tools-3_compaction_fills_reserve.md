@@ -10,6 +10,6 @@ Bug tools-3, found by an independent tester (a model).
 replica, also a follower or one that replays its log, defers a merge that would leave less than a quarter of the reserve. Deferring alone would not do: jobs run in
 order, so a waiting merge would block those that free the space of deleted rows.
 
-**Test.** `FullDiskTest`. The earlier snapshots are checked only by the reproduction, which needs a small volume.
+**Test.** `FullDiskTest`, `DiskSpaceTest`, and `SnapshotSchedulerTest` for the earlier snapshots.
 
 **Cost.** On a nearly full disk, small segments are not merged, and snapshots are more frequent.

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -67,12 +68,14 @@ final class SnapshotScheduler {
     }
   }
 
-  private boolean isLogTooLong(long logBytes, long maxLogBytes) {
+  @VisibleForTesting
+  boolean isLogTooLong(long logBytes, long maxLogBytes) {
     return logBytes > jitterFactor * maxLogBytes
         || (logBytes > maxLogBytes / FULL_DISK_LOG_DIVISOR && state.isShortOfSpace());
   }
 
-  private boolean hasGarbage() {
+  @VisibleForTesting
+  boolean hasGarbage() {
     long garbageBytes = state.getDeletedBytes() - savedDeletedBytes;
     return garbageBytes > Math.max(MIN_GARBAGE_LIMIT_BYTES, state.getStoredBytes() / 8)
         || (garbageBytes > 0 && (isIdleIntervalOver() || state.isShortOfSpace()));

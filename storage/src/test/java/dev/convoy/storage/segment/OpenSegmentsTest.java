@@ -63,6 +63,22 @@ final class OpenSegmentsTest {
     assertThat(countMappings()).isZero();
   }
 
+  /** A release frees the decoded header together with the mapping. */
+  @Test
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "reads /proc")
+  void boundsColumnCountOfDecodedHeaders() throws IOException {
+    OpenSegments open = new OpenSegments(100, 2);
+    List<Segment> segments = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      segments.add(new Segment(directory, 0, _ -> {}));
+      assertThat(readMaximum(segments.getLast())).isEqualTo(999);
+      open.add(segments.getLast());
+    }
+
+    assertThat(countMappings()).isEqualTo(2);
+    segments.forEach(Segment::close);
+  }
+
   @Test
   void readsWhileAnotherThreadUnmaps() throws IOException {
     try (Segment segment = new Segment(directory, 0, _ -> {})) {
