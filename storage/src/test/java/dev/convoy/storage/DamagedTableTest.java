@@ -203,7 +203,8 @@ final class DamagedTableTest {
     shard.write(TABLE, List.of(), 1);
     reloadWithFlippedHeaderBit();
 
-    assertThatThrownBy(() -> shard.scan(SECOND_COLUMN)).hasMessageContaining("its header has a wrong checksum");
+    assertThatThrownBy(() -> shard.scan(SECOND_COLUMN))
+        .hasMessageContaining("its header has a wrong checksum");
     TransactionId refused = shard.begin();
     assertCorrupt(shard.prepare(refused, TABLE, createEvenKeys(5, 6)));
     shard.abort(refused);
@@ -224,7 +225,8 @@ final class DamagedTableTest {
     shard.commit(replayed);
 
     reloadWithFlippedHeaderBit();
-    assertThatThrownBy(() -> shard.scan(SECOND_COLUMN)).hasMessageContaining("lacks a committed write");
+    assertThatThrownBy(() -> shard.scan(SECOND_COLUMN))
+        .hasMessageContaining("lacks a committed write");
   }
 
   @Test

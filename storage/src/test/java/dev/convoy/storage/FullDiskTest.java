@@ -1,8 +1,5 @@
 package dev.convoy.storage;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
 import static dev.convoy.storage.TestShard.createRow;
 import static dev.convoy.storage.TestShard.createRows;
 import static dev.convoy.storage.TestShard.createTable;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlType;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -17,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Within the disk's reserve of 256 MiB, a leader plans only the merges that free space. A logged

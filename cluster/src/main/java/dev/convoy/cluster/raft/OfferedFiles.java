@@ -22,7 +22,8 @@ final class OfferedFiles {
     LocalFileMeta file = reader.getMetaTable().getFileMeta(request.getFilename());
     return file != null
         && file.hasChecksum()
-        && !factory.isFileIntact(Path.of(reader.getPath()), request.getFilename(), file.getChecksum());
+        && !factory.isFileIntact(
+            Path.of(reader.getPath()), request.getFilename(), file.getChecksum());
   }
 
   private static Map<?, ?> findReaders() {

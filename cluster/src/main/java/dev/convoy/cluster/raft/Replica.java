@@ -235,7 +235,9 @@ public final class Replica<S extends ReplicatedState> {
       }
     } catch (IOException e) {
       throw new SqlException(
-          SqlState.IO_ERROR, "cannot send " + request.getFilename() + " of " + directory + ": " + e.getMessage(), e);
+          SqlState.IO_ERROR,
+          "cannot send " + request.getFilename() + " of " + directory + ": " + e.getMessage(),
+          e);
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.raft.OfferedSnapshot;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import dev.convoy.cluster.raft.OfferedSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,7 +129,8 @@ final class FileCorruptionTest {
       }
       assertThat(offered.readFile("manifest")).isNotEmpty();
 
-      Damage.FLIPPED_BIT.applyTo(cluster.getDirectory(1).resolve(pathFormat.formatted(offered.readIndex())));
+      Damage.FLIPPED_BIT.applyTo(
+          cluster.getDirectory(1).resolve(pathFormat.formatted(offered.readIndex())));
 
       assertThatThrownBy(() -> offered.readFile("manifest")).hasMessageContaining("it is corrupt");
     }

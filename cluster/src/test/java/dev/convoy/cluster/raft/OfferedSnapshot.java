@@ -16,21 +16,36 @@ public record OfferedSnapshot(Transport transport, long readerId) {
   /** The node must have dropped the start of its log. */
   public static OfferedSnapshot requestOffer(Transport transport) {
     RaftProtocol.FetchReply offer =
-        transport.call(transport.getLocalNodeId(), RaftProtocol.FETCH, new RaftProtocol.Fetch(0, LogPosition.START), TIMEOUT).join();
+        transport
+            .call(
+                transport.getLocalNodeId(),
+                RaftProtocol.FETCH,
+                new RaftProtocol.Fetch(0, LogPosition.START),
+                TIMEOUT)
+            .join();
     String uri = ((RaftProtocol.SnapshotOffer) offer).uri();
     return new OfferedSnapshot(transport, Long.parseLong(uri.substring(uri.lastIndexOf('/') + 1)));
   }
 
   public long readIndex() throws IOException {
-    return LocalSnapshotPbMeta.parseFrom(readFile(Snapshot.JRAFT_SNAPSHOT_META_FILE)).getMeta().getLastIncludedIndex();
+    return LocalSnapshotPbMeta.parseFrom(readFile(Snapshot.JRAFT_SNAPSHOT_META_FILE))
+        .getMeta()
+        .getLastIncludedIndex();
   }
 
   /** Returns the first megabyte of the file {@code name}. */
   public ByteString readFile(String name) {
     GetFileRequest request =
-        GetFileRequest.newBuilder().setReaderId(readerId).setFilename(name).setOffset(0).setCount(1 << 20).build();
-    var call = new RaftProtocol.Call(0, RaftProtocol.Kind.GET_FILE, 0, false, request.toByteArray());
-    RaftProtocol.Reply reply = transport.call(transport.getLocalNodeId(), RaftProtocol.BULK_CALL, call, TIMEOUT).join();
+        GetFileRequest.newBuilder()
+            .setReaderId(readerId)
+            .setFilename(name)
+            .setOffset(0)
+            .setCount(1 << 20)
+            .build();
+    var call =
+        new RaftProtocol.Call(0, RaftProtocol.Kind.GET_FILE, 0, false, request.toByteArray());
+    RaftProtocol.Reply reply =
+        transport.call(transport.getLocalNodeId(), RaftProtocol.BULK_CALL, call, TIMEOUT).join();
     return ((GetFileResponse) reply.parseResponse(call.kind())).getData();
   }
 }

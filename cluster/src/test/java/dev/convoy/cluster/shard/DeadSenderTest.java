@@ -25,10 +25,12 @@ final class DeadSenderTest {
                 switch (method.getName()) {
                   case "getLocalNodeId" -> 1;
                   case "probe" -> probedIds.add(arguments[0]);
-                  case "isReachable" -> !arguments[0].equals(DEAD_NODE_ID) || !probedIds.contains(DEAD_NODE_ID);
+                  case "isReachable" ->
+                      !arguments[0].equals(DEAD_NODE_ID) || !probedIds.contains(DEAD_NODE_ID);
                   default -> null;
                 });
-    ShardService service = new ShardService(transport, directory, Runnable::run, new MemoryPool(1 << 20));
+    ShardService service =
+        new ShardService(transport, directory, Runnable::run, new MemoryPool(1 << 20));
     ByteWindow window = service.getWindow(0);
     assertThat(window.request(DEAD_NODE_ID, 1, 10)).isDone();
 

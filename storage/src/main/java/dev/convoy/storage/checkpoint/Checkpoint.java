@@ -1,6 +1,5 @@
 package dev.convoy.storage.checkpoint;
 
-import dev.convoy.storage.table.UnreadableSegment;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
@@ -11,6 +10,7 @@ import dev.convoy.storage.table.SegmentIndex;
 import dev.convoy.storage.table.SketchCache;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.UnreadableSegment;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.storage.write.ReplicaState;
@@ -141,7 +141,8 @@ public final class Checkpoint implements AutoCloseable {
         stored.segment().sync(path -> hasChecksum(path, file.checksum()));
         Files.createLink(directory.resolve(file.name()), stored.segment().getPath());
         files.add(file);
-        manifest.writeEntry(encodeSegment(stored.id(), stored.checksum(), stored.stamp(), stored.marks()));
+        manifest.writeEntry(
+            encodeSegment(stored.id(), stored.checksum(), stored.stamp(), stored.marks()));
       }
       for (UnreadableSegment kept : table.unreadableSegments()) {
         File file = new File(getSegmentFileName(kept.id()), kept.checksum());
@@ -176,9 +177,12 @@ public final class Checkpoint implements AutoCloseable {
         : pendingReferences.getOrDefault(stamp, stamp.getVersion());
   }
 
-  private ManifestEntry encodeSegment(long id, String checksum, WriteStamp stamp, DeleteMarks marks) {
+  private ManifestEntry encodeSegment(
+      long id, String checksum, WriteStamp stamp, DeleteMarks marks) {
     return new ManifestEntry.SegmentFile(
-id, checksum, getReference(stamp),
+        id,
+        checksum,
+        getReference(stamp),
         marks.positions(),
         Arrays.stream(marks.stamps()).mapToLong(this::getReference).toArray(),
         marks.layers().stream().map(this::encodeLayer).toList());

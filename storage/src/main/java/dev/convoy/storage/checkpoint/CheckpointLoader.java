@@ -1,8 +1,5 @@
 package dev.convoy.storage.checkpoint;
 
-import dev.convoy.storage.table.UnreadableSegment;
-import java.util.Optional;
-import dev.convoy.types.SqlException;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,10 +11,12 @@ import dev.convoy.storage.table.SketchCache;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.UnreadableSegment;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +28,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -194,7 +194,10 @@ public final class CheckpointLoader {
                   .map(
                       task ->
                           CompletableFuture.runAsync(
-                              () -> task.forEach(segment -> openSegment(table, segment).ifPresent(opened::add)),
+                              () ->
+                                  task.forEach(
+                                      segment ->
+                                          openSegment(table, segment).ifPresent(opened::add)),
                               executor))
                   .toArray(CompletableFuture<?>[]::new))
           .join();
@@ -214,18 +217,31 @@ public final class CheckpointLoader {
   }
 
   /** Adds a corrupt file that no peer can replace to {@code table} as unreadable instead. */
-  private Optional<StoredSegment> linkSegment(StoredTable table, UnopenedSegment entry) throws IOException {
+  private Optional<StoredSegment> linkSegment(StoredTable table, UnopenedSegment entry)
+      throws IOException {
     Path source = directory.resolve(Checkpoint.getSegmentFileName(entry.id()));
     try {
       return Optional.of(
-          new StoredSegment(entry.id(), state.files.link(source), entry.checksum(), entry.stamp(), entry.marks(), System.nanoTime()));
+          new StoredSegment(
+              entry.id(),
+              state.files.link(source),
+              entry.checksum(),
+              entry.stamp(),
+              entry.marks(),
+              System.nanoTime()));
     } catch (SqlException e) {
       if (!state.files.isPermanentCorruption(e)) {
         throw e;
       }
       if (!entry.stamp().isAborted()) {
         table.addUnreadableSegment(
-            new UnreadableSegment(entry.id(), state.files.linkUnreadable(source), entry.checksum(), entry.stamp(), entry.marks(), e.getMessage()));
+            new UnreadableSegment(
+                entry.id(),
+                state.files.linkUnreadable(source),
+                entry.checksum(),
+                entry.stamp(),
+                entry.marks(),
+                e.getMessage()));
       }
       return Optional.empty();
     }

@@ -110,7 +110,10 @@ public final class CompactionPlanner {
 
   /** Returns a job that only frees disk space, and whose output has at most {@code maxBytes}. */
   public Optional<ShardCommand.Compact> planCleanup(long maxBytes, Set<Long> excludedIds) {
-    List<StoredSegment> committed = listCommittedSegments().stream().filter(stored -> !excludedIds.contains(stored.id())).toList();
+    List<StoredSegment> committed =
+        listCommittedSegments().stream()
+            .filter(stored -> !excludedIds.contains(stored.id()))
+            .toList();
     return findDeadSegments(committed)
         .or(
             () ->

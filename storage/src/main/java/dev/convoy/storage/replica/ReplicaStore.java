@@ -1,8 +1,5 @@
 package dev.convoy.storage.replica;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -28,7 +25,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +39,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -339,9 +339,11 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /** Plans one job for each of some tables. Behind {@code queuedJobs}, it only drops segments. */
-  private List<ShardCommand.Compact> planCleanups(List<CompactionPlanner> planners, List<CompactionJob> queuedJobs) {
+  private List<ShardCommand.Compact> planCleanups(
+      List<CompactionPlanner> planners, List<CompactionJob> queuedJobs) {
     long maxBytes = queuedJobs.isEmpty() ? diskSpace.measureMergeLimitBytes() : 0;
-    Set<Long> queuedIds = queuedJobs.stream().flatMap(CompactionJob::streamSegmentIds).collect(Collectors.toSet());
+    Set<Long> queuedIds =
+        queuedJobs.stream().flatMap(CompactionJob::streamSegmentIds).collect(Collectors.toSet());
     return planners.stream()
         .flatMap(planner -> planner.planCleanup(maxBytes, queuedIds).stream())
         .limit(MAX_CLEANUP_COUNT)

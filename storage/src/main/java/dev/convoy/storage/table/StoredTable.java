@@ -1,8 +1,5 @@
 package dev.convoy.storage.table;
 
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.concurrent.CopyOnWriteArrayList;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
@@ -12,6 +9,9 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -68,7 +68,8 @@ public final class StoredTable {
    * Returns whether the table is intact, and has no segment and no recent row that is not aborted.
    */
   public boolean isEmpty() {
-    return !isDamaged && unreadableSegments.isEmpty()
+    return !isDamaged
+        && unreadableSegments.isEmpty()
         && segments.getTotals().segmentCount() == 0
         && !recentRows.hasInsert(stamp -> !stamp.isAborted());
   }
@@ -112,15 +113,21 @@ public final class StoredTable {
     }
   }
 
-  /** Returns the XX001 for every read and write of {@code table}, if some of its rows are missing. */
+  /**
+   * Returns the XX001 for every read and write of {@code table}, if some of its rows are missing.
+   */
   public Optional<SqlException> findDamageError(TableDescriptor table) {
     if (isDamaged) {
       return Optional.of(createDamageError(table));
     }
     return unreadableSegments.stream()
         .findFirst()
-        .map(segment -> new SqlException(SqlState.DATA_CORRUPTED,
-            "cannot open segment %d of table \"%s\": %s".formatted(segment.id(), table.name(), segment.failureMessage())));
+        .map(
+            segment ->
+                new SqlException(
+                    SqlState.DATA_CORRUPTED,
+                    "cannot open segment %d of table \"%s\": %s"
+                        .formatted(segment.id(), table.name(), segment.failureMessage())));
   }
 
   public static SqlException createDamageError(TableDescriptor table) {

@@ -9,4 +9,9 @@ import java.nio.file.Path;
  * @param failureMessage why the file cannot be opened
  */
 public record UnreadableSegment(
-    long id, Path path, String checksum, WriteStamp stamp, DeleteMarks marks, String failureMessage) {}
+    long id,
+    Path path,
+    String checksum,
+    WriteStamp stamp,
+    DeleteMarks marks,
+    String failureMessage) {}

@@ -1,15 +1,15 @@
 package dev.convoy.storage.write;
 
-import java.util.Arrays;
-import java.util.stream.Stream;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.types.io.Appended;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A logged compaction. Its output depends only on the log: rows and marks through {@code horizon}
- * and the command's {@code recentRowsVersion} are final when it is logged, and jobs with common rows run in log
- * order.
+ * and the command's {@code recentRowsVersion} are final when it is logged, and jobs with common
+ * rows run in log order.
  *
  * @param columnCount the stored columns of the output, or null for the original ones
  */
