@@ -18,9 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,9 +33,11 @@ final class RepeatedRequestsTest {
   private static final int ROW_COUNT = 120_000;
   private static final int MAX_DELAY_MILLIS = 300;
 
+  /** Small enough that a copy takes several pages on every replica. */
+  private static final int PAGE_BYTES_STEP = 20_000;
+
   private final Random random = new Random(1);
   private final LongAdder pageCount = new LongAdder();
-  private final AtomicInteger choiceCount = new AtomicInteger();
 
   @Test
   void keepsAnIndexEqualToItsTable(@TempDir Path directory) {
@@ -47,7 +47,8 @@ final class RepeatedRequestsTest {
       cluster.start(1, 2, 3);
       cluster.waitUntilUp();
       IntStream.rangeClosed(1, NODE_COUNT)
-          .forEach(id -> cluster.getNode(id).getScans().setPageBytes(1 + (id - 1) * 100_000));
+          .forEach(
+              id -> cluster.getNode(id).getScans().setPageBytes(1 + (id - 1) * PAGE_BYTES_STEP));
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction transaction = accounts.begin(1)) {
         accounts.insert(transaction, 0, ROW_COUNT, id -> id % 1000);
@@ -100,12 +101,12 @@ final class RepeatedRequestsTest {
       pageCount.increment();
       return Futures.collectSuccesses(
               List.of(1, 2, 3), id -> transport.call(id, endpoint, request, timeout))
-          .thenApply(replies -> List.copyOf(new TreeMap<>(replies).values()))
+          .thenApply(replies -> List.copyOf(replies.values()))
           .thenCompose(
               replies ->
                   replies.isEmpty()
                       ? transport.call(nodeId, endpoint, request, timeout)
-                      : CompletableFuture.completedFuture(chooseReply(replies)));
+                      : CompletableFuture.completedFuture(replies.get(otherId % replies.size())));
     }
     int delayMillis = random.nextInt(MAX_DELAY_MILLIS);
     CompletableFuture<R> reply = transport.call(nodeId, endpoint, request, timeout);
@@ -113,11 +114,6 @@ final class RepeatedRequestsTest {
         Futures.delay(delayMillis)
             .thenCompose(_ -> transport.call(otherId, endpoint, request, timeout));
     return reply;
-  }
-
-  /** Takes the replicas in turn, from the one with the smallest pages. */
-  private <R> R chooseReply(List<R> replies) {
-    return replies.get(replies.size() == 1 ? 0 : choiceCount.getAndIncrement() % replies.size());
   }
 
   private static IndexDescriptor createIndex(Accounts accounts) {
