@@ -406,8 +406,18 @@ final class NettyTransport implements Transport, Connection.Listener {
       response.complete(frame.payload());
     } else if (response != null) {
       Frame.Failure failure = RecordCodec.read(frame.payload(), Frame.Failure.class);
-      response.completeExceptionally(failure.toException());
+      response.completeExceptionally(translateFailure(connection.getPeerId(), failure.toException()));
     }
+  }
+
+  /**
+   * 57P01 tells a caller that its own node stops. A peer that stops or is fenced is equivalent to a
+   * lost one: the outcome of the request is unknown, and another node may serve it.
+   */
+  private static SqlException translateFailure(int peerId, SqlException failure) {
+    return failure.getState() == SqlState.ADMIN_SHUTDOWN
+        ? new SqlException(SqlState.CONNECTION_FAILURE, "node " + peerId + " is unavailable: " + failure.getMessage())
+        : failure;
   }
 
   private static ByteBuf encodeFailure(long requestId, SqlException failure) {

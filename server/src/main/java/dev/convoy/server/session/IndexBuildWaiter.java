@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import java.util.Objects;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
@@ -42,6 +43,18 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
     }
   }
 
+  /** TRUNCATE and a rewriting ALTER TABLE replace an index by a ready one with another id. */
+  private boolean isReplaced() {
+    try (Snapshot snapshot = cluster.acquireSnapshot()) {
+      return snapshot.getCatalog().findIndex(index.storage().name())
+          .filter(other -> other.tableId() != index.tableId() && other.isReady()
+              && Objects.equals(other.predicateSql(), index.predicateSql()))
+          .isPresent();
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   /** A cancellation drops the index. If the wait ends and the index remains, that is no error. */
   private void awaitBuild(ClientChannel client) {
     boolean isDropped = false;
@@ -57,6 +70,9 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
         }
       }
     } catch (SqlException failure) {
+      if (!isDropped && isReplaced()) {
+        return;
+      }
       if (isDropped
           || failure.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
           || !mayBeInCatalog()) {
