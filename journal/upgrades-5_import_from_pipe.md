@@ -9,3 +9,6 @@
 **Test.** `TransferLimitTest.refusesAPipe`.
 
 **Cost.** The output of a pipe must be saved first, or sent with `\copy`.
+
+`--password-file` had the same fault: each connection read it again, so a pipe gave all but the first an empty password. It is now read
+once (`PipeInputTest`).

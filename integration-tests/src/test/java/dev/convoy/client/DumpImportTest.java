@@ -223,6 +223,74 @@ class DumpImportTest {
             "dumped: 3 rows loaded");
   }
 
+  @Test
+  void storesCatalogTypesAsText() throws Exception {
+    String output =
+        importDump(
+                formatTable(
+                        "public.dumped",
+                        "kind \"char\" DEFAULT 'r'::\"char\"",
+                        "source regclass DEFAULT 'pg_class'::regclass",
+                        "types regtype[]")
+                    + "INSERT INTO public.dumped VALUES ('v', 'public.lanes', '{integer}');\n")
+            .getCheckedOutput();
+    assertThat(output).contains("the type \"char\"", "the type regclass", "the type regtype[]");
+    client.execute("INSERT INTO dumped (types) VALUES ('{}')");
+    assertThat(client.queryRows("TABLE dumped"))
+        .containsExactlyInAnyOrder("v|public.lanes|{integer}", "r|pg_class|{}");
+  }
+
+  @Test
+  void storesTheSameTextFromInsertAndCopy() throws Exception {
+    importDump(
+            formatTable(
+                    "public.dumped",
+                    "flag public.flag",
+                    "ratio public.ratio",
+                    "note text",
+                    "is_late boolean",
+                    "weight double precision")
+                + """
+        INSERT INTO public.dumped VALUES (true, 1e+30, '(true, 1)', false, -0);
+        INSERT INTO public.dumped VALUES (false, 1.5e-07, 'it''s', true, 2.5);
+        COPY public.dumped (flag, ratio, note, is_late, weight) FROM stdin;
+        t\t1e+30\t(true, 1)\tf\t-0
+        f\t1.5e-07\tit's\tt\t2.5
+        \\.
+        """)
+        .getCheckedOutput();
+    assertThat(
+            client.queryRows(
+                "SELECT count(*) FROM dumped GROUP BY flag, ratio, note, is_late, weight::text"))
+        .containsExactly("2", "2");
+  }
+
+  @Test
+  void readsTheColumnsOfATypedTableFromItsType() throws Exception {
+    importDump(
+            """
+        CREATE TYPE public.stop AS (
+        \tid integer,
+        \t"name, short" text COLLATE pg_catalog."C",
+        \tprice numeric(9,2)
+        );
+        CREATE TABLE public.dumped_lane OF public.stop;
+        CREATE TABLE public.dumped OF public.stop (
+            id NOT NULL,
+            price DEFAULT 1.5
+        );
+        INSERT INTO public.dumped_lane VALUES (NULL, 'a', 2.25);
+        INSERT INTO public.dumped (id, "name, short") VALUES (1, 'b');
+        """)
+        .getCheckedOutput();
+    assertThat(client.queryRows("SELECT price * 2 FROM dumped_lane")).containsExactly("4.50");
+    assertThat(client.queryRows("TABLE dumped")).containsExactly("1|b|1.50");
+    assertThat(
+            client.queryRows(
+                "SELECT column_name FROM information_schema.columns WHERE table_name = 'dumped' AND is_nullable = 'NO'"))
+        .containsExactly("id");
+  }
+
   private void assertNothingLoaded(CommandResult result, String expectedMessage)
       throws SQLException {
     assertThat(client.queryValue("SELECT count(*) FROM dumped")).isEqualTo("0");

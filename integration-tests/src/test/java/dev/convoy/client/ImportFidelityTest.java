@@ -290,6 +290,27 @@ class ImportFidelityTest {
     assertRefused(runCommand(cluster, "import", file), expectedMessage);
   }
 
+  @Test
+  void storesARowOfEmptyStrings() throws Exception {
+    client.execute("CREATE TABLE fidelity (id int, a text, b text)");
+    importFiles(List.of("a,b\n\"\",\"\"\n,\n", "id,a,b\n,,\"\"\n\"\",\"\",\"\"\n"))
+        .getCheckedOutput();
+    assertThat(client.queryRows("SELECT coalesce(a, 'none'), coalesce(b, 'none') FROM fidelity"))
+        .containsExactlyInAnyOrder("|", "none|");
+  }
+
+  @Test
+  void refusesATrailingCommaInAFileOfOneColumn() throws Exception {
+    client.execute("CREATE TABLE fidelity (name text)");
+    List<String> contents = List.of("name\nBolt\nAcme,\n");
+    assertRefused(importFiles(contents), "line 3 has 2 fields");
+    assertRefused(importFiles(List.of("Acme,\nBolt\n"), "--no-header"), "--delimiter");
+    importFiles(contents, "--delimiter=tab").getCheckedOutput();
+    importFiles(contents, "--delimiter=,").getCheckedOutput();
+    assertThat(client.queryRows("TABLE fidelity"))
+        .containsExactlyInAnyOrder("Bolt", "Acme,", "Bolt", "Acme");
+  }
+
   private void assertRefused(CommandResult result, String expectedMessage) throws SQLException {
     assertThat(client.queryRows("TABLE fidelity")).isEmpty();
     assertThat(result.output()).contains(expectedMessage);

@@ -406,7 +406,8 @@ final class NettyTransport implements Transport, Connection.Listener {
       response.complete(frame.payload());
     } else if (response != null) {
       Frame.Failure failure = RecordCodec.read(frame.payload(), Frame.Failure.class);
-      response.completeExceptionally(translateFailure(connection.getPeerId(), failure.toException()));
+      response.completeExceptionally(
+          translateFailure(connection.getPeerId(), failure.toException()));
     }
   }
 
@@ -416,7 +417,9 @@ final class NettyTransport implements Transport, Connection.Listener {
    */
   private static SqlException translateFailure(int peerId, SqlException failure) {
     return failure.getState() == SqlState.ADMIN_SHUTDOWN
-        ? new SqlException(SqlState.CONNECTION_FAILURE, "node " + peerId + " is unavailable: " + failure.getMessage())
+        ? new SqlException(
+            SqlState.CONNECTION_FAILURE,
+            "node " + peerId + " is unavailable: " + failure.getMessage())
         : failure;
   }
 

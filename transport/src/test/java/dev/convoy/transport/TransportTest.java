@@ -58,7 +58,11 @@ class TransportTest {
     try (Transport first = start(1, "a");
         Transport second = start(2, "a")) {
       first.setPeer(2, second.getListenAddress());
-      second.registerHandler(ECHO, (_, _) -> CompletableFuture.failedFuture(new SqlException(SqlState.ADMIN_SHUTDOWN, "stopping")));
+      second.registerHandler(
+          ECHO,
+          (_, _) ->
+              CompletableFuture.failedFuture(
+                  new SqlException(SqlState.ADMIN_SHUTDOWN, "stopping")));
       assertThatThrownBy(first.call(2, ECHO, new Text(""), TIMEOUT)::join)
           .matches(failure -> SqlException.from(failure).getState() == SqlState.CONNECTION_FAILURE)
           .hasMessageContaining("node 2 is unavailable: stopping");

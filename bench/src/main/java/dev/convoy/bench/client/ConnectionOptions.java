@@ -48,6 +48,8 @@ public final class ConnectionOptions {
       description = "A libpq sslmode. Default: verify-full with --ssl-root-cert, else prefer.")
   private @Nullable String sslMode;
 
+  private @Nullable String cachedPassword;
+
   public int getHostCount() {
     return hosts.size();
   }
@@ -83,7 +85,7 @@ public final class ConnectionOptions {
     if (rootCertificate != null) {
       properties.setProperty("sslrootcert", rootCertificate.toString());
     }
-    String password = readPassword();
+    String password = getPassword();
     if (password != null) {
       properties.setProperty("password", password);
     }
@@ -93,6 +95,14 @@ public final class ConnectionOptions {
             + "/"
             + database,
         properties);
+  }
+
+  /** Reads {@code passwordFile} only once, because it may be a pipe. */
+  private synchronized @Nullable String getPassword() {
+    if (cachedPassword == null) {
+      cachedPassword = readPassword();
+    }
+    return cachedPassword;
   }
 
   private @Nullable String readPassword() {

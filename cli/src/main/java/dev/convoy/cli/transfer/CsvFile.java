@@ -185,6 +185,9 @@ final class CsvFile implements TableFile {
       for (CsvRecords.Row row = readDataRow(records, values.length);
           row != null;
           row = readDataRow(records, values.length)) {
+        if (isQuotedEmptyRow(row, columns)) {
+          continue;
+        }
         for (int index = 0; index < values.length; index++) {
           String field = row.fields()[index];
           try {
@@ -201,6 +204,16 @@ final class CsvFile implements TableFile {
         writer.writeRow(values, row.line());
       }
     }
+  }
+
+  /**
+   * Only text can be an empty string. If a row without values has one in another column, its writer
+   * quotes every field, and the row is empty.
+   */
+  private static boolean isQuotedEmptyRow(CsvRecords.Row row, List<TableColumn> columns) {
+    return !row.hasValue()
+        && IntStream.range(0, columns.size())
+            .anyMatch(index -> "".equals(row.fields()[index]) && !columns.get(index).isText());
   }
 
   private Function<String, @Nullable String> createConverter(TableColumn column) {
@@ -228,11 +241,11 @@ final class CsvFile implements TableFile {
 
   private CsvRecords.@Nullable Row readDataRow(CsvRecords records, int fieldCount) {
     CsvRecords.Row headerRow = requireNonNull(header).row();
-    CsvRecords.Row row = records.readRow();
+    CsvRecords.Row row = records.readRowWithEmptyStrings();
     while (row != null
         && ((!options.hasNoHeader && row.line() <= headerRow.line())
             || (row.fields().length < fieldCount && row.getNames().isEmpty()))) {
-      row = records.readRow();
+      row = records.readRowWithEmptyStrings();
     }
     if (row == null) {
       return null;
@@ -242,7 +255,9 @@ final class CsvFile implements TableFile {
           "line %d starts with a byte-order mark, as where files were joined; import them separately"
               .formatted(row.line()));
     }
-    if (!row.hasFieldCount(fieldCount)) {
+    // In a file of one column, a trailing comma may be a part of the value.
+    boolean isDelimiterKnown = fieldCount > 1 || options.delimiter != null;
+    if (isDelimiterKnown ? !row.hasFieldCount(fieldCount) : row.fields().length > 1) {
       throw new IllegalArgumentException(
           "line %d has %d fields, but %d are expected: %s; check --delimiter, and that values with a separator are quoted"
               .formatted(row.line(), row.fields().length, fieldCount, row.getNames()));

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -29,7 +30,7 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the records of a CSV file that have at least one value. */
+/** Reads the records of a CSV file, except for the empty ones. */
 final class CsvRecords implements Closeable {
   /**
    * A field is null if it is NULL.
@@ -136,11 +137,21 @@ final class CsvRecords implements Closeable {
     return input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : options.encoding;
   }
 
+  /** Returns the next row that has a value. */
   @Nullable Row readRow() {
+    return readMatchingRow(Row::hasValue);
+  }
+
+  /** As {@link #readRow}, but also returns a row that has only quoted empty strings and NULLs. */
+  @Nullable Row readRowWithEmptyStrings() {
+    return readMatchingRow(row -> row.hasValue() || Arrays.asList(row.fields()).contains(""));
+  }
+
+  private @Nullable Row readMatchingRow(Predicate<Row> filter) {
     try {
       while (rows.hasNext()) {
         Row row = rows.next();
-        if (row.hasValue()) {
+        if (filter.test(row)) {
           return row;
         }
       }

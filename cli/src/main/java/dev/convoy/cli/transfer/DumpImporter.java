@@ -44,6 +44,9 @@ final class DumpImporter {
       compilePattern("CREATE (?:OR REPLACE )?VIEW " + QUALIFIED_NAME + " (.*)");
   private static final Pattern ALTER_OWNER = compilePattern("ALTER .* OWNER TO .*");
 
+  /** Types that a cast accepts for catalog queries, but whose dumped values no column can hold. */
+  private static final Pattern CATALOG_TYPE = compilePattern("(\"char\"|reg[a-z]+)(\\[])?");
+
   private final Path path;
   private final Client client;
   private final DumpSession session = new DumpSession();
@@ -54,6 +57,7 @@ final class DumpImporter {
   private final Map<String, String> parentByPartition = new LinkedHashMap<>();
   private final List<DumpedRows.Section> sections = new ArrayList<>();
   private final DumpedViews views = new DumpedViews(namespaces);
+  private final DumpedTypes types = new DumpedTypes();
   private boolean hasOwners;
 
   DumpImporter(Path path, Client client) {
@@ -142,7 +146,7 @@ final class DumpImporter {
   }
 
   private void collectStatement(DumpScanner.DumpStatement statement) throws SQLException {
-    String sql = statement.sql();
+    String sql = types.expandStatement(statement.sql());
     Optional<DumpedTable> table = DumpedTable.parseStatement(sql);
     Matcher matcher = PRIMARY_KEY.matcher(sql);
     if (table.isPresent()) {
@@ -240,13 +244,16 @@ final class DumpImporter {
       reportOmission("%s.%s: the precision of %s".formatted(table, name, column.type()));
     }
 
-    if (isRefused("NULL::" + type)) {
+    if (CATALOG_TYPE.matcher(type).matches() || isRefused("NULL::" + type)) {
       reportOmission("%s.%s: the type %s; the column is text".formatted(table, name, type));
       views.addTextColumn(table, name);
       type = "text";
     }
     String constraints = column.isNullable() ? "" : " NOT NULL";
     String defaultSql = column.defaultSql();
+    if (defaultSql != null && CATALOG_TYPE.matcher(column.type()).matches()) {
+      defaultSql = defaultSql.replaceFirst("^((?:'[^']*+')++)::" + CATALOG_TYPE + "$", "$1");
+    }
     if (defaultSql != null && isRefused("(" + defaultSql + ")::" + type)) {
       reportOmission("%s.%s: DEFAULT %s".formatted(table, name, defaultSql));
     } else if (defaultSql != null) {

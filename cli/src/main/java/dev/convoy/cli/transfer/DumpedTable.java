@@ -34,6 +34,11 @@ record DumpedTable(
   private static final Pattern VALUE_TOKEN =
       Pattern.compile("('[^']*+')|\\bB(?=')|(, DEFAULT\\b|\\b(?:DEFAULT, )++)");
 
+  /** Captures a string literal, the initial of a boolean, or a number. */
+  private static final Pattern CONSTANT =
+      Pattern.compile(
+          "'([^']*+)'|(?<=\\(|, )(?:(t)rue|(f)alse|(-?\\d[\\d.]*+(?:e[+-]\\d++)?))(?=[,)])");
+
   record Column(
       String name,
       String type,
@@ -95,12 +100,14 @@ record DumpedTable(
   }
 
   /**
-   * Rewrites the rows of a dumped INSERT: bit strings become text, and the DEFAULT that stands for
-   * each generated column is removed.
+   * Rewrites the rows of a dumped INSERT: constants become string literals with the text that COPY
+   * has, for the columns that become text, and the DEFAULT that stands for each generated column is
+   * removed.
    */
   String convertRows(String rowsSql) {
     boolean keepsDefaults = !hasGeneratedColumns();
-    return VALUE_TOKEN.matcher(rowsSql).replaceAll(keepsDefaults ? "$1$2" : "$1");
+    String storedValues = VALUE_TOKEN.matcher(rowsSql).replaceAll(keepsDefaults ? "$1$2" : "$1");
+    return CONSTANT.matcher(storedValues).replaceAll("'$1$2$3$4'");
   }
 
   /** Returns the part of {@code sql} that a group matched in its masked form. */

@@ -1,5 +1,6 @@
 package dev.convoy.cli.transfer;
 
+import dev.convoy.types.format.IntervalParser;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.function.UnaryOperator;
@@ -131,6 +132,10 @@ final class ValueOptions {
           "an interval needs a unit; write it as text such as \"90 seconds\", or load it into a column of numbers");
     }
     checkFraction(value);
+    if (!roundsValues && value.contains(".") && IntervalParser.needsRounding(value)) {
+      throw new IllegalArgumentException(
+          "an interval stores years in whole months, and times in whole microseconds; use --round");
+    }
     return value;
   }
 

@@ -1,6 +1,5 @@
 package dev.convoy.server.session;
 
-import java.util.Objects;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
@@ -10,6 +9,7 @@ import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.Objects;
 
 /** Makes the session that created {@code index} wait until queries can use it. */
 record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor index) {
@@ -46,9 +46,14 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
   /** TRUNCATE and a rewriting ALTER TABLE replace an index by a ready one with another id. */
   private boolean isReplaced() {
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
-      return snapshot.getCatalog().findIndex(index.storage().name())
-          .filter(other -> other.tableId() != index.tableId() && other.isReady()
-              && Objects.equals(other.predicateSql(), index.predicateSql()))
+      return snapshot
+          .getCatalog()
+          .findIndex(index.storage().name())
+          .filter(
+              other ->
+                  other.tableId() != index.tableId()
+                      && other.isReady()
+                      && Objects.equals(other.predicateSql(), index.predicateSql()))
           .isPresent();
     } catch (SqlException _) {
       return false;

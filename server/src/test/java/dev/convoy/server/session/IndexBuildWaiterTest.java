@@ -1,14 +1,12 @@
 package dev.convoy.server.session;
 
-import org.junit.jupiter.api.Test;
-import java.util.Optional;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.cluster.Snapshot;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -20,6 +18,8 @@ import dev.convoy.types.SqlState;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -58,27 +58,37 @@ final class IndexBuildWaiterTest implements ClientChannel {
   @ParameterizedTest
   @EnumSource(names = {"UNDEFINED_OBJECT", "UNDEFINED_TABLE"})
   void succeedsIfTruncateHasReplacedTheIndex(SqlState state) {
-    awaitFailedBuild(state, Optional.of(INDEX.withStorage(3, STORAGE.withTableId(4)).withReadiness(true)));
+    awaitFailedBuild(
+        state, Optional.of(INDEX.withStorage(3, STORAGE.withTableId(4)).withReadiness(true)));
     assertThat(notices).isEmpty();
   }
 
   @Test
   void failsIfTheIndexHasNoReplacement() {
-    IndexDescriptor other = new IndexDescriptor(3, STORAGE.withTableId(4), List.of(0), 1, "lane > 0", List.of(), true);
-    assertThatThrownBy(() -> awaitFailedBuild(SqlState.UNDEFINED_OBJECT, Optional.of(other))).hasMessage("the build has failed");
-    assertThatThrownBy(() -> awaitFailedBuild(SqlState.UNDEFINED_OBJECT, Optional.empty())).hasMessage("the build has failed");
+    IndexDescriptor other =
+        new IndexDescriptor(3, STORAGE.withTableId(4), List.of(0), 1, "lane > 0", List.of(), true);
+    assertThatThrownBy(() -> awaitFailedBuild(SqlState.UNDEFINED_OBJECT, Optional.of(other)))
+        .hasMessage("the build has failed");
+    assertThatThrownBy(() -> awaitFailedBuild(SqlState.UNDEFINED_OBJECT, Optional.empty()))
+        .hasMessage("the build has failed");
   }
 
   /** The catalog lacks {@link #INDEX}, and has {@code currentIndex} under its name. */
   private void awaitFailedBuild(SqlState state, Optional<IndexDescriptor> currentIndex) {
-    Catalog catalog = Reflection.newProxy(Catalog.class, (_, method, _) -> method.getName().equals("findIndex") ? currentIndex : List.of());
+    Catalog catalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, _) -> method.getName().equals("findIndex") ? currentIndex : List.of());
     Snapshot snapshot = Reflection.newProxy(Snapshot.class, (_, _, _) -> catalog);
-    Cluster cluster = Reflection.newProxy(Cluster.class, (_, method, _) -> {
-      if (method.getName().equals("awaitIndex")) {
-        throw new SqlException(state, "the build has failed");
-      }
-      return snapshot;
-    });
+    Cluster cluster =
+        Reflection.newProxy(
+            Cluster.class,
+            (_, method, _) -> {
+              if (method.getName().equals("awaitIndex")) {
+                throw new SqlException(state, "the build has failed");
+              }
+              return snapshot;
+            });
     new IndexBuildWaiter(cluster, new Canceller(), INDEX)
         .awaitAfterCommit(new TransactionState(cluster, Settings.DEFAULTS, null, null), this);
   }

@@ -21,7 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses intervals in PostgreSQL's style, and in the SQL and ISO 8601 styles. */
-final class IntervalParser {
+public final class IntervalParser {
   private static final String NUMBER = "(?:\\d++(?:\\.\\d*+)?|\\.\\d++)";
   private static final Pattern PART =
       Pattern.compile(
@@ -41,12 +41,26 @@ final class IntervalParser {
   private final boolean isIso;
   private final Set<TimeField> usedUnits = EnumSet.noneOf(TimeField.class);
   private Interval total = Intervals.ZERO;
+  private boolean isRounded;
 
   private IntervalParser(boolean isIso) {
     this.isIso = isIso;
   }
 
   static Interval parse(String text) {
+    return runParser(text).total;
+  }
+
+  /** Returns whether {@code text} is valid, but loses a fraction of a month or microsecond. */
+  public static boolean needsRounding(String text) {
+    try {
+      return runParser(text).isRounded;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private static IntervalParser runParser(String text) {
     IntervalParser parser = new IntervalParser(text.startsWith("P"));
     boolean isValid;
     try {
@@ -64,7 +78,7 @@ final class IntervalParser {
     if (!isValid) {
       throw TextFormat.createSyntaxError(SqlType.INTERVAL, text);
     }
-    return parser.total;
+    return parser;
   }
 
   /** Reads from the right, because the unit of a bare number depends on what follows it. */
@@ -175,6 +189,14 @@ final class IntervalParser {
         isIso ? count.doubleValue() - whole : count.remainder(BigDecimal.ONE).doubleValue();
     Interval length = unit.getLength();
     boolean isYears = length.months() > 1;
+    if (count.scale() > 0) {
+      long dayCount = (long) length.months() * Intervals.DAYS_PER_MONTH + length.days();
+      long factor =
+          isYears
+              ? length.months()
+              : dayCount * Interval.MICROSECONDS_PER_DAY + length.microseconds();
+      isRounded |= count.multiply(BigDecimal.valueOf(factor)).stripTrailingZeros().scale() > 0;
+    }
     double days =
         isYears ? 0 : fraction * (length.months() * Intervals.DAYS_PER_MONTH + length.days());
     double microseconds =
