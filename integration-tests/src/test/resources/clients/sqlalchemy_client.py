@@ -23,3 +23,15 @@ for driver in ("psycopg", "psycopg2"):
     assert [column.name for column in table.primary_key] == ["b", "a"]
     assert "alchemy_items" in sqlalchemy.inspect(engine).get_table_names()
     assert "public" in sqlalchemy.inspect(engine).get_schema_names()
+
+    # to_sql indexes the frame's index, and reflects the table before it replaces it.
+    for _ in range(2):
+        frame.head(3).to_sql("pandas_indexed", engine, if_exists="replace")
+    assert len(pandas.read_sql_table("pandas_indexed", engine)) == 3
+    assert [index["column_names"] for index in sqlalchemy.inspect(engine).get_indexes("pandas_indexed")] == [["index"]]
+    with engine.begin() as connection:
+        vectors = connection.exec_driver_sql("""
+            SELECT indkey::text, indkey[0], indoption::text, conkey FROM pg_index JOIN pg_constraint ON conindid = indexrelid
+            WHERE indrelid = 'alchemy_items'::regclass""").one()
+        assert vectors == ("2 1", 2, "0 0", [2, 1]), vectors
+        connection.exec_driver_sql("DROP TABLE pandas_indexed")

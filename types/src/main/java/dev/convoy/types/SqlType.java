@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A SQL type.
  *
  * @param precision the digit count of a numeric or the length of a varchar or char; -1 if
- *     unconstrained; -2 for {@link #CATALOG_OID}, and less for an OID that is printed as a name
+ *     unconstrained; -2 for {@link #CATALOG_OID} and {@link #CATALOG_VECTOR}, and less for an OID that is printed as a name
  * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR} and {@link
  *     #CATALOG_CHAR}; else 0
  * @param elementType the element type of an array, else null
@@ -42,6 +42,9 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
 
   /** A bigint that holds an OID in a catalog. A result describes an array of these as oid[]. */
   public static final SqlType CATALOG_OID = new SqlType(TypeKind.BIGINT, -2, 0, null);
+
+  /** PostgreSQL's int2vector: its subscripts start at 0, and it is printed with spaces. */
+  public static final SqlType CATALOG_VECTOR = new SqlType(TypeKind.ARRAY, -2, 0, SMALLINT);
 
   /** Text without trailing spaces: the type in which chars are compared. */
   public static final SqlType TRIMMED_CHAR = new SqlType(TypeKind.CHAR, -1, 0, null);

@@ -133,16 +133,20 @@ final class ExpressionBinder {
       case Term.Subscript(Term.Subscript _, _) ->
           throw SqlException.createUnsupported("a multidimensional array");
       case Term.Subscript(Term array, Term index) ->
-          context.factory.createCall(
-              "array_element",
-              List.of(
-                  bindTerm(array),
-                  context.coerceArgument("a subscript", bindTerm(index), SqlType.INTEGER)));
+bindSubscript(bindTerm(array), bindTerm(index));
       case Term.CaseWhen caseWhen -> bindCase(caseWhen);
       case Term.TypeCast(Term operand, TypeName type) -> bindCast(operand, type);
       case Term.FunctionCall call ->
           ObjectNames.markLookup(new CallBinder(scope, this).bindCall(call), call.name());
     };
+  }
+
+  private Expression bindSubscript(Expression array, Expression subscript) {
+    Expression index = context.coerceArgument("a subscript", subscript, SqlType.INTEGER);
+    if (array.type().equals(SqlType.CATALOG_VECTOR)) {
+      index = context.factory.createCall("+", List.of(index, new Constant(SqlType.INTEGER, 1L)));
+    }
+    return context.factory.createCall("array_element", List.of(array, index));
   }
 
   private static Constant parseNumber(String text) {

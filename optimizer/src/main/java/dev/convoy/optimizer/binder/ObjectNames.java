@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlType;
@@ -9,7 +10,7 @@ import java.util.List;
 /**
  * The OIDs that a cast of a name to a type such as regclass gives. They are bigints whose precision
  * identifies that type, so that they print as names behind subqueries, groupings and set
- * operations.
+ * operations. A {@link SqlType#CATALOG_VECTOR} gets its text in the same way.
  */
 final class ObjectNames {
   private static final List<String> TYPE_NAMES = List.of("regclass", "regtype", "regnamespace");
@@ -33,7 +34,7 @@ final class ObjectNames {
   }
 
   static boolean isMarked(SqlType type) {
-    return type.kind() == TypeKind.BIGINT && type.precision() <= FIRST_PRECISION;
+    return (type.kind() == TypeKind.BIGINT && type.precision() <= FIRST_PRECISION) || type.equals(SqlType.CATALOG_VECTOR);
   }
 
   /** Returns the name of {@code value} if it is a marked OID, else {@code value}. */
@@ -41,8 +42,8 @@ final class ObjectNames {
     if (!isMarked(value.type())) {
       return value;
     }
-    return new CallBinder(scope, expressions)
-        .bindScalarCall(getTypeName(value.type()) + "out", List.of(value));
+CallBinder calls = new CallBinder(scope, expressions);
+    return value.type().equals(SqlType.CATALOG_VECTOR) ? calls.bindScalarCall("array_to_string", List.of(value, new Constant(SqlType.TEXT, " "))) : calls.bindScalarCall(getTypeName(value.type()) + "out", List.of(value));
   }
 
   /** Replaces the marked OIDs among the values of a statement's {@code result} by their names. */

@@ -36,7 +36,6 @@ final class PostgresTables {
   private static final String SCHEMA = "pg_catalog";
   private static final SqlType OID = SqlType.CATALOG_OID;
   private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
-  private static final SqlType SMALLINT_ARRAY = SqlType.createArray(SMALLINT);
   // These OIDs also appear in the SQL scripts.
   private static final Map<String, Integer> SCHEMA_OIDS =
       Map.of(SCHEMA, 11, "public", 2200, "information_schema", 13_000, "convoy", 13_001);
@@ -192,10 +191,9 @@ final class PostgresTables {
         .addColumn("indnatts", SMALLINT, index -> key.apply(index).size())
         .addColumn("indnkeyatts", SMALLINT, keyCount::apply)
         .addColumn(
-            "indkey",
-            SMALLINT_ARRAY,
+            "indkey", SqlType.CATALOG_VECTOR,
             index -> key.apply(index).stream().map(ordinal -> ordinal + 1).toList())
-        .addColumn("indoption", SMALLINT_ARRAY, zeros)
+        .addColumn("indoption", SqlType.CATALOG_VECTOR, zeros)
         .addColumn("indclass", SqlType.createArray(OID), zeros)
         .addColumn("indcollation", SqlType.createArray(OID), zeros)
         .addColumn("indisunique", BOOLEAN, relation -> relation.index() == null)

@@ -30,7 +30,7 @@ CREATE VIEW pg_catalog.pg_constraint AS
 SELECT c.oid, c.relname AS conname, c.relnamespace AS connamespace, 'p' AS contype, false AS condeferrable,
   false AS condeferred, true AS convalidated, i.indrelid AS conrelid, 0::oid AS contypid, c.oid AS conindid,
   0::oid AS conparentid, 0::oid AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype,
-  true AS conislocal, 0 AS coninhcount, true AS connoinherit, i.indkey AS conkey, NULL::int2[] AS confkey,
+  true AS conislocal, 0 AS coninhcount, true AS connoinherit, string_to_array(i.indkey::text, ' ')::int2[] AS conkey, NULL::int2[] AS confkey,
   NULL::text AS conbin
 FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid WHERE i.indisprimary;
 
