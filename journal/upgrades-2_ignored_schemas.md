@@ -11,7 +11,7 @@ were created over the built-in ones, and gave other answers.
 the column `text` and leaves out the view, and prints both. Stored views and defaults are parsed as before, because a release may have accepted them,
 and `restore` replaces their schemas by `pg_catalog`.
 
-**Test.** `SchemaQualifiersTest`, `DumpImportTest.replacesNoObjectOfTheDumpByABuiltInOne`.
+**Test.** `SchemaQualifiersTest`, `IncompleteRestoreTest`, `DumpImportTest.replacesNoObjectOfTheDumpByABuiltInOne`.
 
 **Cost.** One more walk over each parse tree. A program that wrote `public.upper(x)` must drop the schema. PostgreSQL reports a schema that does not
 exist as 3F000.

@@ -48,6 +48,17 @@ final class IncompleteRestoreTest {
   }
 
   @Test
+  void restoresDefinitionsWithSchemasThatEarlierReleasesIgnored() throws IOException, SQLException {
+    writeManifest("public.upper('x'::oracle.text)");
+    writePart("1\ta\n2\tb\n");
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    try (SqlClient client = cluster.connectAs(1, "convoy")) {
+      assertThat(client.queryRows("INSERT INTO incomplete DEFAULT VALUES RETURNING note"))
+          .containsExactly("X");
+    }
+  }
+
+  @Test
   void reportsTheOmissionsOfAnInterruptedRestore() throws IOException, SQLException {
     writeManifest("'2026-01-05 10'::timestamp");
     writePart("1\ta\n");

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A SQL type.
  *
  * @param precision the digit count of a numeric or the length of a varchar or char; -1 if
- *     unconstrained; -2 for {@link #CATALOG_OID} and {@link #CATALOG_VECTOR}, and less for an OID that is printed as a name
+ *     unconstrained; -2 for {@link #CATALOG_OID} and {@link #CATALOG_VECTOR}, and less for an OID
+ *     that is printed as a name
  * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR} and {@link
  *     #CATALOG_CHAR}; else 0
  * @param elementType the element type of an array, else null

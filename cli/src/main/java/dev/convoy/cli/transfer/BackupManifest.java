@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** The list of a backup's contents. Format 1, which has one part for each table, is read too. */
@@ -47,6 +48,12 @@ record BackupManifest(
             case "privileges" -> DefinitionUpgrade.upgradePrivileges(sql, table);
             default -> sql;
           });
+    }
+
+    Definition upgradeSchemas() {
+      return Set.of("table", "view", "index").contains(kind)
+          ? new Definition(kind, table, DefinitionUpgrade.upgradeSchemas(sql))
+          : this;
     }
 
     boolean isDefaultSettings() {
@@ -123,6 +130,8 @@ record BackupManifest(
     if (!properties.containsKey("part.0.sha256")) {
       definitions.replaceAll(Definition::upgradeSql);
     }
+    // An upgraded cluster keeps such definitions, so any backup can have them.
+    definitions.replaceAll(Definition::upgradeSchemas);
     return new BackupManifest(
         Integer.parseInt(properties.getProperty("snapshot_id", "0")),
         number.applyAsLong("snapshot_version"),

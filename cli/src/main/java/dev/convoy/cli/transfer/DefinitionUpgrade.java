@@ -93,6 +93,18 @@ final class DefinitionUpgrade {
     return statements;
   }
 
+  /** See {@link SqlParser#replaceInvalidSchemas}. */
+  static String upgradeSchemas(String sql) {
+    List<String> statements = splitStatements(sql);
+    try {
+      List<String> upgraded = statements.stream().map(SqlParser::replaceInvalidSchemas).toList();
+      return upgraded.equals(statements) ? sql : String.join("\n;", upgraded);
+    } catch (SqlException _) {
+      // The restore reports this definition when the server refuses it.
+      return sql;
+    }
+  }
+
   private static String upgradeOptions(String options, List<String> columnNames) {
     Matcher sortKey = SORT_KEY.matcher(options);
     if (!sortKey.find()) {

@@ -133,7 +133,7 @@ final class ExpressionBinder {
       case Term.Subscript(Term.Subscript _, _) ->
           throw SqlException.createUnsupported("a multidimensional array");
       case Term.Subscript(Term array, Term index) ->
-bindSubscript(bindTerm(array), bindTerm(index));
+          bindSubscript(bindTerm(array), bindTerm(index));
       case Term.CaseWhen caseWhen -> bindCase(caseWhen);
       case Term.TypeCast(Term operand, TypeName type) -> bindCast(operand, type);
       case Term.FunctionCall call ->

@@ -1,7 +1,7 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
@@ -34,7 +34,8 @@ final class ObjectNames {
   }
 
   static boolean isMarked(SqlType type) {
-    return (type.kind() == TypeKind.BIGINT && type.precision() <= FIRST_PRECISION) || type.equals(SqlType.CATALOG_VECTOR);
+    return (type.kind() == TypeKind.BIGINT && type.precision() <= FIRST_PRECISION)
+        || type.equals(SqlType.CATALOG_VECTOR);
   }
 
   /** Returns the name of {@code value} if it is a marked OID, else {@code value}. */
@@ -42,8 +43,10 @@ final class ObjectNames {
     if (!isMarked(value.type())) {
       return value;
     }
-CallBinder calls = new CallBinder(scope, expressions);
-    return value.type().equals(SqlType.CATALOG_VECTOR) ? calls.bindScalarCall("array_to_string", List.of(value, new Constant(SqlType.TEXT, " "))) : calls.bindScalarCall(getTypeName(value.type()) + "out", List.of(value));
+    CallBinder calls = new CallBinder(scope, expressions);
+    return value.type().equals(SqlType.CATALOG_VECTOR)
+        ? calls.bindScalarCall("array_to_string", List.of(value, new Constant(SqlType.TEXT, " ")))
+        : calls.bindScalarCall(getTypeName(value.type()) + "out", List.of(value));
   }
 
   /** Replaces the marked OIDs among the values of a statement's {@code result} by their names. */

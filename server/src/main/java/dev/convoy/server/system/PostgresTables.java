@@ -191,7 +191,8 @@ final class PostgresTables {
         .addColumn("indnatts", SMALLINT, index -> key.apply(index).size())
         .addColumn("indnkeyatts", SMALLINT, keyCount::apply)
         .addColumn(
-            "indkey", SqlType.CATALOG_VECTOR,
+            "indkey",
+            SqlType.CATALOG_VECTOR,
             index -> key.apply(index).stream().map(ordinal -> ordinal + 1).toList())
         .addColumn("indoption", SqlType.CATALOG_VECTOR, zeros)
         .addColumn("indclass", SqlType.createArray(OID), zeros)
