@@ -17,7 +17,7 @@ public final class TopologyCache implements TopologyHolder {
 
   private volatile Topology topology;
 
-  /** The nodes that have told this one of an address which {@link #topology} lacks, by id. */
+  /** The nodes that are known to have an address which {@link #topology} lacks, by id. */
   private final Map<Integer, NodeDescriptor> movedNodes = new HashMap<>();
 
   /** The addresses in {@code configuredNodes} override those in {@code topology}. */
@@ -61,6 +61,16 @@ public final class TopologyCache implements TopologyHolder {
       movedNodes.compute(node.nodeId(), (_, _) -> node.equals(registered) ? null : node);
       setAddress(node);
     }
+  }
+
+  /** Returns the nodes that this one reaches at an address which the topology lacks. */
+  public synchronized List<NodeDescriptor> listMovedNodes() {
+    return movedNodes.values().stream().filter(node -> transport.isReachable(node.nodeId())).toList();
+  }
+
+  /** Takes from a peer's {@link #listMovedNodes} the addresses of the nodes that are unreachable. */
+  public void offerAddresses(List<NodeDescriptor> nodes) {
+    nodes.stream().filter(node -> !transport.isReachable(node.nodeId())).forEach(this::observeAddress);
   }
 
   private void setAddress(NodeDescriptor node) {

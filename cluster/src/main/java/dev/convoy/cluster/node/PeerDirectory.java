@@ -20,6 +20,7 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +30,8 @@ import java.util.concurrent.Executor;
 final class PeerDirectory extends WitnessedMembership {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final Endpoint<GreetRequest, Greeting> GREET =
-      new Endpoint<>("node.greet", TrafficClass.CONTROL, GreetRequest.class, Greeting.class);
+  private static final Endpoint<GreetRequest, GreetReply> GREET =
+      new Endpoint<>("node.greet", TrafficClass.CONTROL, GreetRequest.class, GreetReply.class);
   private static final Endpoint<PollRequest, PollReply> POLL =
       new Endpoint<>("node.poll", TrafficClass.CONTROL, PollRequest.class, PollReply.class);
 
@@ -44,6 +45,9 @@ final class PeerDirectory extends WitnessedMembership {
 
   /** A node registers its address only with a leader, whose election may be waiting for it. */
   private record GreetRequest(NodeDescriptor sender, Greeting greeting) {}
+
+  /** Two nodes that have both moved can find each other only through a third. */
+  private record GreetReply(Greeting greeting, List<NodeDescriptor> movedNodes) {}
 
   private record PollRequest(NodeDescriptor sender, Greeting greeting, Poll poll) {}
 
@@ -73,7 +77,7 @@ final class PeerDirectory extends WitnessedMembership {
         (senderId, request) -> {
           witness.acceptGreeting(senderId, request.greeting());
           topology.observeAddress(request.sender());
-          return CompletableFuture.completedFuture(witness.createGreeting(senderId));
+          return CompletableFuture.completedFuture(new GreetReply(witness.createGreeting(senderId), topology.listMovedNodes()));
         });
     transport.registerHandler(
         POLL,
@@ -109,7 +113,8 @@ final class PeerDirectory extends WitnessedMembership {
                         TIMEOUT)
                     .thenApply(
                         reply -> {
-                          witness.acceptGreeting(nodeId, reply);
+                          witness.acceptGreeting(nodeId, reply.greeting());
+topology.offerAddresses(reply.movedNodes());
                           return reply;
                         }))
         .thenApply(Map::keySet);
