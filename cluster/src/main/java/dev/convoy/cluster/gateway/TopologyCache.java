@@ -65,12 +65,18 @@ public final class TopologyCache implements TopologyHolder {
 
   /** Returns the nodes that this one reaches at an address which the topology lacks. */
   public synchronized List<NodeDescriptor> listMovedNodes() {
-    return movedNodes.values().stream().filter(node -> transport.isReachable(node.nodeId())).toList();
+    return movedNodes.values().stream()
+        .filter(node -> transport.isReachable(node.nodeId()))
+        .toList();
   }
 
-  /** Takes from a peer's {@link #listMovedNodes} the addresses of the nodes that are unreachable. */
+  /**
+   * Takes from a peer's {@link #listMovedNodes} the addresses of the nodes that are unreachable.
+   */
   public void offerAddresses(List<NodeDescriptor> nodes) {
-    nodes.stream().filter(node -> !transport.isReachable(node.nodeId())).forEach(this::observeAddress);
+    nodes.stream()
+        .filter(node -> !transport.isReachable(node.nodeId()))
+        .forEach(this::observeAddress);
   }
 
   private void setAddress(NodeDescriptor node) {

@@ -3,18 +3,27 @@ package dev.convoy.cluster.membership;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.Appended;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's evidence about the cluster's history and its peers' processes. Thread-safe. */
 public final class Witness {
+  private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+
   /** Enough to find a clean shutdown behind several processes that only waited. */
   private static final int KEPT_INCARNATION_COUNT = 16;
 
@@ -29,6 +38,9 @@ public final class Witness {
   private final Map<Integer, Long> peerVersions = new HashMap<>();
 
   private final Map<Integer, LogPosition> storedPositions;
+
+  /** The nodes whose topology was logged as that of another cluster. */
+  private final Set<Integer> foreignNodeIds = new HashSet<>();
 
   private volatile ClusterKnowledge knowledge;
   private volatile HistoryMark mark;
@@ -100,8 +112,17 @@ public final class Witness {
     return new Evidence(getKnowledge(), mark, Map.copyOf(incarnations), getStoredPositions());
   }
 
-  /** Records the mark in a reply of a leader that has checked this node's own mark. */
-  public synchronized void observeMark(HistoryMark observed) {
+  /**
+   * Records the mark in a reply of a leader that has checked this node's own mark. Throws 57P03 if
+   * the data directory may belong to another cluster.
+   */
+  public synchronized void observeMark(int localNodeId, HistoryMark observed) {
+    if (knowledge.clusterId() == 0 && needsGreeting(localNodeId)) {
+      throw Futures.createUnavailable(
+          "the data directory of node "
+              + localNodeId
+              + " has no cluster id, and no peer has accepted its topology");
+    }
     LogPosition position = observed.position();
     learn(
         new ClusterKnowledge(
@@ -142,10 +163,13 @@ public final class Witness {
 
   /** Throws XX001, and learns nothing, if the sender belongs to another cluster. */
   public synchronized void acceptGreeting(int senderId, Greeting greeting) {
+    requireRelatedTopology(senderId, greeting);
     learn(greeting.knowledge());
     greeting.storedPositions().forEach(this::recordStoredPosition);
     topology.offer(greeting.topology());
-    peerVersions.put(senderId, greeting.topologyVersion());
+    // A node without a cluster id needs the topology in every greeting.
+    peerVersions.put(
+        senderId, greeting.knowledge().clusterId() == 0 ? 0 : greeting.topologyVersion());
     List<Long> met = greeting.receiverIncarnations();
     int index = met.indexOf(incarnation);
     previousIncarnations.put(senderId, met.subList(0, Math.max(index, 0)));
@@ -196,6 +220,38 @@ public final class Witness {
   public synchronized void acceptMetadataLoss() {
     long era = knowledge.metadataFloor().era() + 1;
     learn(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, era)));
+  }
+
+  /** A leader accepts a mark without a cluster id. Only a greeting compares the topologies. */
+  private boolean needsGreeting(int localNodeId) {
+    return getTopology().version() > 0
+        && peerVersions.keySet().stream().allMatch(id -> id == localNodeId)
+        && getTopology().metadataGroup().nodeIds().stream()
+            .anyMatch(id -> id != localNodeId && !getKnowledge().retiredIds().contains(id));
+  }
+
+  /** A directory of release 0.1.0 has no cluster id, so its saved addresses must identify it. */
+  private void requireRelatedTopology(int senderId, Greeting greeting) {
+    Topology other = greeting.topology();
+    if (knowledge.clusterId() == 0
+        && getTopology().version() > 0
+        && other == null
+        && greeting.topologyVersion() > 0) {
+      // The sender remembers the version of this node's previous process.
+      throw Futures.createUnavailable("node " + senderId + " has not sent its topology");
+    }
+    if ((knowledge.clusterId() == 0 || greeting.knowledge().clusterId() == 0)
+        && other != null
+        && getTopology().version() > 0
+        && Collections.disjoint(getTopology().nodes(), other.nodes())) {
+      String message =
+          "the data directories of this node and of node %d belong to different clusters: their topologies have no node and address in common"
+              .formatted(senderId);
+      if (foreignNodeIds.add(senderId)) {
+        LOG.error("Check --peers and --directory: {}", message);
+      }
+      throw new SqlException(SqlState.DATA_CORRUPTED, message);
+    }
   }
 
   private synchronized void learn(ClusterKnowledge other) {

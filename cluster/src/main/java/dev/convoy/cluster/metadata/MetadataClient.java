@@ -128,7 +128,7 @@ public final class MetadataClient {
   }
 
   private <R> R decodeReply(Operation<?, R> operation, Marked reply) {
-    witness.observeMark(reply.mark());
+    witness.observeMark(localNodeId, reply.mark());
     return RecordCodec.decode(reply.body(), operation.replyType());
   }
 }

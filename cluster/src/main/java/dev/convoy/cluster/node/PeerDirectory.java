@@ -77,7 +77,8 @@ final class PeerDirectory extends WitnessedMembership {
         (senderId, request) -> {
           witness.acceptGreeting(senderId, request.greeting());
           topology.observeAddress(request.sender());
-          return CompletableFuture.completedFuture(new GreetReply(witness.createGreeting(senderId), topology.listMovedNodes()));
+          return CompletableFuture.completedFuture(
+              new GreetReply(witness.createGreeting(senderId), topology.listMovedNodes()));
         });
     transport.registerHandler(
         POLL,
@@ -114,7 +115,7 @@ final class PeerDirectory extends WitnessedMembership {
                     .thenApply(
                         reply -> {
                           witness.acceptGreeting(nodeId, reply.greeting());
-topology.offerAddresses(reply.movedNodes());
+                          topology.offerAddresses(reply.movedNodes());
                           return reply;
                         }))
         .thenApply(Map::keySet);
