@@ -182,3 +182,7 @@ Against 1ab9eb4e, six extended faults on three nodes (seed 31100) found three of
 `ExtendedHistoryTest` does not judge availability: on a loaded machine, a duplicate may replace a process that misses a ping for 2 s.
 
 The first long run hung in the check itself, as it stopped its cluster. A node had exited minutes earlier, a thread of another process had its id by then, and `Process.onExit` waited for that thread.
+
+With seed 9061 on three starved nodes, an index lacked all 24,000 rows of its table. That was the check's fault too. Since [history-9](history-9_create_index_outcome.md), `CREATE INDEX` succeeds with a warning
+if the metadata group fails during the build, and the check took that for a ready index. The logs show that the copy began after the comparisons. The warning now counts as the error that it replaced: it violates
+availability on an unaffected node, and the build must still finish.

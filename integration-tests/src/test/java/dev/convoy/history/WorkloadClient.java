@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -380,6 +381,8 @@ final class WorkloadClient implements AutoCloseable {
       for (String sql : statements) {
         if (sql.startsWith("SELECT") || sql.startsWith("EXPLAIN")) {
           results.add(Sql.queryText(requireNonNull(connection), sql));
+        } else if (sql.startsWith("CREATE INDEX")) {
+          createIndex(sql);
         } else {
           executeStatement(sql);
         }
@@ -388,6 +391,20 @@ final class WorkloadClient implements AutoCloseable {
     } catch (SQLException failure) {
       recordFailure(startTime, operation, failure);
       return Optional.empty();
+    }
+  }
+
+  /** Throws the warning of a statement that succeeded before its index was ready. */
+  private void createIndex(String sql) throws SQLException {
+    try (Statement statement = requireNonNull(connection).createStatement()) {
+      statement.execute(sql);
+      for (SQLWarning warning = statement.getWarnings();
+          warning != null;
+          warning = warning.getNextWarning()) {
+        if (String.valueOf(warning.getMessage()).contains("continues in the background")) {
+          throw warning;
+        }
+      }
     }
   }
 
