@@ -9,4 +9,7 @@ passes that on. See [leads-1](leads-1_two_processes_one_node_id.md).
 **Tried.** Letting the refusal of another peer fence the new process anyway fenced both. Making peers defer every empty node for 2 s was rejected without
 a trial: an empty node must hear of a cluster within 1.5 s, before it may found one.
 
+A duplicate could ask every peer before it greets any. That was not built: it would delay each start beside a silent peer, and cannot help if the duplicate reaches only peers that
+do not reach the first process, as in the test. They see the same messages as from a replacement.
+
 **Test.** `KnownRecoveryIssueTest`, which is expected to fail.

@@ -13,6 +13,8 @@ node's replicas, so those share them too. Dropping the view after a `READ COMMIT
 
 **Cost.** Hashing the catalog at each schema change.
 
-**Still open.** A view has its own maps, at about 50 bytes for each entry, which no budget counts. By that estimate, 300 transactions that each saw another version of a catalog
-of 10,000 tables take several hundred megabytes; this was not run. A fix needs ordered persistent maps in `Schema`, or a budget for the views of open transactions.
-`KnownViewIssueTest` shows the copy.
+**The maps.** Each view still had its own maps, at about 50 bytes for each entry. A map of at least 64 entries is now a `DeltaMap`: a shared base, and up to twice the square root of its size in differences.
+Each update of a view compares the map with its base once. `DeltaMapTest` checks it against a `LinkedHashMap`. Persistent maps in `Schema` were not tried, because a gateway decodes the whole schema anew.
+
+**Still open.** No budget counts a view. A transaction has a map of its own if it has changed the schema itself, or if more differences lie between it and all others: 200 tables created or written, of 10,000.
+`KnownViewIssueTest` shows that copy. A fix needs a budget for the views of open transactions.

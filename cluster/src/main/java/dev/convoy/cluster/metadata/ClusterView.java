@@ -69,7 +69,7 @@ public record ClusterView(
         Maps.transformValues(changes.statistics(), encoded -> Suppliers.memoize(encoded::decode));
     SchemaCatalog newCatalog =
         new SchemaCatalog(
-            schema == null ? catalog.schema() : shareObjects(schema),
+            schema == null ? catalog.schema() : shareObjects(catalog.schema(), schema),
             merge(catalog.statistics(), statistics, schema));
     return new ClusterView(
         update.index(),
@@ -81,18 +81,19 @@ public record ClusterView(
   }
 
   /** Every open transaction keeps a view, and each schema change sends the whole schema. */
-  private static Schema shareObjects(Schema decoded) {
+  private static Schema shareObjects(Schema previous, Schema decoded) {
     return new Schema(
-        shareEntries(decoded.tables(), StoredColumns::intern),
-        shareEntries(decoded.views(), ClusterView::intern),
-        shareEntries(decoded.properties(), ClusterView::intern),
-        shareEntries(decoded.indexes(), ClusterView::intern));
+        shareEntries(previous.tables(), decoded.tables(), StoredColumns::intern),
+        shareEntries(previous.views(), decoded.views(), ClusterView::intern),
+        shareEntries(previous.properties(), decoded.properties(), ClusterView::intern),
+        shareEntries(previous.indexes(), decoded.indexes(), ClusterView::intern));
   }
 
-  private static <K, V> Map<K, V> shareEntries(Map<K, V> map, UnaryOperator<V> valueInterner) {
+  private static <K, V> Map<K, V> shareEntries(
+      Map<K, V> previous, Map<K, V> map, UnaryOperator<V> valueInterner) {
     Map<K, V> shared = LinkedHashMap.newLinkedHashMap(map.size());
     map.forEach((key, value) -> shared.put(intern(key), valueInterner.apply(value)));
-    return shared;
+    return DeltaMap.shareBase(previous, shared);
   }
 
   @SuppressWarnings("unchecked") // Records, strings and numbers equal only those of their class.
@@ -105,11 +106,11 @@ public record ClusterView(
     if (changes.isEmpty() && newSchema == null) {
       return byTableId;
     }
-    Map<Long, V> merged = new HashMap<>(byTableId);
+    Map<Long, V> merged = new LinkedHashMap<>(byTableId);
     merged.putAll(changes);
     if (newSchema != null) {
       merged.keySet().retainAll(newSchema.listTableIds());
     }
-    return merged;
+    return DeltaMap.shareBase(byTableId, merged);
   }
 }

@@ -11,6 +11,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ClusterViewTest {
@@ -57,5 +58,18 @@ final class ClusterViewTest {
     assertThat(current.findTable(1).orElseThrow()).isSameAs(previous.findTable(1).orElseThrow());
     assertThat(current.properties().get("unchanged"))
         .isSameAs(previous.properties().get("unchanged"));
+  }
+
+  @Test
+  void sharesTheMapOfTablesWithPreviousView() {
+    Schema first =
+        Schema.EMPTY.applyChanges(
+            LongStream.range(0, 1000).mapToObj(ClusterViewTest::createTable).toList());
+    Schema second = first.applyChanges(List.of(createTable(1000)));
+    ClusterView firstView = receiveSchema(ClusterView.EMPTY, first);
+    Schema current = receiveSchema(firstView, second).catalog().schema();
+
+    assertThat(RecordCodec.encode(current)).isEqualTo(RecordCodec.encode(second));
+    assertThat(DeltaMap.getBase(current.tables())).isSameAs(firstView.catalog().schema().tables());
   }
 }
