@@ -16,5 +16,21 @@ Three nodes with 8 cores and 12 GB each held 45 days of 200,000 shipments, witho
 The host was busy, most of all during the first pair, in which five queries of 1ab9eb4e failed. The differences between the builds are within the range
 of the old one, so these runs show no cost, and could not show one below about 20%. Each run had 27 or 28 answers and about 4,200 inserts checked; none was wrong.
 
-Availability has one known cost: [five members wait](K1_restored_disks.md) for a dead one after a crash of all nodes. The benchmark has not run under faults.
+## Under faults
+
+1ab9eb4e against 69485311, alternately on a quiet host, with 100,000 shipments a day, for 80 s. Node 1 was killed for 8 s, node 2 paused for 8 s, and node 3 killed and started with an empty disk.
+
+| Build | Dashboard p50, ms | Dashboard p99, ms | Core-seconds per query | Write p50, ms | Write p99, ms | Writes that lost their connection |
+|---|---|---|---|---|---|---|
+| 1ab9eb4e | 17.4 | 6,810 | 0.034 | 10.0 | 1,392 | 8 |
+| 69485311 | 17.9 | 7,525 | 0.032 | 10.5 | 1,153 | 10 |
+| 1ab9eb4e | 16.8 | 7,489 | 0.031 | 9.7 | 1,313 | 11 |
+| 69485311 | 16.2 | 7,107 | 0.030 | 9.3 | 929 | 7 |
+| 1ab9eb4e | 16.2 | 7,473 | 0.030 | 9.8 | 1,093 | 2 |
+| 69485311 | 16.0 | 6,931 | 0.031 | 9.0 | 7,249 | 14 |
+
+The p99 of queries is close to the pause, for which the paused node's own clients wait. The last run's p99 of writes has the same size, and was not traced.
+No query failed. Each run had 130 to 135 answers and about 7,000 inserts checked; none was wrong.
+
+Availability has one known cost: [five members wait](K1_restored_disks.md) for a dead one after a crash of all nodes.
 The history check on 947e30ea had no violation in 55 faults on five nodes (seeds 270108 and 270109).
