@@ -34,7 +34,8 @@ final class TableReplacementTest {
   void dropTables() throws SQLException {
     replacer.close();
     writer.execute("ROLLBACK");
-    writer.execute("DROP TABLE IF EXISTS replaced, replaced_copy, replaced_old");
+    writer.execute(
+        "DROP TABLE IF EXISTS replaced_copy CASCADE; DROP TABLE IF EXISTS replaced, replaced_old");
     writer.close();
   }
 
@@ -75,6 +76,18 @@ final class TableReplacementTest {
     replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
     writer.assertFails("40001", nextStatement);
     assertThat(replacer.queryRows("TABLE replaced_old")).containsExactly("1");
+  }
+
+  @Test
+  void treatsAViewThatTakesTheNameAsAReplacement() throws SQLException {
+    String replacement = COPY + RENAME_OLD + "CREATE VIEW replaced AS TABLE replaced_copy";
+    replacer.execute("BEGIN;" + replacement);
+    writer.execute(INSERT);
+    replacer.assertFails("40001", "COMMIT");
+    writer.execute("BEGIN;" + INSERT);
+    replacer.execute(replacement);
+    writer.assertFails("40001", "COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test

@@ -31,7 +31,7 @@ public record CommitRequest(
   }
 
   /**
-   * Fails the commit if another table has taken {@code name}, or if a commit above {@code
+   * Fails the commit if another table or a view has taken {@code name}, or if a commit above {@code
    * maxVersion} has changed the table's rows.
    */
   public record RequiredTable(long tableId, Schema.Name name, long maxVersion) {
@@ -42,7 +42,7 @@ public record CommitRequest(
 
     public boolean isReplacedIn(Schema schema) {
       TableDescriptor current = schema.tables().get(name);
-      return current != null && current.tableId() != tableId;
+      return current != null ? current.tableId() != tableId : schema.views().containsKey(name);
     }
   }
 
