@@ -95,19 +95,13 @@ final class TransferLimitTest {
   }
 
   /** Each shard gets more than its limit for the small writes of one transaction. */
-  @Test
-  void importsALargeDumpOfInserts() throws IOException, SQLException {
-    assertThat(importLargeDump("").getCheckedOutput()).contains(DUMP_ROW_COUNT + " rows loaded");
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ON CONFLICT DO NOTHING"})
+  void importsALargeDumpOfInserts(String conflictClause) throws IOException, SQLException {
+    assertThat(importLargeDump(conflictClause).getCheckedOutput())
+        .contains(DUMP_ROW_COUNT + " rows loaded");
     assertThat(client.queryValue("SELECT count(DISTINCT id), min(length(note)) FROM notes"))
         .isEqualTo(DUMP_ROW_COUNT + "|" + NOTE_LENGTH);
-  }
-
-  /** Expected to fail: a known issue in README.md. Once it is fixed, expect all rows. */
-  @Test
-  void stillRefusesALargeDumpWithConflictClauses() throws IOException, SQLException {
-    assertThat(importLargeDump(" ON CONFLICT DO NOTHING").output())
-        .contains("notes: not loaded", "use COPY");
-    assertThat(client.queryRows("TABLE notes")).isEmpty();
   }
 
   private CommandResult importLargeDump(String conflictClause) throws IOException {

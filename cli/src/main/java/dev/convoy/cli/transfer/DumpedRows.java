@@ -10,14 +10,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.sql.BatchUpdateException;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +39,6 @@ record DumpedRows(
   private static final Pattern INSERT_PARTS =
       DumpSyntax.compilePattern(
           "((?:\\((?:[^\")]++|\"[^\"]*+\")*+\\))?)\\s*(?:OVERRIDING SYSTEM VALUE )?VALUES\\s*(.*)");
-
-  private static final int INSERT_BATCH_LENGTH = 1 << 20;
-
-  /**
-   * The server writes the rows of pipelined statements together. A shard's share of a single one
-   * may be a small write, of which a transaction can hold only 64 MB.
-   */
-  private static final int PIPELINED_STATEMENT_COUNT = 32;
 
   /**
    * A range of the file with the rows of the table or partition {@code dumpedTable}.
@@ -94,8 +84,7 @@ record DumpedRows(
 
   /** Runs the statements of {@code pg_dump --inserts}, merging neighbours with the same columns. */
   private long runInserts(Client client, DumpScanner scanner) throws IOException, SQLException {
-    try (Statement pipeline = client.connection().createStatement()) {
-      pipeline.setEscapeProcessing(false);
+    try (InsertPipeline pipeline = new InsertPipeline(client)) {
       return runInserts(pipeline, scanner);
     } catch (BatchUpdateException failure) {
       // The driver's message quotes the whole statement.
@@ -103,14 +92,9 @@ record DumpedRows(
     }
   }
 
-  private long runInserts(Statement pipeline, DumpScanner scanner)
+  private long runInserts(InsertPipeline pipeline, DumpScanner scanner)
       throws IOException, SQLException {
-    int statementCount = 0;
-    StringBuilder batch = new StringBuilder();
-    String batchPrefix = "";
-    String batchSuffix = "";
     Map<String, DumpValueChecker> checkers = new HashMap<>();
-    long rowCount = 0;
     for (var statement = scanner.readStatement();
         statement != null;
         statement = scanner.readStatement()) {
@@ -141,21 +125,8 @@ record DumpedRows(
       String prefix =
           "INSERT INTO " + SchemaFormatter.qualifyName(table) + " " + columnList + " VALUES ";
       String suffix = rows.endsWith(CONFLICT_CLAUSE) ? CONFLICT_CLAUSE : "";
-      if (!batch.isEmpty()
-          && (!prefix.equals(batchPrefix)
-              || !suffix.equals(batchSuffix)
-              || batch.length() > INSERT_BATCH_LENGTH)) {
-        pipeline.addBatch(batch + batchSuffix);
-        if (++statementCount % PIPELINED_STATEMENT_COUNT == 0) {
-          rowCount += LongStream.of(pipeline.executeLargeBatch()).sum();
-        }
-        batch.setLength(0);
-      }
-      batchPrefix = prefix;
-      batchSuffix = suffix;
-      batch.append(batch.isEmpty() ? prefix : ",").append(rows, 0, rows.length() - suffix.length());
+      pipeline.addRows(prefix, rows.substring(0, rows.length() - suffix.length()), suffix);
     }
-    pipeline.addBatch(batch + batchSuffix);
-    return rowCount + LongStream.of(pipeline.executeLargeBatch()).sum();
+    return pipeline.finishInserts();
   }
 }

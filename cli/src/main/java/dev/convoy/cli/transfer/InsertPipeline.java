@@ -1,0 +1,110 @@
+package dev.convoy.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.stream.LongStream;
+
+/**
+ * Merges INSERT statements, so that a shard's share of their rows is no small write, of which a
+ * transaction can hold only 64 MB. The server combines pipelined statements, except for those with
+ * a conflict clause, which therefore must be longer.
+ */
+final class InsertPipeline implements AutoCloseable {
+  private static final int STATEMENT_LENGTH = 1 << 20;
+  private static final int CONFLICT_STATEMENT_LENGTH_PER_SHARD = 1 << 19;
+  private static final int PIPELINE_LENGTH = 32 << 20;
+
+  /** Keeps a statement below the server's limit of 32 MiB for a message. */
+  private static final int MAX_STATEMENT_LENGTH = 24 << 20;
+
+  /** Keeps a statement below the server's limit of 2,000,000 tokens. */
+  private static final int MAX_PUNCTUATION_COUNT = 500_000;
+
+  private final Client client;
+  private final Statement pipeline;
+  private final StringBuilder statement = new StringBuilder();
+  private String prefix = "";
+  private String conflictClause = "";
+  private long statementByteCount;
+  private long punctuationCount;
+  private long pipelinedLength;
+  private long rowCount;
+  private int shardCount;
+
+  InsertPipeline(Client client) throws SQLException {
+    this.client = client;
+    pipeline = client.connection().createStatement();
+    pipeline.setEscapeProcessing(false);
+  }
+
+  /** {@code newPrefix} ends with VALUES, and {@code newConflictClause} may be empty. */
+  void addRows(String newPrefix, String rows, String newConflictClause) throws SQLException {
+    int rowsByteCount = rows.getBytes(UTF_8).length;
+    if (!statement.isEmpty()
+        && (!prefix.equals(newPrefix)
+            || !conflictClause.equals(newConflictClause)
+            || isStatementFull(rowsByteCount))) {
+      queueStatement();
+    }
+    prefix = newPrefix;
+    conflictClause = newConflictClause;
+    statement.append(statement.isEmpty() ? prefix : ",").append(rows);
+    statementByteCount += rowsByteCount;
+    if (!conflictClause.isEmpty()) {
+      punctuationCount +=
+          1
+              + DumpSyntax.maskQuotedText(rows)
+                  .chars()
+                  .filter(symbol -> "(),-".indexOf(symbol) >= 0)
+                  .count();
+    }
+  }
+
+  /** Runs the remaining statements, and returns the count of all inserted rows. */
+  long finishInserts() throws SQLException {
+    queueStatement();
+    runStatements();
+    return rowCount;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    pipeline.close();
+  }
+
+  private boolean isStatementFull(int addedByteCount) throws SQLException {
+    long byteCount = statementByteCount + addedByteCount;
+    return byteCount > STATEMENT_LENGTH
+        && (conflictClause.isEmpty()
+            || punctuationCount > MAX_PUNCTUATION_COUNT
+            || byteCount
+                > Math.min(
+                    MAX_STATEMENT_LENGTH,
+                    (long) CONFLICT_STATEMENT_LENGTH_PER_SHARD * getShardCount()));
+  }
+
+  private int getShardCount() throws SQLException {
+    if (shardCount == 0) {
+      shardCount = client.queryRows("SELECT shard_id FROM convoy.shards").size();
+    }
+    return shardCount;
+  }
+
+  private void queueStatement() throws SQLException {
+    pipeline.addBatch(statement + conflictClause);
+    pipelinedLength += statement.length();
+    statement.setLength(0);
+    statementByteCount = 0;
+    punctuationCount = 0;
+    if (pipelinedLength >= PIPELINE_LENGTH) {
+      runStatements();
+    }
+  }
+
+  private void runStatements() throws SQLException {
+    rowCount += LongStream.of(pipeline.executeLargeBatch()).sum();
+    pipelinedLength = 0;
+  }
+}
