@@ -155,6 +155,14 @@ class IndexMaintenanceTest {
   }
 
   @Test
+  void refusesToListTheRowsOfAnUnfinishedIndex() throws SQLException {
+    client.execute(createInsert(1, 100));
+    client.execute("BEGIN; " + CREATE_INDEXES);
+    client.assertFails("55000", "TABLE convoy_index.events_by_kind");
+    client.execute("ROLLBACK");
+  }
+
+  @Test
   void buildsIndexesWithoutFailingConcurrentWrites() throws Exception {
     client.execute(createInsert(1, 60_000));
     AtomicBoolean isDone = new AtomicBoolean();

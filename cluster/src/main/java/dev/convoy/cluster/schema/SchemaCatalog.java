@@ -69,6 +69,11 @@ public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> 
    */
   private static TableDescriptor describeContents(IndexDescriptor index) {
     TableDescriptor storage = index.storage();
+    if (!index.isReady()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "index \"" + storage.name() + "\" is still being built");
+    }
     return new TableDescriptor(
         storage.tableId(),
         storage.schema(),
