@@ -82,6 +82,23 @@ class DumpImportTest {
   }
 
   @Test
+  void leavesOutAViewThatDependsOnPartitionsOrACollation() throws Exception {
+    String output =
+        importDump(
+                PARTITIONED_TABLE
+                    + formatTable("public.dumped_lane", "name text COLLATE pg_catalog.\"en-x-icu\"")
+                    + """
+                    CREATE VIEW public.dumped_parent AS SELECT dumped.id FROM ONLY public.dumped;
+                    CREATE VIEW public.dumped_first AS SELECT min(dumped_lane.name) AS min FROM public.dumped_lane;
+                    CREATE VIEW public.dumped_count AS SELECT count(*) AS count FROM public.dumped, ONLY public.dumped_lane;
+                    """)
+            .getCheckedOutput();
+    assertThat(output)
+        .contains("left out: CREATE VIEW dumped_parent", "left out: CREATE VIEW dumped_first");
+    assertThat(client.queryRows("TABLE dumped_count")).containsExactly("0");
+  }
+
+  @Test
   void replacesNoObjectOfTheDumpByABuiltInOne() throws Exception {
     String output =
         importDump(

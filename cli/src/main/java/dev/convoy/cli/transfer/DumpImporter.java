@@ -99,6 +99,7 @@ final class DumpImporter {
                         table.getValue(),
                         primaryKeys.getOrDefault(table.getKey(), List.of())))
             .collect(Collectors.joining(";\n")));
+    parentByPartition.values().forEach(views::addPartitionedTable);
     views.createViews(client);
     loader.runLoads(
         sections.stream()
@@ -237,6 +238,7 @@ final class DumpImporter {
     String collation = column.collation();
     if (collation != null && !collation.matches("(pg_catalog\\.)?\"(C|POSIX)\"")) {
       reportOmission("%s.%s: COLLATE %s".formatted(table, name, collation));
+      views.addTextColumn(table, name);
     }
     // Convoy stores every timestamp in microseconds, which holds the values of any lower precision.
     String type = column.type().replaceFirst("^(timestamp|interval)\\(\\d\\)", "$1");

@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 final class DumpedViews {
   private static final Pattern NAME_OR_LITERAL = Pattern.compile("'[^']*+'|" + DumpSyntax.NAME);
 
+  private static final Pattern ONLY_TABLE = Pattern.compile("\\bONLY " + DumpSyntax.QUALIFIED_NAME);
+
   private final Map<String, DumpSession.Namespace> namespaces;
 
   /**
@@ -32,6 +34,7 @@ final class DumpedViews {
   private final Map<String, String> definitions = new LinkedHashMap<>();
 
   private final Map<String, Set<String>> textColumnsByTable = new HashMap<>();
+  private final Set<String> partitionedTables = new HashSet<>();
 
   /** {@code namespaces} is where each relation of the dump was, once all of it has been read. */
   DumpedViews(Map<String, DumpSession.Namespace> namespaces) {
@@ -43,9 +46,17 @@ final class DumpedViews {
     definitions.put(name, definition);
   }
 
-  /** Records a column that has become text, and so compares and sorts differently. */
+  /**
+   * Records a column that has become text without a collation, and so compares and sorts
+   * differently.
+   */
   void addTextColumn(String table, String column) {
     textColumnsByTable.computeIfAbsent(table, _ -> new HashSet<>()).add(column);
+  }
+
+  /** Records a table that takes the rows of its partitions. */
+  void addPartitionedTable(String table) {
+    partitionedTables.add(table);
   }
 
   /** Repeats the views that fail while others succeed, because a view may read a later one. */
@@ -77,6 +88,12 @@ final class DumpedViews {
                 return convertName(name, requireNonNull(namespaces.get(view)));
               });
       checkColumnTypes(sql, readRelations);
+      if (ONLY_TABLE
+          .matcher(sql)
+          .results()
+          .anyMatch(table -> partitionedTables.contains(unquoteName(table.group(2))))) {
+        return Optional.of("it reads a partitioned table without its partitions");
+      }
       return client.tryExecute(converted);
     } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
@@ -110,7 +127,7 @@ final class DumpedViews {
       for (String column : textColumnsByTable.getOrDefault(table, Set.of())) {
         if (names.contains(column) || sql.contains(".*")) {
           throw new IllegalArgumentException(
-              "it reads " + table + "." + column + ", which has become text");
+              "it reads " + table + "." + column + ", which has become text without a collation");
         }
       }
     }
