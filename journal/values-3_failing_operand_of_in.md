@@ -9,4 +9,5 @@ Found by an independent tester (a model). `reference::integer NOT IN (SELECT ...
 **Test.** `DocumentedBoundsTest`, and the failing operands of `RewriteGenerator`. **Cost.** The operand is evaluated again where the mark is NULL.
 
 **What remains.** An equality that can fail is still no key of a join that has another key. It is slow if that key has few values, but users rely on one
-key to protect a cast in another.
+key to protect a cast in another. Hashing `try(cast)` there would hide the error of a pair that is compared, and
+speculating that it does not fail would break large results. Neither was built.

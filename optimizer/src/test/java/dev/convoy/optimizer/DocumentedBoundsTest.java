@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shapes whose plans must neither compare all pairs of rows nor grow exponentially. */
 class DocumentedBoundsTest {
@@ -22,6 +25,27 @@ class DocumentedBoundsTest {
                     ORDER BY p.delivered_at DESC LIMIT 1)
             FROM shipments s""");
     assertThat(TestPlanner.listNodes(plan)).anyMatch(RangeGroupJoin.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "p.cost > 2 * p.carrier_id",
+        "p.cost / nullif(p.carrier_id, 0) > 2",
+        "abs(p.carrier_id) > 2",
+        "extract(epoch FROM p.delivered_at - p.shipped_at) / 3600 > 24"
+      })
+  void aggregatesByRangeJoinBesideFailingInnerCondition(String condition) {
+    OptimizedPlan plan =
+        planner.planQuery(
+            """
+            SELECT (SELECT avg(p.cost) FROM shipments p
+                    WHERE p.lane_id = s.lane_id AND p.shipped_at < s.shipped_at
+                      AND p.shipped_at >= s.shipped_at - INTERVAL '30 days' AND %s)
+            FROM shipments s"""
+                .formatted(condition));
+    assertThat(TestPlanner.listNodes(plan))
+        .anyMatch(node -> node instanceof RangeGroupJoin || node instanceof RangeSelfJoin);
   }
 
   @Test
