@@ -37,6 +37,9 @@ final class DeferredValues {
   private final PlanProperties properties;
   private Map<Column, DeferredValue> sources = new HashMap<>();
 
+  /** The alias of the innermost FROM item that has each column. */
+  private final Map<Column, String> tableAliases = new HashMap<>();
+
   DeferredValues(IdAllocator ids, PlanProperties properties) {
     this.ids = ids;
     this.properties = properties;
@@ -90,8 +93,13 @@ final class DeferredValues {
     return result;
   }
 
+  void recordAlias(List<Column> columns, String tableAlias) {
+    columns.forEach(column -> tableAliases.putIfAbsent(column, tableAlias));
+  }
+
   /**
    * Returns whether two columns are the same result of subqueries that differ only in column ids.
+   * As in PostgreSQL, their table aliases must be equal too.
    */
   boolean isSameSubquery(Column first, Column second) {
     return sources.get(first) instanceof DeferredValue.Subplan firstSource
@@ -103,13 +111,19 @@ final class DeferredValues {
   private CanonicalSubquery createCanonicalForm(Column result, DeferredValue.Subplan source) {
     PlanCopier.Copy copy = PlanCopier.copy(source.plan(), new IdAllocator(ids.getNextId()));
     Mark mark = source.mark();
+    Map<Column, String> aliases = new HashMap<>();
+    copy.columns()
+        .forEach(
+            (original, copied) -> aliases.put(copied, tableAliases.getOrDefault(original, "")));
     return new CanonicalSubquery(
         copy.plan(),
+        aliases,
         mark != null,
         Expressions.substitute(mark == null ? result : mark.test(), copy.columns()));
   }
 
-  private record CanonicalSubquery(PlanNode plan, boolean isMark, Expression result) {}
+  private record CanonicalSubquery(
+      PlanNode plan, Map<Column, String> tableAliases, boolean isMark, Expression result) {}
 
   boolean containsDeferredValue(Expression expression) {
     return containsSource(expression, _ -> true);

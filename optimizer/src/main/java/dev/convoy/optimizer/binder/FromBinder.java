@@ -157,6 +157,9 @@ final class FromBinder {
         (alias == null ? relation : relation.renameColumns(alias.name(), alias.columnNames()))
             .projectValues(context);
     String name = alias == null ? defaultName : alias.name();
+    if (alias != null) {
+      context.deferredValues.recordAlias(projected.getColumns(), alias.name());
+    }
     PlanNode plan = name == null ? projected.plan() : registerPresence(name, projected);
     return new Source(
         plan,
