@@ -59,6 +59,7 @@ final class SqlLogicTest {
             "rewrite_semantics",
             "calendar_limits",
             "object_names",
+            "repeated_subplans",
             "unreached_errors",
             "subquery_edge_cases")
         .flatMap(

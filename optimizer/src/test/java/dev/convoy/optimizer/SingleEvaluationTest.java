@@ -61,6 +61,17 @@ class SingleEvaluationTest {
     assertThat(countScans(sql)).isEqualTo(countScans(view));
   }
 
+  @Test
+  void restrictsRepeatedAggregateToOuterKeys() {
+    String sql =
+        "SELECT (SELECT max(x) FROM %1$s c WHERE c.lane_id = l.lane_id), (SELECT min(x) FROM %1$s c WHERE c.lane_id = l.lane_id) FROM lanes l WHERE origin = 'Oslo'"
+            .formatted(CARRIERS.formatted("avg(customer_id::float8)"));
+    assertThat(TestPlanner.listNodes(TestPlanner.createForCluster().planQuery(sql)))
+        .filteredOn(Scan.class::isInstance)
+        .map(node -> ((Scan) node).table().name())
+        .containsExactlyInAnyOrder("shipments", "lanes", "lanes");
+  }
+
   private static long countScans(String sql) {
     return TestPlanner.listNodes(TestPlanner.createForCluster().planQuery(sql)).stream()
         .filter(Scan.class::isInstance)

@@ -40,6 +40,7 @@ public final class LogicalRewriter {
       plan = ColumnPruning.pruneColumns(late, required, context);
     }
     plan = applyRule(plan, new SpoolRestriction(context)::rewrite, required, context);
+    plan = applyRule(plan, new SpoolKeyRestriction(context)::rewrite, required, context);
     plan = applyRule(plan, new ZeroCounts(plan, required, context)::rewrite, required, context);
     PlanNode spooled = AggregateSpooling.rewrite(plan, context);
     if (!Plans.isSameNode(spooled, plan)) {

@@ -118,6 +118,7 @@ final class RepeatedAggregates {
     if (stored == null) {
       stored = StoredPlan.create(Plans.mapInputs(node, this::replaceByReaders), context);
       storedPlans.put(canonical, stored);
+      context.repeatedSpoolIds.add(stored.reader().spoolId());
     }
     PlanNode reader =
         new SpoolScan(

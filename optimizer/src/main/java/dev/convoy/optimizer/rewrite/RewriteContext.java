@@ -12,7 +12,9 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The services that the rewrite passes of one query share. */
 final class RewriteContext {
@@ -21,6 +23,9 @@ final class RewriteContext {
   final ExpressionSimplifier simplifier;
   final PlanProperties properties = new PlanProperties();
   final RangeAnalysis ranges;
+
+  /** The spools that {@link RepeatedAggregates} has introduced. */
+  final Set<Integer> repeatedSpoolIds = new HashSet<>();
 
   RewriteContext(IdAllocator ids, EvaluationContext evaluation) {
     this.ids = ids;
