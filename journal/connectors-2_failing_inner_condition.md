@@ -8,5 +8,5 @@ Found by an independent tester (a model). With `p.cost > 2 * p.weight`, the 30-d
 
 **Test.** `DocumentedBoundsTest` and `unreached_errors.slt`. **Cost.** One more aggregate, and the condition runs up to three times per row.
 
-**What remains.** `LIMIT` and `EXISTS` have no aggregate that could carry the error (`known-issues/connectors-2_limit_beside_inner_condition.slt`). Speculating that the condition
-does not fail would break large results in which the key protects it. A condition on a text column stays a residual too: a cast may fail for most rows, and each caught error costs an exception.
+**What remains.** A condition on a text column stays a residual (`known-issues/connectors-2_inner_condition_on_text.slt`). Deferring it was tried, and gave the range join; but a
+cast that the key protects may fail for most rows of the table, and each caught error costs an exception. `EXISTS` and `LIMIT 1` gain where they are rewritten as aggregates.
