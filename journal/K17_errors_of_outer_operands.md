@@ -19,4 +19,7 @@ error was lost. The operand is now a column that depends on the check.
 **Rows that the test cannot copy.** These are volatile rows, and those of a recursion, of a stored `WITH` query of the same subquery, or of two further levels of subqueries. There the strict
 plan does make the comparison a residual, and may compare all pairs (`unreached_errors.slt`).
 
-**What remains.** An error after the first row; see [K16](K16_errors_of_stored_queries.md).
+**bounds-3.** The first version also hid the only equality. An independent tester (a model) showed that an unrelated error then made the strict plan compare all pairs of both tables, where 1ab9eb4e took
+0.1 s. That equality now stays a key (`StrictPlanKeyTest`).
+
+**What remains.** The operand of such a key (`known-issues/K17_only_key_above_stored_query.slt`), and an error after the first row; see [K16](K16_errors_of_stored_queries.md).

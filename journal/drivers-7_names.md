@@ -10,6 +10,10 @@ Cutting only new names was considered too. A backup of such a release would then
 **`regclass`.** A name that is cast to it is a `bigint`, and printed its OID behind a subquery, a view, a grouping, `DISTINCT` or `UNION`. The type of that `bigint` now carries a mark (`ObjectNames`), by
 which a result column and a conversion to text print the name (`object_names.slt`). So does the result of `to_regclass`. A program that read the number casts to `oid`, as in PostgreSQL.
 
+Another tester found (bounds-5) that `min`, `max` and `nullif` kept the mark, and that a text column received the OID. The former return the OID again, and the latter raises `0A000`.
+
+**Open: `RETURNING to_regclass(...)`** prints the OID.
+
 **Open: arrays and tables.** Both drop the mark, and show the OID; and an integer that is cast to `regclass` is the text of its name. Refusing such arrays would break `oid = ANY (ARRAY['t'::regclass])`.
 A full fix needs OID types in the catalog and the protocol.
 

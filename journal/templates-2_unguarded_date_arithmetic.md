@@ -10,6 +10,8 @@ after 294000. A filter also failed on the earlier version of an updated row, and
 **Fix.** Evaluators and scans ask `ExpressionFailures.needsGuard`, which includes them. The optimizer still moves them: as failing expressions they would allow no range join or
 pruning on `d - 30`. If one fails, the strict plan marks them all with `may_fail`.
 
+The first version missed the `FILTER` of a window aggregate and of an aggregate's sort key (bounds-2, found by another such tester).
+
 **Test.** `calendar_limits.slt`. `GoldenPlanTest` shows unchanged plans.
 
 **Cost.** A `CASE` with such a branch gathers its rows. A scan evaluates such a conjunct last and not on key summaries, unless it became a range of its column. A real overflow

@@ -224,7 +224,7 @@ final class Grouping {
     return arguments.stream()
         .map(
             argument ->
-                ExpressionFailures.canFail(argument)
+                ExpressionFailures.needsGuard(argument)
                         || context.deferredValues.containsDeferredValue(argument)
                     ? PlanBuilder.createGuarded(filter, argument)
                     : argument)

@@ -14,6 +14,7 @@ import java.util.List;
  */
 final class ObjectNames {
   private static final List<String> TYPE_NAMES = List.of("regclass", "regtype", "regnamespace");
+  private static final List<String> OID_FUNCTION_NAMES = List.of("min", "max", "nullif");
   private static final int FIRST_PRECISION = SqlType.CATALOG_OID.precision() - 1;
 
   private ObjectNames() {}
@@ -26,16 +27,25 @@ final class ObjectNames {
         : value;
   }
 
-  /** Marks the result of a function such as {@code to_regclass}. */
+  /**
+   * Marks the result of a function such as {@code to_regclass}, and unmarks those that return an
+   * oid.
+   */
   static Expression markLookup(Expression value, String functionName) {
+    if (OID_FUNCTION_NAMES.contains(functionName) && isMarkedOid(value.type())) {
+      return new Cast(value, SqlType.BIGINT, false);
+    }
     return functionName.startsWith("to_")
         ? markOid(value, functionName.substring("to_".length()))
         : value;
   }
 
+  static boolean isMarkedOid(SqlType type) {
+    return type.kind() == TypeKind.BIGINT && type.precision() <= FIRST_PRECISION;
+  }
+
   static boolean isMarked(SqlType type) {
-    return (type.kind() == TypeKind.BIGINT && type.precision() <= FIRST_PRECISION)
-        || type.equals(SqlType.CATALOG_VECTOR);
+    return isMarkedOid(type) || type.equals(SqlType.CATALOG_VECTOR);
   }
 
   /** Returns the name of {@code value} if it is a marked OID, else {@code value}. */

@@ -78,7 +78,7 @@ final class OuterOperandErrors {
 
   /**
    * Makes a residual of each comparison of {@code node} that still has a suspect outer operand
-   * after {@link #deferErrors}. It may then be evaluated on all pairs of rows.
+   * after {@link #deferErrors}. An equality stays if it may be the only key.
    */
   static PlanNode hideComparisons(
       PlanNode node, Predicate<Expression> isSuspect, RewriteContext context) {
@@ -93,12 +93,27 @@ final class OuterOperandErrors {
                 predicate,
                 part ->
                     part instanceof Comparison
+                            && (!isEquality(part) || hasSafeKey(predicate, outerColumns))
                             && part.getOperands().stream()
                                 .anyMatch(
                                     operand ->
                                         readsOnly(operand, outerColumns) && isSuspect.test(operand))
                         ? StrictPlans.createOpaque(part)
                         : part));
+  }
+
+  private static boolean isEquality(Expression expression) {
+    return expression instanceof Comparison comparison
+        && Predicates.isEquality(comparison.operator());
+  }
+
+  private static boolean hasSafeKey(Expression predicate, Set<Column> outerColumns) {
+    return listPureConjuncts(predicate).stream()
+        .anyMatch(
+            conjunct ->
+                isEquality(conjunct)
+                    && Predicates.readsAny(conjunct, outerColumns)
+                    && !readsOnly(conjunct, outerColumns));
   }
 
   private static boolean readsOnly(Expression operand, Set<Column> outerColumns) {
