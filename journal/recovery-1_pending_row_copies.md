@@ -20,4 +20,4 @@ every replica, and a replay must not change it.
 
 **Cost.** A delete of recent rows also walks the index of segments, but reads none. If a released build answered `Blocked` because of a
 pending segment, a replay of that entry accepts it. The opposite choice would drop the deletes that it had acknowledged.
-[replay-1](replay-1_rejected_write_accepted.md) deals with the writes that such a delete then blocks.
+[A later fix](replayed_rejections.md) deals with the writes that such a delete then blocks.

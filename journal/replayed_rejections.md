@@ -1,4 +1,4 @@
-# replay-1: a replay accepted a rejected write, which then blocked a committed one
+# A replay accepted a rejected write, which then blocked a committed one
 
 Found by a model that followed up three leads of independent testers (models). It was shown with the logs of unit tests, not with processes.
 
