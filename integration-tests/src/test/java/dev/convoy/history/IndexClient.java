@@ -16,8 +16,7 @@ record IndexClient(WorkloadClient client, History history) {
     if (!client.ensureConnected()) {
       return false;
     }
-    if (client.executeAll("CREATE INDEX", index.formatCreate())
-        && !client.hasNotice("its build continues in the background")) {
+    if (client.executeAll("CREATE INDEX", index.formatCreate())) {
       return true;
     }
     long startTime = System.nanoTime();

@@ -16,11 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
@@ -44,7 +42,6 @@ final class WorkloadClient implements AutoCloseable {
   private final History history;
   private final SplittableRandom random;
   private @Nullable Connection connection;
-  private @Nullable SQLWarning lastWarnings;
 
   /** Whether the running write has sent the statement that commits it. */
   private boolean isCommitSent;
@@ -95,14 +92,7 @@ final class WorkloadClient implements AutoCloseable {
   private void executeStatement(String sql) throws SQLException {
     try (Statement statement = requireNonNull(connection).createStatement()) {
       statement.execute(sql);
-      lastWarnings = statement.getWarnings();
     }
-  }
-
-  /** Returns whether the last successful statement without rows had a notice with {@code text}. */
-  boolean hasNotice(String text) {
-    return Stream.iterate(lastWarnings, Objects::nonNull, SQLWarning::getNextWarning)
-        .anyMatch(warning -> String.valueOf(warning.getMessage()).contains(text));
   }
 
   private History.Span createSpan(long startTime) {
