@@ -199,6 +199,7 @@ final class JoinPushdown {
       // The guard only prevents errors: no row that it excludes reads the subquery's result.
       if (!guard.equals(Constant.TRUE)
           && kind != JoinKind.SINGLE
+          && !(context.keepsItemGuards && GuardedItems.guardsFailingItem(original, context))
           && !properties.canFail(original.right())
           && condition.stream().allMatch(Predicates::isPure)
           && (mark == null || Predicates.isPure(mark.test()))) {

@@ -1,24 +1,16 @@
 package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
-import dev.convoy.plan.expression.And;
-import dev.convoy.plan.expression.Case;
-import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.Nullability;
-import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
-import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
-import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.property.PlanProperties;
@@ -28,7 +20,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -36,8 +27,8 @@ import java.util.function.UnaryOperator;
 /**
  * Evaluates a select-list item of a view or derived table that can fail only on the rows that the
  * enclosing query keeps, as PostgreSQL does by merging the two queries. The item moves above the
- * joins, filters and limits that do not read it, and into the CASE branches and FILTER clauses that
- * are its only readers.
+ * joins, filters and limits that do not read it. {@link GuardedItems} then moves it into its
+ * conditional readers.
  */
 final class LateEvaluation {
   /**
@@ -86,10 +77,6 @@ final class LateEvaluation {
               case Filter _, Limit _ -> moveAbove(node, JoinKind.SEMI);
               case Join join -> moveAbove(node, join.kind());
               case Apply apply when !keepsEachRowOnce(apply) -> moveAbove(node, apply.kind());
-              case Project project when project.input() instanceof Project lower ->
-                  moveIntoBranches(project, lower);
-              case Aggregate aggregate when aggregate.input() instanceof Project lower ->
-                  moveIntoFilters(aggregate, lower);
               default -> node;
             });
   }
@@ -103,7 +90,7 @@ final class LateEvaluation {
 
   /** {@code node} treats its inputs as a join of {@code kind} does. */
   private PlanNode moveAbove(PlanNode node, JoinKind kind) {
-    Set<Column> readColumns = getReadColumns(node);
+    Set<Column> readColumns = context.getReadColumns(node);
     boolean returnsPairs = kind == JoinKind.INNER || kind == JoinKind.LEFT || kind == JoinKind.FULL;
     List<Split> splits = new ArrayList<>();
     for (PlanNode input : node.getInputs()) {
@@ -127,14 +114,6 @@ final class LateEvaluation {
     return node instanceof Aggregate
         || ((node instanceof Project || node instanceof Filter)
             && isGrouped(node.getInputs().getFirst()));
-  }
-
-  private Set<Column> getReadColumns(PlanNode node) {
-    Set<Column> columns = NodeExpressions.getReadColumns(node);
-    if (node instanceof Apply apply) {
-      columns.addAll(properties.getFreeColumns(apply.right()));
-    }
-    return columns;
   }
 
   /**
@@ -193,7 +172,7 @@ final class LateEvaluation {
         apply.getOutputColumns().stream()
             .filter(column -> context.isAppendedBy(column, apply))
             .toList();
-    Set<Column> readColumns = getReadColumns(apply);
+    Set<Column> readColumns = context.getReadColumns(apply);
     boolean isPinned = !Collections.disjoint(outputs, required);
     Split input =
         splitSteps(
@@ -208,84 +187,5 @@ final class LateEvaluation {
     return isLate
         ? input.addStep(plan -> Plans.replaceFirstInput(apply, plan), outputs)
         : input.withRest(Plans.replaceFirstInput(apply, input.rest()));
-  }
-
-  /** Inlines the failing columns of {@code lower} that {@code upper} reads only conditionally. */
-  private static PlanNode moveIntoBranches(Project upper, Project lower) {
-    Map<Column, Expression> definitions = getFailingDefinitions(lower);
-    NodeExpressions.getExpressions(upper)
-        .forEach(expression -> removeUnconditionalReads(expression, definitions.keySet()));
-    if (definitions.isEmpty()) {
-      return upper;
-    }
-    PlanNode input = Plans.extendProject(lower, lower.input(), lower.input().getOutputColumns());
-    return NodeExpressions.mapExpressions(
-        Plans.replaceFirstInput(upper, input),
-        expression -> Expressions.substitute(expression, definitions));
-  }
-
-  private static void removeUnconditionalReads(Expression expression, Set<Column> columns) {
-    switch (expression) {
-      case Column column -> columns.remove(column);
-      case Case _, Coalesce _, And _, Or _ ->
-          removeUnconditionalReads(expression.getOperands().getFirst(), columns);
-      default ->
-          expression.getOperands().forEach(operand -> removeUnconditionalReads(operand, columns));
-    }
-  }
-
-  /**
-   * Guards the failing columns of {@code lower} where they are arguments of calls with a FILTER
-   * clause.
-   */
-  private PlanNode moveIntoFilters(Aggregate aggregate, Project lower) {
-    Map<Column, Expression> definitions = getFailingDefinitions(lower);
-    // The binder has guarded the arguments of its own block.
-    definitions
-        .values()
-        .removeIf(
-            definition ->
-                definition instanceof Case(List<Expression> operands)
-                    && operands.size() == 3
-                    && operands.getLast() instanceof Constant constant
-                    && constant.value() == null);
-    Projection input =
-        context.createProjection(
-            Plans.extendProject(lower, lower.input(), lower.input().getOutputColumns()));
-    List<AggregateCall> calls = new ArrayList<>();
-    for (AggregateCall call : aggregate.aggregates()) {
-      Column filter = call.filter();
-      List<Column> arguments = new ArrayList<>();
-      for (Column argument : call.arguments()) {
-        Expression definition = definitions.get(argument);
-        arguments.add(
-            filter == null || definition == null
-                ? argument
-                : input.addColumn(argument.name(), Predicates.createGuarded(filter, definition)));
-      }
-      calls.add(
-          new AggregateCall(
-              call.output(),
-              call.name(),
-              List.copyOf(arguments),
-              call.isDistinct(),
-              filter,
-              call.order()));
-    }
-    return calls.equals(aggregate.aggregates())
-        ? aggregate
-        : Plans.createAggregate(input.build(), aggregate.keys(), calls);
-  }
-
-  private static Map<Column, Expression> getFailingDefinitions(Project project) {
-    Map<Column, Expression> definitions = Plans.getDefinitions(project);
-    definitions
-        .values()
-        .removeIf(
-            definition ->
-                !ExpressionFailures.canFail(definition)
-                    || Expressions.isVolatile(definition)
-                    || !Expressions.isSmall(definition));
-    return definitions;
   }
 }

@@ -34,11 +34,7 @@ public final class LogicalRewriter {
             .toList();
     List<Column> required =
         boundPlan.getOutputColumns().stream().map(canonicalizer::getSource).toList();
-    plan = normalize(plan, required, context);
-    PlanNode late = new LateEvaluation(context).rewrite(plan);
-    if (!Plans.isSameNode(late, plan)) {
-      plan = ColumnPruning.pruneColumns(late, required, context);
-    }
+    plan = normalizeAndMoveItems(plan, required, context);
     plan = applyRule(plan, new SpoolRestriction(context)::rewrite, required, context);
     plan = applyRule(plan, new SpoolKeyRestriction(context)::rewrite, required, context);
     plan = applyRule(plan, new ZeroCounts(plan, required, context)::rewrite, required, context);
@@ -55,6 +51,23 @@ public final class LogicalRewriter {
     return plan.getOutputColumns().equals(boundPlan.getOutputColumns())
         ? plan
         : new Project(plan, results);
+  }
+
+  /** Normalizes {@code original}, and moves its failing select-list items to their readers. */
+  private static PlanNode normalizeAndMoveItems(
+      PlanNode original, List<Column> required, RewriteContext context) {
+    context.keepsItemGuards = true;
+    PlanNode plan = normalize(original, required, context);
+    context.keepsItemGuards = false;
+    PlanNode late =
+        GuardedItems.rewrite(new LateEvaluation(context).rewrite(plan), required, context);
+    if (!Plans.isSameNode(late, plan)) {
+      plan = ColumnPruning.pruneColumns(late, required, context);
+    }
+    // The second normalization removes the guards that only the items needed.
+    return Plans.containsMatch(plan, node -> GuardedItems.guardsFailingItem(node, context))
+        ? normalize(plan, required, context)
+        : plan;
   }
 
   /**

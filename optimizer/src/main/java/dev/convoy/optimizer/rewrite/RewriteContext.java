@@ -6,6 +6,8 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
@@ -26,6 +28,9 @@ final class RewriteContext {
 
   /** The spools that {@link RepeatedAggregates} has introduced. */
   final Set<Integer> repeatedSpoolIds = new HashSet<>();
+
+  /** Whether {@link GuardedItems} has yet to run, and needs the guards of subqueries. */
+  boolean keepsItemGuards;
 
   RewriteContext(IdAllocator ids, EvaluationContext evaluation) {
     this.ids = ids;
@@ -57,6 +62,15 @@ final class RewriteContext {
                 name, Arrays.stream(arguments).map(Column::type).toList(), List.of())
             .resultType();
     return new AggregateCall(ids.createColumn(name, type), name, List.of(arguments));
+  }
+
+  /** Returns the columns that {@code node} reads, including those that its subquery reads. */
+  Set<Column> getReadColumns(PlanNode node) {
+    Set<Column> columns = NodeExpressions.getReadColumns(node);
+    if (node instanceof Apply apply) {
+      columns.addAll(properties.getFreeColumns(apply.right()));
+    }
+    return columns;
   }
 
   /** Returns whether {@code expression} reads only output columns of {@code node}. */
