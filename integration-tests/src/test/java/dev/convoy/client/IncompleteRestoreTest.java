@@ -59,6 +59,43 @@ final class IncompleteRestoreTest {
   }
 
   @Test
+  void leavesOutEachIndexWhosePredicateOverflows() throws IOException, SQLException {
+    Files.writeString(
+        directory.resolve("manifest.properties"),
+        """
+        format=2
+        snapshot_version=9
+        part_count=1
+        part.0.name=incomplete
+        part.0.row_count=2
+        statement_count=4
+        statement.0=CREATE TABLE "incomplete" ("id" integer, "due" date, "paid" date) WITH (shard_key = 'id')
+        statement.0.kind=table
+        statement.0.table=incomplete
+        statement.1=CREATE INDEX "incomplete_day" ON public."incomplete" USING btree ("id") WHERE due - 1 < paid
+        statement.1.kind=index
+        statement.1.table=incomplete
+        statement.2=CREATE INDEX "incomplete_Hour" ON public."incomplete" USING btree ("id") WHERE due - interval '1 hour' < paid
+        statement.2.kind=index
+        statement.2.table=incomplete
+        statement.3=CREATE INDEX "incomplete_valid" ON public."incomplete" USING btree ("id") WHERE due + 1 < paid
+        statement.3.kind=index
+        statement.3.table=incomplete
+        """);
+    writePart("1\t4714-11-24 BC\t2026-01-01\n2\t2026-01-01\t2026-01-01\n");
+    CommandResult result = runCommand(cluster, "restore", "--directory", directory);
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(result.output())
+        .contains("left out: the index incomplete_day", "left out: the index incomplete_Hour");
+    try (SqlClient client = cluster.connectAs(1, "convoy")) {
+      assertThat(client.queryRows("SELECT id FROM incomplete")).containsExactlyInAnyOrder("1", "2");
+      assertThat(
+              client.queryRows("SELECT indexname FROM pg_indexes WHERE tablename = 'incomplete'"))
+          .containsExactly("incomplete_valid");
+    }
+  }
+
+  @Test
   void reportsTheOmissionsOfAnInterruptedRestore() throws IOException, SQLException {
     writeManifest("'2026-01-05 10'::timestamp");
     writePart("1\ta\n");

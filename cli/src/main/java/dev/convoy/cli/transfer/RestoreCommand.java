@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -31,6 +33,10 @@ import picocli.CommandLine.Option;
 public final class RestoreCommand implements Callable<Integer> {
   /** The exit status if all rows are restored, but not all definitions. */
   private static final int INCOMPLETE_EXIT_STATUS = 3;
+
+  private static final Pattern PREDICATE_OVERFLOW =
+      Pattern.compile(
+          "(?:date|timestamp) out of range[^\"\\n]* in the predicate of index \"(.*)\"");
 
   private static final int BUFFER_BYTES = 1 << 16;
   private static final byte[] REPLACEMENT_CHARACTER = "\uFFFD".getBytes(UTF_8);
@@ -93,10 +99,8 @@ public final class RestoreCommand implements Callable<Integer> {
         progressTable.createTable(client);
       }
       definitions.createObjects(client, progressTable);
-      Set<String> loadedLabels = progressTable.readLoadedLabels(client);
-      loads.removeIf(load -> loadedLabels.contains(load.label()));
     }
-    new ParallelLoader(connector, Math.max(1, jobCount)).runLoads(loads);
+    loadRemainingParts(connector, loads, progressTable);
     List<String> omissions;
     try (Client client = connector.openClient(0)) {
       omissions = progressTable.readOmissions(client);
@@ -113,6 +117,39 @@ public final class RestoreCommand implements Callable<Integer> {
         "All rows of the backup of version %d are restored. Definitions left out, as listed above: %d.%n",
         manifest.snapshotVersion(), omissions.size());
     return INCOMPLETE_EXIT_STATUS;
+  }
+
+  /**
+   * Leaves out each index whose predicate overflows for a restored row. Earlier releases did not
+   * check the range of date arithmetic, and stored such rows.
+   */
+  private void loadRemainingParts(
+      ParallelLoader.Connector connector,
+      List<ParallelLoader.Load> loads,
+      RestoreProgress progressTable)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    while (true) {
+      Set<String> loadedLabels;
+      try (Client client = connector.openClient(0)) {
+        loadedLabels = progressTable.readLoadedLabels(client);
+      }
+      try {
+        new ParallelLoader(connector, Math.max(1, jobCount))
+            .runLoads(loads.stream().filter(load -> !loadedLabels.contains(load.label())).toList());
+        return;
+      } catch (IOException failure) {
+        Matcher overflow = PREDICATE_OVERFLOW.matcher(String.valueOf(failure.getMessage()));
+        if (!overflow.find()) {
+          throw failure;
+        }
+        try (Client client = connector.openClient(0)) {
+          client.execute("BEGIN; DROP INDEX " + SchemaFormatter.qualifyName(overflow.group(1)));
+          progressTable.recordOmission(
+              client, "the index %s (%s)".formatted(overflow.group(1), overflow.group()));
+          client.execute("COMMIT");
+        }
+      }
+    }
   }
 
   private BackupManifest loadManifest() throws IOException {

@@ -22,8 +22,12 @@ record RestoreProgress(String tableName) {
   void recordDefinitions(Client client, int nextIndex, List<String> omissions) throws SQLException {
     insertValue(client, "next_definition", Integer.toString(nextIndex));
     for (String omission : omissions) {
-      insertValue(client, "omission", omission);
+      recordOmission(client, omission);
     }
+  }
+
+  void recordOmission(Client client, String omission) throws SQLException {
+    insertValue(client, "omission", omission);
   }
 
   void recordPart(Client client, String label) throws SQLException {

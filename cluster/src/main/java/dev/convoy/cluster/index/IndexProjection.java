@@ -11,7 +11,9 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import java.util.List;
@@ -63,13 +65,32 @@ public record IndexProjection(TableDescriptor table, IndexDescriptor index) {
     for (int offset = 0; offset < rows.getRowCount(); offset += matches.length) {
       slice.clear();
       slice.appendRange(input, offset, Math.min(matches.length, rows.getRowCount() - offset));
-      int count = filter.selectRows(slice.toBatch(), matches);
+      int count = selectRows(filter, slice.toBatch(), matches);
       for (int i = 0; i < count; i++) {
         matches[i] += offset;
       }
       selected.appendSelected(projected, matches, 0, count);
     }
     return selected.toBatch();
+  }
+
+  /**
+   * Earlier releases stored rows for which the date arithmetic of a predicate overflows. The error
+   * names the index, so that its owner or {@code convoy restore} can drop it.
+   */
+  private int selectRows(CompiledFilter filter, Batch rows, int[] matches) {
+    try {
+      return filter.selectRows(rows, matches);
+    } catch (SqlException failure) {
+      if (!Timestamps.isRangeError(failure)) {
+        throw failure;
+      }
+      throw new SqlException(
+          failure.getState(),
+          "%s in the predicate of index \"%s\""
+              .formatted(failure.getMessage(), index.storage().name()),
+          failure);
+    }
   }
 
   private List<Column> listColumns() {
