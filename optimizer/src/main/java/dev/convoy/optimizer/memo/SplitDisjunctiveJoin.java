@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.cost.JoinEstimator;
+import dev.convoy.plan.evaluation.DisjunctiveKeys;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Coalesce;
@@ -23,7 +24,7 @@ import java.util.List;
  *
  * Applies to an inner join if each operand of the disjunction has an equality, which becomes a key.
  * Requires that the disjunction cannot fail, because b is now evaluated on pairs for which a is
- * true.
+ * true, or that its errors are speculated ({@link DisjunctiveKeys}).
  */
 final class SplitDisjunctiveJoin implements ExplorationRule {
   private static final int MAX_OPERAND_COUNT = 8;
@@ -37,7 +38,8 @@ final class SplitDisjunctiveJoin implements ExplorationRule {
     for (Expression conjunct : pairwise.getConjuncts()) {
       if (conjunct instanceof Or or
           && or.operands().size() <= MAX_OPERAND_COUNT
-          && !ExpressionFailures.canRaise(or)
+          && (!ExpressionFailures.canRaise(or)
+              || DisjunctiveKeys.canSplitSpeculatively(or, isOnlyConjunct(or, pairwise)))
           && or.operands().stream().allMatch(operand -> hasKey(operand, pairwise))) {
         return pairwise.join().kind() == JoinKind.INNER
             ? List.of(createUnion(pairwise, or, memo))
@@ -45,6 +47,16 @@ final class SplitDisjunctiveJoin implements ExplorationRule {
       }
     }
     return List.of();
+  }
+
+  /** Disregards the conjuncts "a IS NOT TRUE" that earlier applications of this rule have added. */
+  private static boolean isOnlyConjunct(Or disjunction, PairwiseJoin pairwise) {
+    return pairwise.getConjuncts().stream()
+        .allMatch(
+            conjunct ->
+                conjunct.equals(disjunction)
+                    || (conjunct instanceof Not(Coalesce(List<Expression> operands))
+                        && hasKey(operands.getFirst(), pairwise)));
   }
 
   private static boolean hasKey(Expression operand, PairwiseJoin pairwise) {

@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.evaluation.DisjunctiveKeys;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -53,12 +54,13 @@ import org.jspecify.annotations.Nullable;
 final class CorrelationSplitting {
   private static final int MAX_TERM_COUNT = 8;
 
-  private record Term(boolean isNegative, List<Expression> conjuncts) {
+  /** {@code isFromOneConjunct} is true if the unsplit correlation has only one conjunct. */
+  private record Term(boolean isNegative, List<Expression> conjuncts, boolean isFromOneConjunct) {
     Term replace(List<? extends Expression> removed, boolean negates, Expression... added) {
       List<Expression> remaining = new ArrayList<>(conjuncts);
       remaining.removeAll(removed);
       Arrays.stream(added).map(Expressions::getConjuncts).forEach(remaining::addAll);
-      return new Term(isNegative != negates, remaining);
+      return new Term(isNegative != negates, remaining, isFromOneConjunct);
     }
   }
 
@@ -168,7 +170,7 @@ final class CorrelationSplitting {
     }
     List<Term> terms = new ArrayList<>();
     if (!expand(
-            new Term(false, lifted.conjuncts()),
+            new Term(false, lifted.conjuncts(), lifted.conjuncts().size() == 1),
             context.properties.getOutputColumns(lifted.plan()),
             isInvertible,
             terms)
@@ -265,7 +267,8 @@ final class CorrelationSplitting {
   private boolean expand(
       Term term, Set<Column> innerColumns, boolean isInvertible, List<Term> terms) {
     Correlation correlation = Correlation.classify(term.conjuncts(), innerColumns);
-    Term oriented = new Term(term.isNegative(), correlation.getConjuncts());
+    Term oriented =
+        new Term(term.isNegative(), correlation.getConjuncts(), term.isFromOneConjunct());
     List<Term> parts = splitOnce(oriented, correlation, isInvertible);
     if (parts.isEmpty()) {
       terms.add(oriented);
@@ -283,7 +286,10 @@ final class CorrelationSplitting {
 
   private static List<Term> splitOnce(Term term, Correlation correlation, boolean isInvertible) {
     for (Expression conjunct : correlation.residual()) {
-      if (conjunct instanceof Or(List<Expression> operands) && Predicates.isPure(conjunct)) {
+      if (conjunct instanceof Or or
+          && (Predicates.isPure(or)
+              || DisjunctiveKeys.canSplitSpeculatively(or, term.isFromOneConjunct()))) {
+        List<Expression> operands = or.operands();
         Expression first = operands.getFirst();
         Expression rest =
             operands.size() == 2
