@@ -45,13 +45,16 @@ class DisjunctiveKeysTest {
   }
 
   /**
-   * Returns whether the plan of {@code sql} has a join condition without keys, or a conjunct that is an OR.
+   * Returns whether the plan of {@code sql} has a join condition without keys, or a conjunct that
+   * is an OR.
    */
   static boolean comparesPairs(String sql) {
     return TestPlanner.listNodes(TestPlanner.createForCluster().planQuery(sql)).stream()
         .anyMatch(
             node ->
-                (node instanceof HashJoin join && join.keys().isEmpty() && !join.residual().equals(Constant.TRUE))
+                (node instanceof HashJoin join
+                        && join.keys().isEmpty()
+                        && !join.residual().equals(Constant.TRUE))
                     || NodeExpressions.getExpressions(node).stream()
                         .flatMap(expression -> Expressions.getConjuncts(expression).stream())
                         .anyMatch(Or.class::isInstance));

@@ -63,6 +63,12 @@ final class LateEvaluation {
   private final RewriteContext context;
   private final PlanProperties properties;
 
+  /**
+   * The items with time arithmetic that only projections read. They move like failing ones, since
+   * no strict plan can confirm an error after the first row, and they are no keys or ranges.
+   */
+  private final Set<Column> returnedTimeItems = new HashSet<>();
+
   LateEvaluation(RewriteContext context) {
     this.context = context;
     this.properties = context.properties;
@@ -70,6 +76,7 @@ final class LateEvaluation {
 
   /** Returns {@code plan} itself if nothing moves. */
   PlanNode rewrite(PlanNode plan) {
+    collectReturnedTimeItems(plan, new HashSet<>());
     return Plans.rewriteBottomUp(
         plan,
         node ->
@@ -79,6 +86,23 @@ final class LateEvaluation {
               case Apply apply when !keepsEachRowOnce(apply) -> moveAbove(node, apply.kind());
               default -> node;
             });
+  }
+
+  /** {@code operands} accumulates the columns on which nodes other than projections depend. */
+  private void collectReturnedTimeItems(PlanNode node, Set<Column> operands) {
+    if (node instanceof Project project) {
+      for (Assignment item : project.assignments()) {
+        if (operands.contains(item.column())) {
+          Expressions.collectColumns(item.expression(), operands);
+        } else if (Expressions.containsMatch(
+            item.expression(), ExpressionFailures::canExceedTimeRange)) {
+          returnedTimeItems.add(item.column());
+        }
+      }
+    } else {
+      operands.addAll(context.getReadColumns(node));
+    }
+    node.getInputs().forEach(input -> collectReturnedTimeItems(input, operands));
   }
 
   private boolean keepsEachRowOnce(Apply apply) {
@@ -121,7 +145,7 @@ final class LateEvaluation {
    * depend on. If {@code isNullExtended}, they must be NULL for a row of NULLs.
    */
   private Split splitSteps(PlanNode node, Set<Column> required, boolean isNullExtended) {
-    if (!properties.canFail(node) || properties.isVolatile(node)) {
+    if ((!properties.canFail(node) && returnedTimeItems.isEmpty()) || properties.isVolatile(node)) {
       return new Split(node);
     }
     Split split =
@@ -156,6 +180,7 @@ final class LateEvaluation {
       boolean isLate =
           !isPinned.test(item)
               && (ExpressionFailures.canFail(item.expression())
+                  || returnedTimeItems.contains(item.column())
                   || Predicates.readsAny(item.expression(), input.columns()));
       (isLate ? late : early).add(item);
     }
