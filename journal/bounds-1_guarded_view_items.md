@@ -8,8 +8,9 @@ So did `rate` in a guarded subquery, and under the `FILTER` of a window aggregat
 **Cause.** The item moved only into the projection or aggregate directly above it. Any item of the form `CASE ... ELSE NULL` also counted as guarded already.
 
 **Fix.** `GuardedItems` follows an item through all nodes that pass it on, and moves it if every reader is conditional. An argument counts as guarded only by its own filter.
+Predicate pushdown used to remove the guard of a subquery that cannot fail itself; it now keeps it until the item has moved.
 
-**Test.** `conditional_evaluation.slt`. The tester's generator of nested derived tables gave PostgreSQL's answer for 5,873 of 5,873 queries.
+**Test.** `conditional_evaluation.slt`. The tester's generator of nested derived tables gave PostgreSQL's answer for 2,592 of 2,592 queries.
 
 **Cost.** The item is computed once per reader, and its operands pass through windows and joins instead of its value. The freight plans are unchanged.
 As before, a volatile item, or one of more than 200 nodes, stays where it is.
