@@ -23,5 +23,5 @@ Marking the table at the first failed check was rejected: one failed insert woul
 only the last 256 such transactions, and not in checkpoints.
 
 **A corrupt header** of a checkpointed segment kept a replica without peers from starting, and so all tables of its shard. The loader now keeps such a file without opening it, and only its table answers XX001.
-Later checkpoints link the file and store its marks, so the table serves again once the file is repaired, unless a replayed delete has missed its rows. Marking the table as damaged was rejected: the next checkpoint
+Later checkpoints link the file and store its marks, so the table serves again once the file is repaired ([repairs-1](repairs-1_checkpoint_without_replayed_write.md) covers a replayed delete of its rows). Marking the table as damaged was rejected: the next checkpoint
 would drop the file for good. A missing file, and a corrupt manifest or log, still keep a single replica from starting.

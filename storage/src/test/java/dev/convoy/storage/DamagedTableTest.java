@@ -38,12 +38,14 @@ final class DamagedTableTest {
 
   @TempDir Path directory;
   private TestShard shard;
+  private Path lastCheckpoint;
 
   @BeforeEach
-  void createShard() {
+  void createShard() throws IOException {
     shard = new TestShard(directory.resolve("work"));
     shard.hasPeers = false;
     shard.write(TABLE, createEvenKeys(0, ROW_COUNT));
+    saveCheckpoint();
   }
 
   @AfterEach
@@ -72,10 +74,26 @@ final class DamagedTableTest {
     }
   }
 
-  private void reloadState() throws IOException {
+  /** Writes {@code lastCheckpoint} and truncates the log. */
+  private void saveCheckpoint() throws IOException {
     Path checkpoint = Files.createTempDirectory(directory, "checkpoint");
     shard.writeCheckpoint(checkpoint);
-    shard.store.restoreCheckpoint(checkpoint);
+    lastCheckpoint = checkpoint;
+    shard.log.clear();
+  }
+
+  private void replayLog() throws IOException {
+    shard.store.restoreCheckpoint(lastCheckpoint);
+    shard.log.forEach(shard.store::apply);
+  }
+
+  private void reloadState() throws IOException {
+    saveCheckpoint();
+    replayLog();
+  }
+
+  private void assertRefusesCheckpoint() {
+    assertThatThrownBy(this::saveCheckpoint).hasMessageContaining("only the log holds");
   }
 
   private static void assertCorrupt(CommandResult result) {
@@ -155,13 +173,22 @@ final class DamagedTableTest {
     corruptColumn(Segment.ROW_ID_ORDINAL);
     TransactionId transaction = shard.begin();
     assertCorrupt(shard.prepare(transaction, TABLE, List.of(), 1));
-    reloadState();
+    assertRefusesCheckpoint();
     assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT);
     shard.commit(transaction);
-    reloadState();
+    assertRefusesCheckpoint();
+    replayLog();
     assertRaisesCorruption(() -> shard.scan(SECOND_COLUMN));
     assertCorrupt(shard.prepare(shard.begin(), TABLE, NEW_ROW));
     shard.write(OTHER, NEW_ROW);
+    assertSameRows(shard.scan(requestAll(OTHER)), NEW_ROW);
+
+    // The second bit flip repairs the block.
+    Files.delete(Segment.getPath(directory, 0));
+    corruptColumn(Segment.ROW_ID_ORDINAL);
+    replayLog();
+    reloadState();
+    assertSameRows(shard.scan(requestAll(TABLE)), createEvenKeys(1, ROW_COUNT));
     assertSameRows(shard.scan(requestAll(OTHER)), NEW_ROW);
   }
 
@@ -192,10 +219,9 @@ final class DamagedTableTest {
 
   /** Flips a bit in the header of the first segment, which a second call repairs. */
   private void reloadWithFlippedHeaderBit() throws IOException {
-    Path checkpoint = Files.createTempDirectory(directory, "checkpoint");
-    shard.writeCheckpoint(checkpoint);
-    flipHeaderBit(checkpoint);
-    shard.store.restoreCheckpoint(checkpoint);
+    saveCheckpoint();
+    flipHeaderBit(lastCheckpoint);
+    replayLog();
   }
 
   @Test
@@ -218,15 +244,51 @@ final class DamagedTableTest {
   }
 
   @Test
-  void staysDamagedIfDeleteCommitsWhileHeaderIsCorrupt() throws IOException {
+  void recoversUpdateThatWasReplayedWhileHeaderWasCorrupt() throws IOException {
     reloadWithFlippedHeaderBit();
     TransactionId replayed = shard.begin();
-    assertCorrupt(shard.prepare(replayed, TABLE, List.of(), 1));
+    assertCorrupt(shard.prepare(replayed, TABLE, createEvenKeys(ROW_COUNT, ROW_COUNT + 1), 1));
+    assertRefusesCheckpoint();
     shard.commit(replayed);
+    shard.write(OTHER, NEW_ROW);
+    assertRefusesCheckpoint();
+    assertRaisesCorruption(() -> shard.scan(SECOND_COLUMN));
 
+    flipHeaderBit(lastCheckpoint);
+    replayLog();
+    reloadState();
+    assertSameRows(shard.scan(requestAll(TABLE)), createEvenKeys(1, ROW_COUNT + 1));
+    assertSameRows(shard.scan(requestAll(OTHER)), NEW_ROW);
+  }
+
+  @Test
+  void resumesCheckpointsAfterAbortOrDropOfTable() throws IOException {
     reloadWithFlippedHeaderBit();
-    assertThatThrownBy(() -> shard.scan(SECOND_COLUMN))
-        .hasMessageContaining("lacks a committed write");
+    TransactionId aborted = shard.begin();
+    assertCorrupt(shard.prepare(aborted, TABLE, List.of(), 1));
+    shard.abort(aborted);
+    reloadState();
+
+    TransactionId committed = shard.begin();
+    assertCorrupt(shard.prepare(committed, TABLE, List.of(), 1));
+    shard.commit(committed);
+    assertRefusesCheckpoint();
+    shard.apply(new ShardCommand.DropTable(TABLE.tableId(), shard.version));
+    shard.setHorizon(shard.version);
+    reloadState();
+    assertThat(shard.store.getTableIds()).isEmpty();
+  }
+
+  @Test
+  void storesDamageInCheckpointIfThereIsPeer() throws IOException {
+    shard.hasPeers = true;
+    TransactionId transaction = shard.begin();
+    shard.prepare(transaction, TABLE, createEvenKeys(0, 1));
+    shard.prepare(transaction, OTHER, NEW_ROW);
+    reloadState();
+    shard.commit(transaction);
+    reloadState();
+    assertRaisesCorruption(() -> shard.scan(SECOND_COLUMN));
   }
 
   @Test

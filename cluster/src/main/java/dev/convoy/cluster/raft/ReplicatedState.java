@@ -36,6 +36,11 @@ public interface ReplicatedState extends AutoCloseable {
 
   Capture capture();
 
+  /** Returns whether the log must be kept for a replay, so that a capture cannot be written. */
+  default boolean needsLogReplay() {
+    return false;
+  }
+
   /** Returns the size of the files that a capture would link. */
   default long getStoredBytes() {
     return 0;

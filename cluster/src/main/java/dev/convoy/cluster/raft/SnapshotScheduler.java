@@ -61,7 +61,8 @@ final class SnapshotScheduler {
         index != savedIndex
             && (isLogTooLong(logBytes - savedLogBytes, maxLogBytes) || hasGarbage());
     // Without a new entry, a save drops the log that JRaft keeps for lagging followers.
-    if (isUrgent || (isIdleIntervalOver() && node.getFirstIndex() <= index)) {
+    boolean isDue = isUrgent || (isIdleIntervalOver() && node.getFirstIndex() <= index);
+    if (isDue && !state.needsLogReplay()) {
       isSaving = true;
       executor.execute(
           () -> node.snapshot(status -> finishSave(status.isOk(), index, logBytes, deletedBytes)));

@@ -160,6 +160,11 @@ public final class ShardState implements ReplicatedState {
   }
 
   @Override
+  public boolean needsLogReplay() {
+    return store.needsLogReplay();
+  }
+
+  @Override
   public long getStoredBytes() {
     return store.getStoredBytes();
   }

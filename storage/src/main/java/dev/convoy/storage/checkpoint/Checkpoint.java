@@ -41,6 +41,7 @@ public final class Checkpoint implements AutoCloseable {
   private final IdentityHashMap<WriteStamp, Long> pendingReferences = new IdentityHashMap<>();
   private final List<TableCapture> tables;
   private final SegmentFiles.Pin pin;
+  private final boolean needsLogReplay;
 
   /** A file of a checkpoint. Files with equal names and checksums are identical, on any replica. */
   public record File(String name, String checksum) {}
@@ -80,6 +81,7 @@ public final class Checkpoint implements AutoCloseable {
                         table.getRecentRows(),
                         table.getRecentRows().copyDeleteStamps()))
             .toList();
+    needsLogReplay = state.needsLogReplay();
     pin = state.files.pin();
   }
 
@@ -126,6 +128,9 @@ public final class Checkpoint implements AutoCloseable {
 
   /** Writes and syncs the files into the existing {@code directory}. Segments are hard links. */
   public List<File> writeTo(Path directory) throws IOException {
+    if (needsLogReplay) {
+      throw new IOException("the checkpoint lacks a write that only the log holds");
+    }
     List<File> files = new ArrayList<>();
     ManifestFiles manifest = new ManifestFiles(directory);
     for (ManifestEntry entry : leadingEntries) {

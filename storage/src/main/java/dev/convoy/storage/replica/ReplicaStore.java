@@ -478,6 +478,13 @@ public final class ReplicaStore implements AutoCloseable {
     }
   }
 
+  /** See {@link ReplicaState#needsLogReplay}. */
+  public boolean needsLogReplay() {
+    synchronized (commandLock) {
+      return state.needsLogReplay();
+    }
+  }
+
   /** Captures the state after the last applied command. */
   public Checkpoint createCheckpoint() {
     synchronized (commandLock) {

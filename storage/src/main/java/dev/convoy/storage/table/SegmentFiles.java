@@ -54,7 +54,11 @@ public final class SegmentFiles {
 
   /** Returns whether {@code failure} reports a corrupt file that no other replica can replace. */
   public boolean isPermanentCorruption(SqlException failure) {
-    return failure.getState() == SqlState.DATA_CORRUPTED && !hasPeers.getAsBoolean();
+    return failure.getState() == SqlState.DATA_CORRUPTED && !hasPeers();
+  }
+
+  public boolean hasPeers() {
+    return hasPeers.getAsBoolean();
   }
 
   /** Keeps the segments that were not retired at its creation readable. */

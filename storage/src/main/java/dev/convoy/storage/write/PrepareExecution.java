@@ -63,6 +63,7 @@ final class PrepareExecution {
           prepare.transaction() + " ended before write " + prepare.writeNumber());
     }
     CommandResult result = storeWrite(payload);
+    transaction.hasCorruptionFailure |= corruption != null && !state.files.hasPeers();
     boolean isStored = result instanceof CommandResult.Accepted;
     if (isStored && corruption == null) {
       transaction.rejectedWrites.remove(prepare.writeNumber());

@@ -61,6 +61,9 @@ public final class ReplicaState {
   private final SequencedMap<TransactionId, TransactionState> rejectedTransactions =
       new LinkedHashMap<>();
 
+  /** The damaged tables whose missing writes are only in this replica's log. */
+  private final Set<Long> tableIdsAwaitingReplay = new HashSet<>();
+
   public volatile long resolvedVersion;
   public volatile long horizon;
   public long nextSegmentId;
@@ -228,11 +231,25 @@ public final class ReplicaState {
     }
   }
 
-  private static void reportDamage(StoredTable table, Outcome commit) {
+  /**
+   * Returns whether the log has the only copy of a write that has committed or may commit. A
+   * checkpoint would truncate it, whereas a replay applies it once the corrupt file is repaired.
+   */
+  public boolean needsLogReplay() {
+    return !tableIdsAwaitingReplay.isEmpty()
+        || transactions.values().stream()
+            .filter(transaction -> transaction.hasCorruptionFailure && transaction.isPending())
+            .anyMatch(transaction -> transaction.streamIncompleteTableIds().findAny().isPresent());
+  }
+
+  private void reportDamage(StoredTable table, Outcome commit) {
     if (!table.isDamaged()) {
       table.markDamaged();
+      if (!files.hasPeers()) {
+        tableIdsAwaitingReplay.add(table.getDescriptor().tableId());
+      }
       LOGGER.error(
-          "This replica lacks a write of version {} to table {}, and serves it no longer. Start the node with an empty data directory or, with --replicas 1, drop the table",
+          "This replica lacks a write of version {} to table {}, and serves it no longer. Start the node with an empty data directory. With --replicas 1, instead repair the corrupt file and restart, or drop the table: until then the log of this shard is not truncated",
           commit.version(),
           table.getDescriptor().name());
     }
@@ -286,6 +303,7 @@ public final class ReplicaState {
 
   private void removeTable(long tableId) {
     compactionJobs.removeIf(job -> job.command().tableId() == tableId);
+    tableIdsAwaitingReplay.remove(tableId);
     StoredTable table = tables.remove(tableId);
     if (table != null) {
       table.removeAllSegments();

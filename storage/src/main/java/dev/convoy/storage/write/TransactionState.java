@@ -61,6 +61,9 @@ public final class TransactionState {
   /** Whether it has deleted a row with a pending copy, which released builds often blocked. */
   boolean hasDeletedCopiedRow;
 
+  /** Whether a prepare failed on a corrupt file that no peer can replace. Not in checkpoints. */
+  boolean hasCorruptionFailure;
+
   /** The commit version, or {@link WriteStamp#PENDING}. */
   public volatile long version = WriteStamp.PENDING;
 
