@@ -232,6 +232,7 @@ class BackupFidelityTest {
         statement.2.table=
         """);
     CommandResult result = runCommand(cluster, "restore", "--directory", directory);
+    assertThat(result.exitStatus()).isEqualTo(3);
     assertThat(result.output()).contains("left out: the role public", "as listed above: 1.");
     assertThat(client.queryValue("INSERT INTO public.pg_class DEFAULT VALUES RETURNING *"))
         .isEqualTo("), \"b\" DEFAULT |t");

@@ -15,4 +15,14 @@ final class KnownDirectoryIssueTest {
         .as("it is refused: remove its known issue from README.md")
         .doesNotThrowAnyException();
   }
+
+  /** repairs-6. Node 3 has registered the address z, and restarts with its old topology. */
+  @Test
+  void refusesItsOwnFirstReleaseDirectoryAfterAllAddressesHaveChanged() {
+    Witness restarted = createWitness("a", "b", "c");
+    assertThatCode(
+            () -> createWitness("x", "y", "z").acceptGreeting(3, restarted.createGreeting(1)))
+        .as("it is admitted: remove its known issue from README.md")
+        .hasMessageContaining("different clusters");
+  }
 }
