@@ -7,7 +7,7 @@ Bug network-2, found by an independent tester (a model).
 **Cause.** `TRUNCATE` and a rewriting `ALTER TABLE` create the table and its indexes again with new ids. The session waited for the old id.
 
 **Fix.** After any failure of the wait, `IndexBuildWaiter` looks for a ready index with the same name and predicate on a table with another
-id, and then succeeds. A replacement is ready from its creation. The table's name is not compared, because the same transaction may rename it.
+id, and then succeeds. [repairs-3](repairs-3_late_index_beside_truncate.md) covers a replacement that is not ready. The table's name is not compared, because the same transaction may rename it.
 
 **Test.** `IndexBuildWaiterTest.succeedsIfTruncateHasReplacedTheIndex`.
 

@@ -10,20 +10,21 @@ import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Makes the session that created {@code index} wait until queries can use it. */
 record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor index) {
   /** Waits now if the statement has committed, and otherwise when its transaction does. */
   void awaitAfterCommit(TransactionState transactions, ClientChannel client) {
     if (!transactions.hasWrites()) {
-      awaitBuild(client);
+      awaitBuild(client, /* dropsOnCancel= */ true);
       return;
     }
     transactions.addCommitAction(
         () -> {
           try {
             if (mayBeInCatalog()) {
-              awaitBuild(client);
+              awaitBuild(client, /* dropsOnCancel= */ true);
             }
           } catch (SqlException failure) {
             client.sendNotice(
@@ -43,8 +44,8 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
     }
   }
 
-  /** TRUNCATE and a rewriting ALTER TABLE replace an index by a ready one with another id. */
-  private boolean isReplaced() {
+  /** TRUNCATE and a rewriting ALTER TABLE replace an index by one with another id. It needs a build of its own if {@code index} was created after the TRUNCATE and before its commit. */
+  private Optional<IndexDescriptor> findReplacement() {
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
       return snapshot
           .getCatalog()
@@ -52,22 +53,20 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
           .filter(
               other ->
                   other.tableId() != index.tableId()
-                      && other.isReady()
-                      && Objects.equals(other.predicateSql(), index.predicateSql()))
-          .isPresent();
+                      && Objects.equals(other.predicateSql(), index.predicateSql()));
     } catch (SqlException _) {
-      return false;
+      return Optional.empty();
     }
   }
 
-  /** A cancellation drops the index. If the wait ends and the index remains, that is no error. */
-  private void awaitBuild(ClientChannel client) {
+  /** If the wait ends and the index remains, that is no error. */
+  private void awaitBuild(ClientChannel client, boolean dropsOnCancel) {
     boolean isDropped = false;
     try {
       while (!cluster.awaitIndex(index)) {
         SqlException reason = canceller.getReason();
         if (reason != null) {
-          if (reason.getState() == SqlState.QUERY_CANCELED) {
+          if (dropsOnCancel && reason.getState() == SqlState.QUERY_CANCELED) {
             dropIndex();
             isDropped = true;
           }
@@ -75,7 +74,12 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
         }
       }
     } catch (SqlException failure) {
-      if (!isDropped && isReplaced()) {
+      IndexDescriptor replacement = isDropped ? null : findReplacement().orElse(null);
+      if (replacement != null) {
+        if (!replacement.isReady()) {
+          // A match by name and predicate may be another session's index, so it is never dropped.
+          new IndexBuildWaiter(cluster, canceller, replacement).awaitBuild(client, /* dropsOnCancel= */ false);
+        }
         return;
       }
       if (isDropped

@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -73,19 +74,43 @@ final class IndexBuildWaiterTest implements ClientChannel {
         .hasMessage("the build has failed");
   }
 
+  @Test
+  void waitsForEachReplacementThatIsNotReady() {
+    List<IndexDescriptor> indexes = List.of(INDEX, INDEX.withStorage(3, STORAGE.withTableId(4)), INDEX.withStorage(5, STORAGE.withTableId(6)));
+    List<IndexDescriptor> awaitedIndexes = new ArrayList<>();
+    Catalog catalog = Reflection.newProxy(Catalog.class,
+        (_, method, _) -> method.getName().equals("findIndex") ? Optional.of(indexes.get(awaitedIndexes.size())) : List.of());
+    awaitBuild(catalog, index -> {
+      awaitedIndexes.add(index);
+      if (awaitedIndexes.size() < indexes.size()) {
+        throw new SqlException(SqlState.UNDEFINED_OBJECT, "the index was dropped");
+      }
+      return true;
+    });
+    assertThat(awaitedIndexes).isEqualTo(indexes);
+    assertThat(notices).isEmpty();
+  }
+
   /** The catalog lacks {@link #INDEX}, and has {@code currentIndex} under its name. */
   private void awaitFailedBuild(SqlState state, Optional<IndexDescriptor> currentIndex) {
     Catalog catalog =
         Reflection.newProxy(
             Catalog.class,
             (_, method, _) -> method.getName().equals("findIndex") ? currentIndex : List.of());
+    awaitBuild(catalog, _ -> {
+      throw new SqlException(state, "the build has failed");
+    });
+  }
+
+  /** {@code buildResult} implements {@link Cluster#awaitIndex}. */
+  private void awaitBuild(Catalog catalog, Predicate<IndexDescriptor> buildResult) {
     Snapshot snapshot = Reflection.newProxy(Snapshot.class, (_, _, _) -> catalog);
     Cluster cluster =
         Reflection.newProxy(
             Cluster.class,
-            (_, method, _) -> {
+            (_, method, arguments) -> {
               if (method.getName().equals("awaitIndex")) {
-                throw new SqlException(state, "the build has failed");
+                return buildResult.test((IndexDescriptor) arguments[0]);
               }
               return snapshot;
             });
