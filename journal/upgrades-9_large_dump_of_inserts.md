@@ -14,4 +14,5 @@ makes those longer: 512 KiB for each shard, up to 24 MiB and about half of the l
 **What remains.** By calculation, a share can still be small with more than about 100 shards, or with `ON CONFLICT` and short values if columns times shards exceeds about 1,000.
 Such a table fails, and stores nothing, from 64 MB of small writes on each shard. A staging table would lose the order of rows with equal keys, and a segment for every small write would leave the
 number of files unbounded; neither was built.
-That case has no test, because it needs several gigabytes of statements.
+A small node refuses it earlier, at its limit for uncommitted rows, and its memory also [limits the statements](repairs-4_conflict_dump_memory.md).
+With 512 MB, a table of 165 MB fails on 192 shards, which `KnownImportIssueTest` shows. With `ON CONFLICT` it fails on 64 shards, where 1ab9eb4e loads it.

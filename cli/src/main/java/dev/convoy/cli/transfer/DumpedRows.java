@@ -3,6 +3,7 @@ package dev.convoy.cli.transfer;
 import static dev.convoy.cli.transfer.DumpSyntax.unquoteName;
 
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -52,8 +53,37 @@ record DumpedRows(
         table, table, sections.stream().mapToLong(Section::length).sum(), this);
   }
 
+  /** Repeats the transaction with shorter statements if the node lacks memory for merged ones. */
   @Override
   public long writeRows(Client client, ProgressBar progress) throws SQLException, IOException {
+    long maxStatementLength = InsertPipeline.MAX_STATEMENT_LENGTH;
+    SQLException memoryFailure = null;
+    while (true) {
+      InsertPipeline pipeline = new InsertPipeline(client, maxStatementLength);
+      try (pipeline) {
+        return writeSections(client, pipeline, progress);
+      } catch (SQLException failure) {
+        if (memoryFailure != null
+            && SqlState.PROGRAM_LIMIT_EXCEEDED.getCode().equals(failure.getSQLState())) {
+          // The shorter statements exceed the limit on small writes. After 53200, MemoryRetry
+          // repeats the load without concurrent jobs, and longer statements may then fit.
+          throw new SQLException(
+              memoryFailure.getMessage() + "; with shorter statements: " + failure.getMessage(),
+              memoryFailure.getSQLState(),
+              failure);
+        }
+        if (!SqlState.OUT_OF_MEMORY.getCode().equals(failure.getSQLState())) {
+          throw failure;
+        }
+        maxStatementLength = pipeline.computeReducedStatementLength().orElseThrow(() -> failure);
+        memoryFailure = failure;
+      }
+      client.execute("ROLLBACK");
+    }
+  }
+
+  private long writeSections(Client client, InsertPipeline pipeline, ProgressBar progress)
+      throws SQLException, IOException {
     client.execute("BEGIN");
     long rowCount = 0;
     for (Section section : sections) {
@@ -66,7 +96,7 @@ record DumpedRows(
       try (InputStream input = progress.trackInput(openSection(section))) {
         rowCount +=
             copyClause == null
-                ? runInserts(client, new DumpScanner(input))
+                ? runInserts(pipeline, new DumpScanner(input))
                 : client.copyIn(
                     "COPY " + SchemaFormatter.qualifyName(table) + " " + copyClause,
                     input::transferTo);
@@ -83,16 +113,18 @@ record DumpedRows(
   }
 
   /** Runs the statements of {@code pg_dump --inserts}, merging neighbours with the same columns. */
-  private long runInserts(Client client, DumpScanner scanner) throws IOException, SQLException {
-    try (InsertPipeline pipeline = new InsertPipeline(client)) {
-      return runInserts(pipeline, scanner);
+  private long runInserts(InsertPipeline pipeline, DumpScanner scanner)
+      throws IOException, SQLException {
+    try {
+      addInserts(pipeline, scanner);
+      return pipeline.finishInserts();
     } catch (BatchUpdateException failure) {
       // The driver's message quotes the whole statement.
       throw Objects.requireNonNullElse(failure.getNextException(), failure);
     }
   }
 
-  private long runInserts(InsertPipeline pipeline, DumpScanner scanner)
+  private void addInserts(InsertPipeline pipeline, DumpScanner scanner)
       throws IOException, SQLException {
     Map<String, DumpValueChecker> checkers = new HashMap<>();
     for (var statement = scanner.readStatement();
@@ -127,6 +159,5 @@ record DumpedRows(
       String suffix = rows.endsWith(CONFLICT_CLAUSE) ? CONFLICT_CLAUSE : "";
       pipeline.addRows(prefix, rows.substring(0, rows.length() - suffix.length()), suffix);
     }
-    return pipeline.finishInserts();
   }
 }

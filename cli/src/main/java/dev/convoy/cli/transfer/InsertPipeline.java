@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
@@ -17,24 +18,27 @@ final class InsertPipeline implements AutoCloseable {
   private static final int PIPELINE_LENGTH = 32 << 20;
 
   /** Keeps a statement below the server's limit of 32 MiB for a message. */
-  private static final int MAX_STATEMENT_LENGTH = 24 << 20;
+  static final int MAX_STATEMENT_LENGTH = 24 << 20;
 
   /** Keeps a statement below the server's limit of 2,000,000 tokens. */
   private static final int MAX_PUNCTUATION_COUNT = 500_000;
 
   private final Client client;
+  private final long maxStatementLength;
   private final Statement pipeline;
   private final StringBuilder statement = new StringBuilder();
   private String prefix = "";
   private String conflictClause = "";
   private long statementByteCount;
+  private long longestConflictStatementLength;
   private long punctuationCount;
   private long pipelinedLength;
   private long rowCount;
   private int shardCount;
 
-  InsertPipeline(Client client) throws SQLException {
+  InsertPipeline(Client client, long maxStatementLength) throws SQLException {
     this.client = client;
+    this.maxStatementLength = maxStatementLength;
     pipeline = client.connection().createStatement();
     pipeline.setEscapeProcessing(false);
   }
@@ -62,11 +66,22 @@ final class InsertPipeline implements AutoCloseable {
     }
   }
 
-  /** Runs the remaining statements, and returns the count of all inserted rows. */
+  /** Runs the remaining statements, and returns the count of rows inserted since the last call. */
   long finishInserts() throws SQLException {
     queueStatement();
     runStatements();
-    return rowCount;
+    long insertedRowCount = rowCount;
+    rowCount = 0;
+    return insertedRowCount;
+  }
+
+  /**
+   * Returns a {@code maxStatementLength} that halves the longest statement with a conflict clause,
+   * or nothing if none was merged beyond {@link #STATEMENT_LENGTH}.
+   */
+  OptionalLong computeReducedStatementLength() {
+    long length = Math.min(maxStatementLength, longestConflictStatementLength);
+    return length > STATEMENT_LENGTH ? OptionalLong.of(length / 2) : OptionalLong.empty();
   }
 
   @Override
@@ -81,7 +96,7 @@ final class InsertPipeline implements AutoCloseable {
             || punctuationCount > MAX_PUNCTUATION_COUNT
             || byteCount
                 > Math.min(
-                    MAX_STATEMENT_LENGTH,
+                    maxStatementLength,
                     (long) CONFLICT_STATEMENT_LENGTH_PER_SHARD * getShardCount()));
   }
 
@@ -95,6 +110,9 @@ final class InsertPipeline implements AutoCloseable {
   private void queueStatement() throws SQLException {
     pipeline.addBatch(statement + conflictClause);
     pipelinedLength += statement.length();
+    if (!conflictClause.isEmpty()) {
+      longestConflictStatementLength = Math.max(longestConflictStatementLength, statementByteCount);
+    }
     statement.setLength(0);
     statementByteCount = 0;
     punctuationCount = 0;

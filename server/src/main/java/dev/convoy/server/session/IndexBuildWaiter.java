@@ -44,7 +44,10 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
     }
   }
 
-  /** TRUNCATE and a rewriting ALTER TABLE replace an index by one with another id. It needs a build of its own if {@code index} was created after the TRUNCATE and before its commit. */
+  /**
+   * TRUNCATE and a rewriting ALTER TABLE replace an index by one with another id. It needs a build
+   * of its own if {@code index} was created after the TRUNCATE and before its commit.
+   */
   private Optional<IndexDescriptor> findReplacement() {
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
       return snapshot
@@ -78,7 +81,8 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
       if (replacement != null) {
         if (!replacement.isReady()) {
           // A match by name and predicate may be another session's index, so it is never dropped.
-          new IndexBuildWaiter(cluster, canceller, replacement).awaitBuild(client, /* dropsOnCancel= */ false);
+          new IndexBuildWaiter(cluster, canceller, replacement)
+              .awaitBuild(client, /* dropsOnCancel= */ false);
         }
         return;
       }

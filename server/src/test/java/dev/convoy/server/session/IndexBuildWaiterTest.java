@@ -76,17 +76,28 @@ final class IndexBuildWaiterTest implements ClientChannel {
 
   @Test
   void waitsForEachReplacementThatIsNotReady() {
-    List<IndexDescriptor> indexes = List.of(INDEX, INDEX.withStorage(3, STORAGE.withTableId(4)), INDEX.withStorage(5, STORAGE.withTableId(6)));
+    List<IndexDescriptor> indexes =
+        List.of(
+            INDEX,
+            INDEX.withStorage(3, STORAGE.withTableId(4)),
+            INDEX.withStorage(5, STORAGE.withTableId(6)));
     List<IndexDescriptor> awaitedIndexes = new ArrayList<>();
-    Catalog catalog = Reflection.newProxy(Catalog.class,
-        (_, method, _) -> method.getName().equals("findIndex") ? Optional.of(indexes.get(awaitedIndexes.size())) : List.of());
-    awaitBuild(catalog, index -> {
-      awaitedIndexes.add(index);
-      if (awaitedIndexes.size() < indexes.size()) {
-        throw new SqlException(SqlState.UNDEFINED_OBJECT, "the index was dropped");
-      }
-      return true;
-    });
+    Catalog catalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, _) ->
+                method.getName().equals("findIndex")
+                    ? Optional.of(indexes.get(awaitedIndexes.size()))
+                    : List.of());
+    awaitBuild(
+        catalog,
+        index -> {
+          awaitedIndexes.add(index);
+          if (awaitedIndexes.size() < indexes.size()) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "the index was dropped");
+          }
+          return true;
+        });
     assertThat(awaitedIndexes).isEqualTo(indexes);
     assertThat(notices).isEmpty();
   }
@@ -97,9 +108,11 @@ final class IndexBuildWaiterTest implements ClientChannel {
         Reflection.newProxy(
             Catalog.class,
             (_, method, _) -> method.getName().equals("findIndex") ? currentIndex : List.of());
-    awaitBuild(catalog, _ -> {
-      throw new SqlException(state, "the build has failed");
-    });
+    awaitBuild(
+        catalog,
+        _ -> {
+          throw new SqlException(state, "the build has failed");
+        });
   }
 
   /** {@code buildResult} implements {@link Cluster#awaitIndex}. */

@@ -1,0 +1,16 @@
+# `import` ran out of a node's memory on a dump with conflict clauses
+
+Bug repairs-4, found by an independent tester (a model). It is a regression of the fix of [upgrades-9](upgrades-9_large_dump_of_inserts.md).
+
+**Symptom.** A table of 10 MB in a dump with `--on-conflict-do-nothing` failed with 53200 on a node of 512 MB with 16 shards. 1ab9eb4e loads it.
+
+**Cause.** `InsertPipeline` merged up to 24 MiB into one statement, whatever the node's memory. The server reserves about 300 MB to parse that.
+
+**Fix.** After 53200, `DumpedRows` rolls the table back and repeats it with statements of half the length, down to 1 MiB. If those exceed the
+limit on small writes, the failure remains a 53200, so that `MemoryRetry` tries long statements again without concurrent jobs.
+Lower fixed limits would have reintroduced upgrades-9 on many shards.
+
+**Test.** `ConflictDumpMemoryTest`.
+
+**Cost.** Up to 12 attempts for a table. An import of 165 MB that fits with no length took about a minute to fail.
+The progress bar counts the bytes of every attempt.
