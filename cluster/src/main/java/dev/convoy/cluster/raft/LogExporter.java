@@ -23,7 +23,7 @@ final class LogExporter {
   /** The snapshot that each peer is copying. An open reader keeps its files. */
   private final Map<Integer, SnapshotReader> readers = new ConcurrentHashMap<>();
 
-  /** When each peer last requested a snapshot or a part of one. */
+  /** When each peer last requested entries or a snapshot file of any group on this node. */
   private final Map<Integer, Long> contactNanos = new ConcurrentHashMap<>();
 
   RaftProtocol.FetchReply fetchAfter(
@@ -61,7 +61,7 @@ final class LogExporter {
     return new RaftProtocol.Entries(encodedEntries);
   }
 
-  void recordFileRequest(int peerId) {
+  void recordCatchUpRequest(int peerId) {
     contactNanos.put(peerId, System.nanoTime());
   }
 

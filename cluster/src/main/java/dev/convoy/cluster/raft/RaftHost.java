@@ -2,6 +2,7 @@ package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -46,6 +47,7 @@ public final class RaftHost implements AutoCloseable {
   private final Duration electionTimeout;
   private final Executor executor;
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
+  private final Map<Integer, CatchUpQueue> queuesBySourceId = new ConcurrentHashMap<>();
   private volatile boolean isStopping;
 
   /** Creates a host without open replicas. Tasks on {@code executor} may block. */
@@ -90,8 +92,10 @@ public final class RaftHost implements AutoCloseable {
                 }));
     transport.registerHandler(
         RaftProtocol.FETCH,
-        (senderId, fetch) ->
-            runAsync(() -> getReplica(fetch.groupId()).fetchAfter(senderId, fetch.previous())));
+        (senderId, fetch) -> {
+          recordCatchUpRequest(senderId);
+          return runAsync(() -> getReplica(fetch.groupId()).fetchAfter(senderId, fetch.previous()));
+        });
   }
 
   /** Returns the name of a group: a shard id, or a negative id for the metadata group. */
@@ -214,6 +218,7 @@ public final class RaftHost implements AutoCloseable {
     long intervalBytes =
         Math.min(maxLogBytes / 2 / Math.max(1, replicas.size()), MAX_GROUP_LOG_BYTES);
     replicas.values().forEach(replica -> replica.tick(intervalBytes));
+    queuesBySourceId.values().forEach(CatchUpQueue::probeSource);
   }
 
   @Override
@@ -228,6 +233,25 @@ public final class RaftHost implements AutoCloseable {
 
   Transport getTransport() {
     return transport;
+  }
+
+  /** Sends a request for the log or snapshot of {@code groupId} through a {@link CatchUpQueue}. */
+  <Q, R> CompletableFuture<R> callSource(
+      int sourceId, int groupId, Endpoint<Q, R> endpoint, Q request) {
+    CatchUpQueue queue =
+        queuesBySourceId.computeIfAbsent(
+            sourceId, _ -> new CatchUpQueue(transport, sourceId, executor, System::nanoTime));
+    CompletableFuture<R> reply = queue.submitRequest(groupId, endpoint, request);
+    // After the submission, so that a concurrent close cannot miss the request.
+    Replica<?> replica = replicas.get(groupId);
+    if (replica == null || replica.isClosed()) {
+      queue.cancelRequests(groupId);
+    }
+    return reply;
+  }
+
+  void cancelSourceCalls(int groupId) {
+    queuesBySourceId.values().forEach(queue -> queue.cancelRequests(groupId));
   }
 
   /** Returns whether {@code groupId} has a member other than this node. */
@@ -260,16 +284,22 @@ public final class RaftHost implements AutoCloseable {
       throw Futures.createUnavailable("node " + senderId + " was removed from the cluster");
     }
     if (call.kind() == RaftProtocol.Kind.GET_FILE) {
-      getReplica(call.groupId()).recordFileRequest(senderId);
-      return runAsync(() -> readFile(call));
+      recordCatchUpRequest(senderId);
+      Replica<?> replica = getReplica(call.groupId());
+      return runAsync(() -> readFile(replica, call));
     }
     return getReplica(call.groupId()).handleCall(senderId, call);
   }
 
-  private RaftProtocol.Reply readFile(RaftProtocol.Call call) {
+  /** Keeps all snapshots offered to the peer, whose other requests may wait in its queue. */
+  private void recordCatchUpRequest(int peerId) {
+    replicas.values().forEach(replica -> replica.recordCatchUpRequest(peerId));
+  }
+
+  private RaftProtocol.Reply readFile(Replica<?> replica, RaftProtocol.Call call) {
     if (call.parseRequest() instanceof RpcRequests.GetFileRequest request
         && request.getOffset() == 0) {
-      getReplica(call.groupId()).requireIntactFile(request);
+      replica.requireIntactFile(request);
     }
     RaftProtocol.Reply reply = RequestDispatcher.readFile(call);
     copyLimiter.acquire(Math.max(1, reply.body().length));

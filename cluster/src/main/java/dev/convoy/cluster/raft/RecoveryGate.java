@@ -3,7 +3,6 @@ package dev.convoy.cluster.raft;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +15,6 @@ import java.util.function.BooleanSupplier;
  * term and copies the most current log. It needs no leader.
  */
 final class RecoveryGate {
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
-
   private final RaftHost host;
   private final int groupId;
   private final ReplicaDisk disk;
@@ -78,23 +75,21 @@ final class RecoveryGate {
     while (disk.getLastPosition().isBefore(entryFloor)) {
       RaftProtocol.FetchReply reply =
           Futures.await(
-              host.getTransport()
-                  .call(
-                      sourceId,
-                      RaftProtocol.FETCH,
-                      new RaftProtocol.Fetch(groupId, previous),
-                      FETCH_TIMEOUT));
+              host.callSource(
+                  sourceId,
+                  groupId,
+                  RaftProtocol.FETCH,
+                  new RaftProtocol.Fetch(groupId, previous)));
       switch (reply) {
         case RaftProtocol.SnapshotOffer(String uri) -> {
           disk.copySnapshot(uri, isCancelled);
           // Not a further fetch: under load, the source would offer a later snapshot each time.
           Futures.await(
-              host.getTransport()
-                  .call(
-                      sourceId,
-                      RaftProtocol.RELEASE_SNAPSHOT,
-                      new RaftProtocol.ReleaseSnapshot(groupId),
-                      FETCH_TIMEOUT));
+              host.callSource(
+                  sourceId,
+                  groupId,
+                  RaftProtocol.RELEASE_SNAPSHOT,
+                  new RaftProtocol.ReleaseSnapshot(groupId)));
           previous = disk.getLastPosition();
         }
         case RaftProtocol.Mismatch(long retryIndex) -> {

@@ -102,6 +102,7 @@ public final class Replica<S extends ReplicatedState> {
   void requestClose() {
     closeRequest.countDown();
     restartRequests.release();
+    host.cancelSourceCalls(groupId);
   }
 
   void awaitClosed() {
@@ -214,8 +215,8 @@ public final class Replica<S extends ReplicatedState> {
     return exporter.fetchAfter(peerId, previous, current.getLog(), current.disk().getSnapshots());
   }
 
-  void recordFileRequest(int peerId) {
-    exporter.recordFileRequest(peerId);
+  void recordCatchUpRequest(int peerId) {
+    exporter.recordCatchUpRequest(peerId);
   }
 
   void releaseSnapshot(int peerId) {
@@ -431,7 +432,7 @@ public final class Replica<S extends ReplicatedState> {
     return host.hasPeers(groupId);
   }
 
-  private boolean isClosed() {
+  boolean isClosed() {
     return closeRequest.getCount() == 0;
   }
 

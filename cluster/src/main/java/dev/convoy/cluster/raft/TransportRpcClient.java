@@ -19,6 +19,7 @@ import dev.convoy.cluster.raft.RaftProtocol.Call;
 import dev.convoy.cluster.raft.RaftProtocol.Kind;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -98,13 +99,17 @@ final class TransportRpcClient implements RpcClient {
             ? HEARTBEAT_TIMEOUT_FACTOR * host.getElectionTimeout().toMillis()
             : 0;
     AtomicBoolean hasReturned = new AtomicBoolean();
+    CompletableFuture<RaftProtocol.Reply> pendingReply =
+        kind == Kind.GET_FILE
+            ? host.callSource(endpoint.getPort(), call.groupId(), RaftProtocol.BULK_CALL, call)
+            : host.getTransport()
+                .call(
+                    endpoint.getPort(),
+                    isBulk ? RaftProtocol.BULK_CALL : RaftProtocol.CONTROL_CALL,
+                    call,
+                    Duration.ofMillis(Math.max(timeoutMillis, minTimeoutMillis)));
     var _ =
-        host.getTransport()
-            .call(
-                endpoint.getPort(),
-                isBulk ? RaftProtocol.BULK_CALL : RaftProtocol.CONTROL_CALL,
-                call,
-                Duration.ofMillis(Math.max(timeoutMillis, minTimeoutMillis)))
+        pendingReply
             .thenApply(reply -> reply.parseResponse(kind))
             .whenComplete(
                 (response, failure) -> {

@@ -15,16 +15,18 @@ public record OfferedSnapshot(Transport transport, long readerId) {
 
   /** The node must have dropped the start of its log. */
   public static OfferedSnapshot requestOffer(Transport transport) {
-    RaftProtocol.FetchReply offer =
-        transport
-            .call(
-                transport.getLocalNodeId(),
-                RaftProtocol.FETCH,
-                new RaftProtocol.Fetch(0, LogPosition.START),
-                TIMEOUT)
-            .join();
+    RaftProtocol.FetchReply offer = fetchLog(transport, 0);
     String uri = ((RaftProtocol.SnapshotOffer) offer).uri();
     return new OfferedSnapshot(transport, Long.parseLong(uri.substring(uri.lastIndexOf('/') + 1)));
+  }
+
+  public void fetchOtherShard() {
+    var _ = fetchLog(transport, 1);
+  }
+
+  private static RaftProtocol.FetchReply fetchLog(Transport transport, int groupId) {
+    var fetch = new RaftProtocol.Fetch(groupId, LogPosition.START);
+    return transport.call(transport.getLocalNodeId(), RaftProtocol.FETCH, fetch, TIMEOUT).join();
   }
 
   public long readIndex() throws IOException {
