@@ -2,6 +2,8 @@ package dev.convoy.cluster.node;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
 import dev.convoy.cluster.gateway.TopologyCache;
@@ -78,6 +80,9 @@ final class IndexBuilder {
   private final Cache<Long, SqlException> failures =
       CacheBuilder.newBuilder().maximumSize(256).build();
 
+  /** Has one occurrence for each running {@link AwaitRequest}. */
+  private final Multiset<Long> awaitedIndexIds = ConcurrentHashMultiset.create();
+
   private volatile boolean isClosed;
 
   record AwaitRequest(long indexId, String name) {}
@@ -138,10 +143,15 @@ final class IndexBuilder {
 
   private AwaitReply serveWaiter(AwaitRequest request) {
     requireLeadership();
-    Futures.await(
-        startBuild(request.indexId())
-            .thenApply(_ -> true)
-            .completeOnTimeout(false, AWAIT_DURATION.toMillis(), TimeUnit.MILLISECONDS));
+    awaitedIndexIds.add(request.indexId());
+    try {
+      Futures.await(
+          startBuild(request.indexId())
+              .thenApply(_ -> true)
+              .completeOnTimeout(false, AWAIT_DURATION.toMillis(), TimeUnit.MILLISECONDS));
+    } finally {
+      awaitedIndexIds.remove(request.indexId());
+    }
     IndexState index = gateway.readSchema().findIndex(request.indexId()).orElse(null);
     if (index != null) {
       return new AwaitReply(index.descriptor().isReady());
@@ -171,7 +181,10 @@ final class IndexBuilder {
       }
     } catch (RuntimeException e) {
       SqlException failure = SqlException.from(e);
-      if (TRANSIENT_STATES.contains(failure.getState())) {
+      // Without a waiting session, as in the rebuild of an existing index, a drop would be silent.
+      boolean isReportedCorruption =
+          isPermanentCorruption(failure) && awaitedIndexIds.contains(indexId);
+      if (TRANSIENT_STATES.contains(failure.getState()) && !isReportedCorruption) {
         LOG.warn("The build of index {} will be resumed: {}", indexId, failure.getMessage());
         Futures.await(Futures.delay(RETRY_DELAY.toMillis()));
       } else {
@@ -272,7 +285,7 @@ final class IndexBuilder {
       try {
         workers.runStepOn(nodeId, step);
       } catch (SqlException failure) {
-        if (!TRANSIENT_STATES.contains(failure.getState())) {
+        if (!TRANSIENT_STATES.contains(failure.getState()) || isPermanentCorruption(failure)) {
           remaining.clear();
           throw failure;
         }
@@ -282,6 +295,14 @@ final class IndexBuilder {
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code failure} is XX001, and no shard has a second replica to repair it. */
+  private boolean isPermanentCorruption(SqlException failure) {
+    Topology current = topology.getTopology();
+    return failure.getState() == SqlState.DATA_CORRUPTED
+        && IntStream.range(0, current.getShardCount())
+            .allMatch(shardId -> current.getGroup(shardId).nodeIds().size() == 1);
   }
 
   private void requireLeadership() {

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
 import dev.convoy.cluster.Snapshot;
@@ -9,6 +10,8 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,6 +72,35 @@ final class IndexBuildTest {
             .hasSizeBetween(1, 299)
             .containsExactlyInAnyOrderElementsOf(
                 cluster.scanTable(snapshot, accounts.table(), List.of(0, 1)));
+      }
+    }
+  }
+
+  @Test
+  void failsAnAwaitedBuildIfTheOnlyReplicaIsCorrupt(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 20_000);
+      var _ = accounts.insertUntilLogsAreTruncated(1, 20_000);
+      cluster.stopCleanly(1);
+      assertThat(cluster.listFiles(1, "replicas/shard-0/snapshot/snapshot_.*[.]segment"))
+          .isNotEmpty()
+          .allSatisfy(FileCorruptionTest.Damage.TRUNCATION::applyTo);
+      cluster.start(1);
+      cluster.waitUntilUp();
+      IndexDescriptor index = createIndex(accounts, 0, null);
+
+      Stopwatch waitTime = Stopwatch.createStarted();
+      assertThatThrownBy(
+              () -> {
+                while (!cluster.getNode(1).awaitIndex(index)) {
+                  assertThat(waitTime.elapsed().toSeconds()).as("build seconds").isLessThan(60);
+                }
+              })
+          .isInstanceOfSatisfying(
+              SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.DATA_CORRUPTED));
+      try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+        assertThat(snapshot.getCatalog().findIndex("by_balance")).isEmpty();
       }
     }
   }
