@@ -18,6 +18,7 @@ but its reply stayed in the source's send queue. Once that queue was 10 s long, 
 | 64, 124 MB, 20 Mbit/s | Not up after 300 s; 1,627 MiB | Up within 70 s; 1,257 MiB |
 | The same from snapshots (`--max-log-mb 16`) | Not measured | Up within 70 s; 1,231 MiB |
 | 32, 62 MB, 10 Mbit/s | Not up after 300 s | Up within 80 s |
+| 32, 155 MB, 20 Mbit/s | Not measured | Up within 141 s; 1,276 MiB |
 | 8, 15 MB, 4 Mbit/s | Up after 190 s | Up within 71 s |
 | 64, 124 MB, unlimited | Up within 10 s | Up within 10 s; 1,212 MiB after 60 s of the same queries |
 
@@ -26,5 +27,5 @@ but its reply stayed in the source's send queue. Once that queue was 10 s long, 
 **Tests.** `SlowCatchUpTest`, `CatchUpQueueTest`.
 
 **Cost and limits.** One source sends at most 4 MiB of files per round trip. An abandoned snapshot stays on its source until the peer's other copies from there end.
-The leaders' appends do not pass through the queue, and keep their timeout of 30 s. A recovery from the log transfers two to three times the missed data, on a fast link too,
+The leaders' appends do not pass through the queue, and keep their timeout of 30 s. A recovery from the log transferred 1.7 to 2.8 times the missed data, on a fast link too,
 probably because each leader sends again what the gate has fetched.
