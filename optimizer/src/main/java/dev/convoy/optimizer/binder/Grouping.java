@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -221,11 +222,18 @@ final class Grouping {
    */
   static List<Expression> guardArguments(
       BindingContext context, Expression filter, List<Expression> arguments) {
+    return guardArguments(context, filter, arguments, ExpressionFailures::needsGuard);
+  }
+
+  private static List<Expression> guardArguments(
+      BindingContext context,
+      Expression filter,
+      List<Expression> arguments,
+      Predicate<Expression> needsGuard) {
     return arguments.stream()
         .map(
             argument ->
-                ExpressionFailures.needsGuard(argument)
-                        || context.deferredValues.containsDeferredValue(argument)
+                needsGuard.test(argument) || context.deferredValues.containsDeferredValue(argument)
                     ? PlanBuilder.createGuarded(filter, argument)
                     : argument)
         .toList();
@@ -320,8 +328,12 @@ final class Grouping {
             ? null
             : builder.computeColumn(invocation.filter());
     Expression guard = filter == null ? Constant.TRUE : filter;
+    // A strict plan guards the date arithmetic of an unordered call. A guard here would keep a
+    // correlated filter from becoming a join condition.
+    Predicate<Expression> needsGuard =
+        invocation.order().isEmpty() ? ExpressionFailures::canFail : ExpressionFailures::needsGuard;
     List<Column> arguments =
-        builder.computeColumns(guardArguments(context, guard, invocation.arguments()));
+        builder.computeColumns(guardArguments(context, guard, invocation.arguments(), needsGuard));
     List<Ordering> order =
         invocation.order().stream()
             .map(

@@ -6,6 +6,7 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.WindowDefinition;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.WindowFrame;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.Interval;
@@ -90,6 +91,9 @@ final class WindowBinder {
       block.unboundWindows.add(over);
       block.clause = Clause.SELECT;
       return context.ids.createColumn(call.name(), signature.resultType());
+    }
+    if (Expressions.isVolatile(filter)) {
+      filter = context.deferredValues.shareValue(filter);
     }
     WindowCalls.Invocation invocation =
         bindInvocation(

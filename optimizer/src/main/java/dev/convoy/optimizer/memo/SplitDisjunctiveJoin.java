@@ -1,7 +1,6 @@
 package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.cost.JoinEstimator;
-import dev.convoy.plan.evaluation.DisjunctiveKeys;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Coalesce;
@@ -24,7 +23,7 @@ import java.util.List;
  *
  * Applies to an inner join if each operand of the disjunction has an equality, which becomes a key.
  * Requires that the disjunction cannot fail, because b is now evaluated on pairs for which a is
- * true, or that its errors are speculated ({@link DisjunctiveKeys}).
+ * true.
  */
 final class SplitDisjunctiveJoin implements ExplorationRule {
   private static final int MAX_OPERAND_COUNT = 8;
@@ -38,8 +37,7 @@ final class SplitDisjunctiveJoin implements ExplorationRule {
     for (Expression conjunct : pairwise.getConjuncts()) {
       if (conjunct instanceof Or or
           && or.operands().size() <= MAX_OPERAND_COUNT
-          && (!ExpressionFailures.canRaise(or)
-              || DisjunctiveKeys.canSplitSpeculatively(or, isOnlyConjunct(or, pairwise)))
+          && !ExpressionFailures.canRaise(or)
           && or.operands().stream().allMatch(operand -> hasKey(operand, pairwise))) {
         return pairwise.join().kind() == JoinKind.INNER
             ? List.of(createUnion(pairwise, or, memo))
@@ -47,16 +45,6 @@ final class SplitDisjunctiveJoin implements ExplorationRule {
       }
     }
     return List.of();
-  }
-
-  /** Disregards the conjuncts "a IS NOT TRUE" that earlier applications of this rule have added. */
-  private static boolean isOnlyConjunct(Or disjunction, PairwiseJoin pairwise) {
-    return pairwise.getConjuncts().stream()
-        .allMatch(
-            conjunct ->
-                conjunct.equals(disjunction)
-                    || (conjunct instanceof Not(Coalesce(List<Expression> operands))
-                        && hasKey(operands.getFirst(), pairwise)));
   }
 
   private static boolean hasKey(Expression operand, PairwiseJoin pairwise) {

@@ -2,7 +2,6 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.plan.evaluation.DisjunctiveKeys;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -54,13 +53,12 @@ import org.jspecify.annotations.Nullable;
 final class CorrelationSplitting {
   private static final int MAX_TERM_COUNT = 8;
 
-  /** {@code isFromOneConjunct} is true if the unsplit correlation has only one conjunct. */
-  private record Term(boolean isNegative, List<Expression> conjuncts, boolean isFromOneConjunct) {
+  private record Term(boolean isNegative, List<Expression> conjuncts) {
     Term replace(List<? extends Expression> removed, boolean negates, Expression... added) {
       List<Expression> remaining = new ArrayList<>(conjuncts);
       remaining.removeAll(removed);
       Arrays.stream(added).map(Expressions::getConjuncts).forEach(remaining::addAll);
-      return new Term(isNegative != negates, remaining, isFromOneConjunct);
+      return new Term(isNegative != negates, remaining);
     }
   }
 
@@ -170,7 +168,7 @@ final class CorrelationSplitting {
     }
     List<Term> terms = new ArrayList<>();
     if (!expand(
-            new Term(false, lifted.conjuncts(), lifted.conjuncts().size() == 1),
+            new Term(false, lifted.conjuncts()),
             context.properties.getOutputColumns(lifted.plan()),
             isInvertible,
             terms)
@@ -267,8 +265,7 @@ final class CorrelationSplitting {
   private boolean expand(
       Term term, Set<Column> innerColumns, boolean isInvertible, List<Term> terms) {
     Correlation correlation = Correlation.classify(term.conjuncts(), innerColumns);
-    Term oriented =
-        new Term(term.isNegative(), correlation.getConjuncts(), term.isFromOneConjunct());
+    Term oriented = new Term(term.isNegative(), correlation.getConjuncts());
     List<Term> parts = splitOnce(oriented, correlation, isInvertible);
     if (parts.isEmpty()) {
       terms.add(oriented);
@@ -286,10 +283,7 @@ final class CorrelationSplitting {
 
   private static List<Term> splitOnce(Term term, Correlation correlation, boolean isInvertible) {
     for (Expression conjunct : correlation.residual()) {
-      if (conjunct instanceof Or or
-          && (Predicates.isPure(or)
-              || DisjunctiveKeys.canSplitSpeculatively(or, term.isFromOneConjunct()))) {
-        List<Expression> operands = or.operands();
+      if (conjunct instanceof Or(List<Expression> operands) && Predicates.isPure(conjunct)) {
         Expression first = operands.getFirst();
         Expression rest =
             operands.size() == 2

@@ -1,7 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.evaluation.DeferredErrors;
-import dev.convoy.plan.evaluation.DisjunctiveKeys;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
@@ -43,7 +42,6 @@ import java.util.stream.Stream;
  *   <li>the overflow of a floating-point or interval aggregate;
  *   <li>the overflow of the inner operand of a correlation, and any error of its outer operand;
  *   <li>the overflow of an operand in the condition of a join with correlated rows;
- *   <li>the error of an operand of {@link DisjunctiveKeys};
  *   <li>an infinite time or an extreme bigint in a difference that is compared with a constant;
  *   <li>a shifted, truncated or converted time outside the range of its type;
  *   <li>the overflow of the distance to a row that a search for the nearest one excludes;
@@ -105,7 +103,6 @@ public final class StrictPlans {
     if (errors.includes(ErrorClass.TIME_RANGE)) {
       shared = Plans.rewriteBottomUp(shared, StrictPlans::markTimeArithmetic);
     }
-    shared = Plans.rewriteBottomUp(shared, node -> hideDisjunctions(node, errors));
     shared =
         Plans.rewriteBottomUp(
             FailingSpools.copyRepeatablePlans(shared, context),
@@ -148,18 +145,6 @@ public final class StrictPlans {
                     ExpressionFailures.canExceedTimeRange(part)
                             || (part instanceof Cast cast && cast.mode() == CastMode.COMPARISON)
                         ? DeferredErrors.markFailing(part)
-                        : part));
-  }
-
-  private static PlanNode hideDisjunctions(PlanNode node, ErrorClass errors) {
-    return NodeExpressions.mapExpressions(
-        node,
-        expression ->
-            Expressions.rewrite(
-                expression,
-                part ->
-                    DisjunctiveKeys.hasSeveralKeys(part) && errors.canBeRaisedBy(part)
-                        ? createOpaque(part)
                         : part));
   }
 
