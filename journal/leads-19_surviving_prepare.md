@@ -14,3 +14,17 @@ after that many others, is still discarded (`KnownArchiveIssueTest`).
 **Test.** `AbandonedShardTest.keepsTheCommitsWhosePreparesAreAllOnTheSurvivor`.
 
 **Cost.** One more metadata entry a second while writes go on, and one number per replica in each heartbeat.
+
+## Two races in that fix
+
+The test failed once in CI on a loaded machine, with an empty table. Two orders of events give that result; the run left no log that says which it had.
+
+- The metadata leader created the entry that accepts the loss at its next tick, even before the gate had logged where the surviving log ends, and so without
+  the archived outcomes. Usually the recovering replica refused it with XX001. If it arrived after the gate, the shard resolved past the commits.
+  The leader now appends an empty entry first, and creates the real one after the reply. It cannot wait for the gate's record instead: a shard that
+  keeps running through a loss of metadata never sends one.
+- A second `AcceptShardLoss`, from a retry or the operator, cancelled the gate's record. It now keeps the record while the first loss is pending.
+
+**Tests.** `keepsTheCommitsIfAnAppendPrecedesTheRecordOfTheSurvivingLog` and `keepsTheCommitsIfTheLossIsAcceptedTwice` force these orders.
+
+**Cost.** One empty entry per shard for each accepted loss.

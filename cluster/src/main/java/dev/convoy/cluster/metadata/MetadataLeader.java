@@ -6,6 +6,7 @@ import dev.convoy.cluster.placement.RepairPlanner;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.types.io.RecordCodec;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -174,6 +176,31 @@ final class MetadataLeader {
 
   private void pushEntry(int shardId, ShardEntry entry) {
     busyShardIds.add(shardId);
+    if (entry.isLossAccepted()) {
+      appendLossEntry(shardId);
+    } else {
+      appendEntry(shardId, entry);
+    }
+  }
+
+  /**
+   * Creates the entry only after an empty one has reached the shard's leader, which starts after
+   * {@link MetadataCommand.RecordSurvivingLog}. An earlier entry lacks the archived outcomes, and a
+   * retry could deliver it to that leader.
+   */
+  private void appendLossEntry(int shardId) {
+    var _ =
+        shards
+            .append(shardId, new ShardEntry(Resolution.NONE, List.of(), List.of()))
+            .thenApply(_ -> state.findDueEntry(shardId, 0, false))
+            .exceptionally(_ -> Optional.empty())
+            .thenAccept(
+                dueEntry ->
+                    dueEntry.ifPresentOrElse(
+                        entry -> appendEntry(shardId, entry), () -> busyShardIds.remove(shardId)));
+  }
+
+  private void appendEntry(int shardId, ShardEntry entry) {
     var _ =
         shards
             .append(shardId, entry)

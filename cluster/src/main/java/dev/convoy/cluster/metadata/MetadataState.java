@@ -255,8 +255,9 @@ public final class MetadataState implements ReplicatedState {
   }
 
   private void acceptLoss(List<Integer> shardIds) {
+    // A repeated command may follow RecordSurvivingLog, which a running replica never sends again.
+    archive.acceptLoss(shardIds.stream().filter(id -> !commitLog.isLossPending(id)).toList());
     commitLog.acceptLoss(shardIds);
-    archive.acceptLoss(shardIds);
     commitChanges(catalog.planRepairs(shardIds));
   }
 
