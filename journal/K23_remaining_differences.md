@@ -31,4 +31,5 @@ names the index to drop. Rebuilding such indexes at the upgrade was not chosen: 
 | `text` for a printed row, `bigint` for `oid` | The values are PostgreSQL's. Its type names need composite and OID types, which are not implemented. |
 | Numeric infinity from `extract`, some regular expression options and template fields | Not implemented, and refused with `0A000` |
 | Queries that PostgreSQL rejects are answered | The answers are right, and programs of earlier releases may depend on them. PostgreSQL 16 accepts a subquery without an alias too. |
+| A volatile, uncorrelated `WITH` query inside a correlated subquery | PostgreSQL keeps its rows between outer rows. Convoy follows the nested evaluation that its released manual promises for volatile subqueries, so a change would alter working programs. |
 | Schema changes under a view | A view is stored as text, so the change is refused with `0A000` rather than altering its meaning. |

@@ -23,6 +23,8 @@ The followers campaign 125 ms apart. Once a round trip takes longer, their pre-v
 
 The machine's load varied, so these runs do not measure the fix's gain. In the gap of K52 both shards had leaders within 0.7 s, which fits the second cause and not the first; its logs are gone.
 
+On an otherwise idle machine, e2f88df0 passed 21 faults with that seed, and its longest gap was 2.3 s.
+
 The exception had hidden the split votes. It stays, because starvation also makes a leader step down when its only follower answers late; one of the three gaps began so.
 
 **Test.** `CrossedPreVotesTest`.

@@ -80,6 +80,9 @@ final class BindingContext {
   /** The fields of the system relations that FROM clauses name, by identity. */
   final Set<Namespace.Field> systemFields = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The schema of each table or view without an alias, by the identity of its list of fields. */
+  final IdentityHashMap<List<Namespace.Field>, String> tableSchemas = new IdentityHashMap<>();
+
   /** For each {@code *}, its columns among {@link #systemFields}, until a view names them. */
   final List<List<Column>> systemStars = new ArrayList<>();
 

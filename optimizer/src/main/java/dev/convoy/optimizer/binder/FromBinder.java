@@ -110,6 +110,13 @@ final class FromBinder {
     if (findCommonTable(name) == null && context.isSystemRelation(name)) {
       context.systemFields.addAll(source.namespace().fields());
     }
+    if (findCommonTable(name) == null && table.alias() == null) {
+      context
+          .findTable(name)
+          .map(TableDescriptor::schema)
+          .or(() -> context.findView(name).map(ViewDescriptor::schema))
+          .ifPresent(schema -> context.tableSchemas.put(source.namespace().fields(), schema));
+    }
     return source;
   }
 

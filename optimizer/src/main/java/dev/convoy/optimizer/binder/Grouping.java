@@ -252,6 +252,7 @@ final class Grouping {
     List<AggregateCall> calls = new ArrayList<>();
     aggregates.forEach((output, invocation) -> calls.add(computeCall(builder, output, invocation)));
     if (sets.size() > 1) {
+      GroupingSets.rejectImplicitKeys(sets, computedKeys, readers);
       builder.setPlan(createUnion(builder.getPlan(), calls));
       derivedColumns.forEach(builder::defineColumn);
       return;

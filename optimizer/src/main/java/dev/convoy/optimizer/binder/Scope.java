@@ -98,13 +98,28 @@ record Scope(
 
   private List<Namespace.Field> getFields(List<String> qualifier) {
     List<Namespace.Field> fields =
-        qualifier.isEmpty() ? recordOwner(namespace.fields()) : findTable(qualifier.getLast());
+        qualifier.isEmpty() ? recordOwner(namespace.fields()) : findQualifiedTable(qualifier);
     if (fields == null) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE,
           "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
     }
     return fields;
+  }
+
+  /** A name with a schema passes over inner aliases, WITH queries and tables of other schemas. */
+  private @Nullable List<Namespace.Field> findQualifiedTable(List<String> qualifier) {
+    for (Scope scope = this; scope != null && qualifier.size() > 1; scope = scope.parent) {
+      List<Namespace.Field> fields = scope.namespace.tables().get(qualifier.getLast());
+      if (fields != null
+          && context
+              .catalog
+              .resolveSchema(qualifier.get(qualifier.size() - 2))
+              .equals(context.tableSchemas.get(fields))) {
+        return scope.recordOwner(fields);
+      }
+    }
+    return findTable(qualifier.getLast());
   }
 
   @Nullable List<Namespace.Field> findTable(String name) {

@@ -16,7 +16,11 @@ import dev.convoy.plan.node.WindowFrame;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Binds UNION, INTERSECT and EXCEPT. */
@@ -65,7 +69,7 @@ final class SetOperationBinder {
       BindingContext context, Query.SetOperation operation, List<Relation> operands) {
     List<String> names = operands.getFirst().names();
     List<SqlType> types = getCommonTypes(context, operation, operands);
-    List<PlanNode> plans = coerceOperands(context, operands, types);
+    List<PlanNode> plans = coerceOperands(context, coerceToPrefixTypes(context, operands), types);
     if (operation.operator() != Query.SetOperator.UNION) {
       return new Relation(
           createJoin(context, operation, plans.getFirst(), plans.getLast()),
@@ -85,6 +89,50 @@ final class SetOperationBinder {
       builder.addDistinct(columns);
     }
     return Relation.create(builder.getPlan(), names);
+  }
+
+  /**
+   * A run of UNION is nested to the left, so its first operands pass through their own common type.
+   * This applies the steps that can change a value, as from numeric through real to double
+   * precision.
+   */
+  private static List<Relation> coerceToPrefixTypes(
+      BindingContext context, List<Relation> operands) {
+    List<List<Expression>> rows =
+        operands.stream()
+            .<List<Expression>>map(operand -> new ArrayList<>(operand.values()))
+            .toList();
+    for (int columnIndex = 0; columnIndex < rows.getFirst().size(); columnIndex++) {
+      SqlType prefixType = rows.getFirst().get(columnIndex).type();
+      for (int prefixLength = 1; prefixLength < rows.size(); prefixLength++) {
+        SqlType operandType = rows.get(prefixLength).get(columnIndex).type();
+        if (operandType.kind() == TypeKind.UNKNOWN) {
+          continue;
+        }
+        SqlType nextType =
+            TypeCoercion.removeModifiers(
+                TypeCoercion.getCommonType("UNION", List.of(prefixType, operandType)));
+        if (prefixLength > 1 && !nextType.equals(TypeCoercion.removeModifiers(prefixType))) {
+          for (List<Expression> row : rows.subList(0, prefixLength)) {
+            row.set(columnIndex, coerceIfLossy(context, row.get(columnIndex), prefixType));
+          }
+        }
+        prefixType = nextType;
+      }
+    }
+    return IntStream.range(0, rows.size())
+        .mapToObj(index -> operands.get(index).withValues(List.copyOf(rows.get(index))))
+        .toList();
+  }
+
+  private static Expression coerceIfLossy(BindingContext context, Expression value, SqlType type) {
+    boolean isLossy =
+        switch (Objects.requireNonNullElse(type.elementType(), type).kind()) {
+          case REAL, CHAR -> true;
+          case DATE, TIMESTAMP -> value.type().kind() == TypeKind.UNKNOWN;
+          default -> false;
+        };
+    return isLossy ? context.coerce(value, TypeCoercion.removeModifiers(type)) : value;
   }
 
   /**

@@ -418,7 +418,11 @@ final class WriteBinder {
   }
 
   Namespace createNamespace(String name, List<Column> row) {
-    return Namespace.createTable(name, FromBinder.getColumnNames(table), row);
+    Namespace namespace = Namespace.createTable(name, FromBinder.getColumnNames(table), row);
+    if (name.equals(table.name())) {
+      context.tableSchemas.put(namespace.fields(), table.schema());
+    }
+    return namespace;
   }
 
   /** Returns columns of exactly the table's types that hold {@code values}. */
