@@ -3,15 +3,17 @@
 Bug upgrades-10, found by an independent tester (a model).
 
 **Symptom.** In a cluster that was upgraded beside a dead member, `confirm-disks` refused the superuser's current password, and the port took
-the original one. The upgrade notes said the opposite.
+the original one.
 
 **Cause.** A waiting node checks its saved copy of the password, or else the credentials directory. Released builds save no copy, and this
 one writes it only while it is `up`.
 
-**Fix.** Upgrade step 2 now puts the current password into the credentials directory first. The server is unchanged: an operator who skips
-that step gets the behavior of the released builds until the cluster has been `up` once.
+**Fix.** A node without a copy replays its own metadata replica before it starts, and takes the password from that. The highest commit version among the reachable nodes wins, as before.
+A node that has joined a cluster, has neither a copy nor a replica, and reaches no metadata member answers 503 to every password.
+At first there was only a manual upgrade step, which left the hole open for operators who skipped it.
 
-**Check.** The tester's scenario with the new step, on processes of 1ab9eb4e and of this build: the replaced password gets 401, the current
-one gets 200, and `confirm-disks` succeeds. There is no automated test, because it needs a released build.
+The replay includes the uncommitted end of the log, because no replica knows its commit index before an election. So an `ALTER ROLE` whose outcome is unknown counts until the node is `up`.
 
-**Cost.** One manual step for clusters whose password was changed.
+**Test.** `SecurityTest.refusesTheReplacedPasswordAfterAnUpgrade`; `FirstReleaseDirectoryTest.readsThePropertiesOfAClosedReplica` for the files of both releases.
+
+**Cost.** A node with credentials replays the metadata log twice at each start, until it has been `up` once.

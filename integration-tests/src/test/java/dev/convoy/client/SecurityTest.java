@@ -14,6 +14,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -54,30 +55,34 @@ class SecurityTest {
             peers.toString())
         .getCheckedOutput();
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
-      ProcessBuilder builder =
-          new ProcessBuilder(
-              TestCluster.LAUNCHER.toString(),
-              "node",
-              "--directory=" + directory.resolve("node-" + nodeId),
-              "--node-id=" + nodeId,
-              "--peers-file=" + peers,
-              "--credentials=" + directory.resolve("credentials/node"),
-              "--memory=512m",
-              "--cores=1",
-              "--shards=2",
-              "--warm-up-rounds=5",
-              "--max-connections=4");
-      builder.environment().putAll(TestCluster.getLauncherEnvironment());
-      nodes.add(
-          builder
-              .redirectErrorStream(true)
-              .redirectOutput(directory.resolve("node-" + nodeId + ".log").toFile())
-              .start());
+      startNode(nodeId);
     }
     assertThat(
             runCurl(
                 "/health", "--fail", "--retry", "90", "--retry-delay", "1", "--retry-all-errors"))
         .endsWith("up\n200");
+  }
+
+  private static void startNode(int nodeId) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            TestCluster.LAUNCHER.toString(),
+            "node",
+            "--directory=" + directory.resolve("node-" + nodeId),
+            "--node-id=" + nodeId,
+            "--peers-file=" + directory.resolve("peers"),
+            "--credentials=" + directory.resolve("credentials/node"),
+            "--memory=512m",
+            "--cores=1",
+            "--shards=2",
+            "--warm-up-rounds=5",
+            "--max-connections=4");
+    builder.environment().putAll(TestCluster.getLauncherEnvironment());
+    nodes.add(
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("node-" + nodeId + ".log").toFile())
+            .start());
   }
 
   @AfterAll
@@ -216,14 +221,14 @@ class SecurityTest {
 
   /** Leaves the cluster without a majority. */
   @Test
-  @Order(Integer.MAX_VALUE)
+  @Order(Integer.MAX_VALUE - 1)
   @Timeout(180)
   void acceptsOnlyTheChangedPasswordWithoutTheMetadataGroup() throws Exception {
     try (SqlClient client = connect("require", "convoy", readPassword())) {
       client.execute("ALTER ROLE convoy PASSWORD 'changed'");
     }
     Path copy = directory.resolve("node-1/administrator-password");
-    for (int count = 0; count < 100 && !Files.exists(copy); count++) {
+    for (int count = 0; count < 100 && !hasChangedPassword(copy); count++) {
       Thread.sleep(200);
     }
     nodes.getLast().destroyForcibly().waitFor();
@@ -232,6 +237,47 @@ class SecurityTest {
     }
     assertThat(postCommand("unknown", "convoy:" + readPassword())).endsWith("401");
     assertThat(postCommand("unknown", "convoy:changed")).endsWith("404");
+  }
+
+  /** Earlier releases saved no copy of the password. The previous test has changed it. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @Timeout(300)
+  void refusesTheReplacedPasswordAfterAnUpgrade() throws Exception {
+    stopNodes();
+    Files.delete(directory.resolve("node-1/administrator-password"));
+    startNode(1);
+    assertThat(fetchMetrics(readPassword())).endsWith("401");
+    assertThat(fetchMetrics("changed")).endsWith("200");
+
+    // A node without a metadata replica takes the port, and reaches no other node.
+    stopNodes();
+    Files.copy(
+        directory.resolve("node-1/topology"),
+        Files.createDirectory(directory.resolve("node-3")).resolve("topology"));
+    Files.writeString(
+        directory.resolve("peers"),
+        "1=127.0.0.1:%d\n3=127.0.0.1:%d\n".formatted(port + 2 * NodePorts.COUNT, port));
+    startNode(3);
+    assertThat(fetchMetrics(readPassword())).contains("cannot check the password").endsWith("503");
+  }
+
+  /** Waits until the node listens. */
+  private static String fetchMetrics(String password) throws InterruptedException {
+    while (true) {
+      try (var _ =
+          new Socket(InetAddress.getLoopbackAddress(), new NodePorts(port).getHttpPort())) {
+        break;
+      } catch (IOException _) {
+        Thread.sleep(200);
+      }
+    }
+    return runCurl("/metrics", "--user", "convoy:" + password);
+  }
+
+  private static boolean hasChangedPassword(Path copy) throws IOException {
+    return Files.exists(copy)
+        && Files.readString(copy, StandardCharsets.ISO_8859_1).contains("SCRAM");
   }
 
   private static String postCommand(String command, String user) {

@@ -76,8 +76,10 @@ class StoredLayoutTest {
       List<String> types =
           components.stream().map(RecordComponent::getGenericType).map(this::visitType).toList();
       layouts.add(name + types);
-      if (!components.isEmpty() && components.getLast().isAnnotationPresent(Appended.class)) {
-        layouts.add(name + types.subList(0, types.size() - 1));
+      for (int index = components.size() - 1;
+          index >= 0 && components.get(index).isAnnotationPresent(Appended.class);
+          index--) {
+        layouts.add(name + types.subList(0, index));
       }
     } else if (rawType.isSealed()) {
       for (Class<?> member : rawType.getPermittedSubclasses()) {

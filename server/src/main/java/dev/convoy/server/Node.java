@@ -50,6 +50,8 @@ public final class Node implements AutoCloseable {
     var tlsFiles = credentials == null ? null : credentials.tlsFiles();
     Path directory = configuration.cluster().dataDirectory();
     restrictAccess(directory);
+    var passwordState =
+        credentials == null ? null : new AdministratorPassword.InitialState(directory);
     sqlListener = new SqlListener(new InetSocketAddress(address, ports.sqlPort()));
     transport =
         Transport.bind(
@@ -71,7 +73,7 @@ public final class Node implements AutoCloseable {
     registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
     savedPassword =
-        credentials == null ? null : new AdministratorPassword(cluster, transport, directory);
+        passwordState == null ? null : new AdministratorPassword(cluster, transport, passwordState);
     AccessPolicy policy = new AccessPolicy(cluster, credentials, savedPassword);
     sqlListener.startAccepting(services, policy, configuration.maxConnectionCount());
     int queryNodeCount =

@@ -5,7 +5,6 @@ import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
-import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.storage.TransactionId;
@@ -105,10 +104,7 @@ final class GatewayLease {
 
   private CompletableFuture<Long> register() {
     return metadata
-        .execute(
-            new MetadataCommand.RegisterGateway(localNode, nonce),
-            MetadataReply.Registered.class,
-            MetadataClient.TIMEOUT)
+        .registerGateway(new MetadataCommand.RegisterGateway(localNode, nonce))
         .thenApply(
             registered -> {
               topology.offer(registered.topology());

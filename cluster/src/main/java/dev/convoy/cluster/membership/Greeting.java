@@ -4,6 +4,7 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     first
  * @param storedPositions see {@link Witness#getStoredPositions}
  * @param topology null if the receiver had that version at its last greeting
+ * @param registrationNonces see {@link Witness.Evidence}; a sender that has a cluster id sends them
+ *     only with {@code topology}
  */
 public record Greeting(
     long incarnation,
@@ -21,4 +24,5 @@ public record Greeting(
     ClusterKnowledge knowledge,
     Map<Integer, LogPosition> storedPositions,
     long topologyVersion,
-    @Nullable Topology topology) {}
+    @Nullable Topology topology,
+    Set<Long> registrationNonces) {}

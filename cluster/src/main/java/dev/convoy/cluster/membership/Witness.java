@@ -1,5 +1,6 @@
 package dev.convoy.cluster.membership;
 
+import com.google.common.collect.Sets;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,11 @@ public final class Witness {
 
   private final Map<Integer, LogPosition> storedPositions;
 
-  /** The nodes whose topology was logged as that of another cluster. */
+  /** The nodes whose data directory was logged as that of another cluster. */
   private final Set<Integer> foreignNodeIds = new HashSet<>();
 
+  private Set<Long> registrationNonces;
+  private volatile boolean isMetadataMember;
   private volatile ClusterKnowledge knowledge;
   private volatile HistoryMark mark;
   private volatile boolean isMarkVerified;
@@ -51,14 +55,22 @@ public final class Witness {
    *
    * @param mark the last one that this node has itself received from a leader
    * @param incarnations the last processes of each peer, oldest first, by node id
+   * @param registrationNonces the random values of the registrations that the metadata replicas
+   *     held at their upgrade. They identify a directory of release 0.1.0, which has no cluster id.
+   *     Null in the evidence of earlier releases.
    */
   public record Evidence(
       ClusterKnowledge knowledge,
       HistoryMark mark,
       Map<Integer, List<Long>> incarnations,
-      @Appended @Nullable Map<Integer, LogPosition> storedPositions) {
+      @Appended @Nullable Map<Integer, LogPosition> storedPositions,
+      @Appended @Nullable Set<Long> registrationNonces) {
     public static final Evidence NONE =
-        new Evidence(ClusterKnowledge.NONE, HistoryMark.NONE, Map.of(), Map.of());
+        new Evidence(ClusterKnowledge.NONE, HistoryMark.NONE, Map.of(), Map.of(), null);
+
+    public Evidence withRegistrationNonces(Set<Long> nonces) {
+      return new Evidence(knowledge, mark, incarnations, storedPositions, nonces);
+    }
   }
 
   public Witness(long incarnation, Evidence saved, TopologyHolder topology) {
@@ -66,6 +78,7 @@ public final class Witness {
     this.topology = topology;
     knowledge = saved.knowledge();
     mark = saved.mark();
+    registrationNonces = Objects.requireNonNullElse(saved.registrationNonces(), Set.of());
     incarnations = new HashMap<>(saved.incarnations());
     storedPositions = new HashMap<>(Objects.requireNonNullElse(saved.storedPositions(), Map.of()));
   }
@@ -109,19 +122,35 @@ public final class Witness {
   }
 
   public synchronized Evidence captureEvidence() {
-    return new Evidence(getKnowledge(), mark, Map.copyOf(incarnations), getStoredPositions());
+    return new Evidence(
+        getKnowledge(), mark, Map.copyOf(incarnations), getStoredPositions(), registrationNonces);
+  }
+
+  /**
+   * Call before this node may copy a metadata log. If it has no nonces, it then adopts those of the
+   * next greeting, and so cannot mix the logs of two clusters.
+   */
+  public void markMetadataMember() {
+    isMetadataMember = true;
+  }
+
+  /** Returns whether this node has data of a cluster whose id it does not know. */
+  public synchronized boolean isUnidentified() {
+    return knowledge.clusterId() == 0
+        && (getTopology().version() > 0 || !registrationNonces.isEmpty());
   }
 
   /**
    * Records the mark in a reply of a leader that has checked this node's own mark. Throws 57P03 if
-   * the data directory may belong to another cluster.
+   * the data directory may belong to another cluster: a leader accepts every mark without a cluster
+   * id, and only a greeting compares such directories.
    */
-  public synchronized void observeMark(int localNodeId, HistoryMark observed) {
-    if (knowledge.clusterId() == 0 && needsGreeting(localNodeId)) {
+  public synchronized void observeMark(int localNodeId, int leaderId, HistoryMark observed) {
+    if (leaderId != localNodeId && isUnidentified()) {
       throw Futures.createUnavailable(
           "the data directory of node "
               + localNodeId
-              + " has no cluster id, and no peer has accepted its topology");
+              + " has no cluster id, and no peer that has one has accepted it");
     }
     LogPosition position = observed.position();
     learn(
@@ -152,21 +181,36 @@ public final class Witness {
 
   public synchronized Greeting createGreeting(int receiverId) {
     Topology current = topology.getTopology();
+    boolean includesTopology = current.version() > peerVersions.getOrDefault(receiverId, 0L);
     return new Greeting(
         incarnation,
         incarnations.getOrDefault(receiverId, List.of()),
         getKnowledge(),
         getStoredPositions(),
         current.version(),
-        current.version() > peerVersions.getOrDefault(receiverId, 0L) ? current : null);
+        includesTopology ? current : null,
+        includesTopology || knowledge.clusterId() == 0 ? registrationNonces : Set.of());
   }
 
   /** Throws XX001, and learns nothing, if the sender belongs to another cluster. */
   public synchronized void acceptGreeting(int senderId, Greeting greeting) {
-    requireRelatedTopology(senderId, greeting);
-    learn(greeting.knowledge());
-    greeting.storedPositions().forEach(this::recordStoredPosition);
-    topology.offer(greeting.topology());
+    requireRelatedDirectory(senderId, greeting);
+    // A node that cannot check the sender's nonces would pass foreign facts on as its own.
+    boolean isUnverified =
+        isUnidentified()
+            && !isMetadataMember
+            && registrationNonces.isEmpty()
+            && greeting.knowledge().clusterId() == 0
+            && !greeting.registrationNonces().isEmpty();
+    if (!isUnverified && !registrationNonces.containsAll(greeting.registrationNonces())) {
+      registrationNonces =
+          Set.copyOf(Sets.union(registrationNonces, greeting.registrationNonces()));
+    }
+    if (!isUnverified || getTopology().equals(greeting.topology())) {
+      learn(greeting.knowledge());
+      greeting.storedPositions().forEach(this::recordStoredPosition);
+      topology.offer(greeting.topology());
+    }
     // A node without a cluster id needs the topology in every greeting.
     peerVersions.put(
         senderId, greeting.knowledge().clusterId() == 0 ? 0 : greeting.topologyVersion());
@@ -222,36 +266,53 @@ public final class Witness {
     learn(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, era)));
   }
 
-  /** A leader accepts a mark without a cluster id. Only a greeting compares the topologies. */
-  private boolean needsGreeting(int localNodeId) {
-    return getTopology().version() > 0
-        && peerVersions.keySet().stream().allMatch(id -> id == localNodeId)
-        && getTopology().metadataGroup().nodeIds().stream()
-            .anyMatch(id -> id != localNodeId && !getKnowledge().retiredIds().contains(id));
-  }
-
-  /** A directory of release 0.1.0 has no cluster id, so its saved addresses must identify it. */
-  private void requireRelatedTopology(int senderId, Greeting greeting) {
-    Topology other = greeting.topology();
-    if (knowledge.clusterId() == 0
-        && getTopology().version() > 0
-        && other == null
-        && greeting.topologyVersion() > 0) {
+  /** A directory of release 0.1.0 has no cluster id, so its content must identify it. */
+  private void requireRelatedDirectory(int senderId, Greeting greeting) {
+    if (knowledge.clusterId() != 0 && greeting.knowledge().clusterId() != 0) {
+      return;
+    }
+    if (isUnidentified() && greeting.topology() == null && greeting.topologyVersion() > 0) {
       // The sender remembers the version of this node's previous process.
       throw Futures.createUnavailable("node " + senderId + " has not sent its topology");
     }
-    if ((knowledge.clusterId() == 0 || greeting.knowledge().clusterId() == 0)
-        && other != null
-        && getTopology().version() > 0
-        && Collections.disjoint(getTopology().nodes(), other.nodes())) {
+    Optional<String> mismatch = findMismatch(greeting);
+    if (mismatch.isPresent()) {
       String message =
-          "the data directories of this node and of node %d belong to different clusters: their topologies have no node and address in common"
-              .formatted(senderId);
+          "the data directories of this node and of node %d belong to different clusters: %s"
+              .formatted(senderId, mismatch.get());
       if (foreignNodeIds.add(senderId)) {
         LOG.error("Check --peers and --directory: {}", message);
       }
       throw new SqlException(SqlState.DATA_CORRUPTED, message);
     }
+  }
+
+  /**
+   * The metadata state keeps the last two registrations of every node. So two replicas of one
+   * cluster have one in common, however long one of their nodes has been down.
+   */
+  private Optional<String> findMismatch(Greeting greeting) {
+    Set<Long> otherNonces = greeting.registrationNonces();
+    if (!Collections.disjoint(registrationNonces, otherNonces)) {
+      return Optional.empty();
+    }
+    if ((knowledge.clusterId() != 0 || !registrationNonces.isEmpty())
+        && (greeting.knowledge().clusterId() != 0 || !otherNonces.isEmpty())) {
+      return Optional.of(
+          "their metadata has no registration of a node in common. If one is an old backup, start its node with an empty directory");
+    }
+    Topology local = getTopology();
+    Topology other = greeting.topology();
+    if (other == null || local.version() == 0) {
+      return Optional.empty();
+    }
+    if (local.getShardCount() != other.getShardCount()) {
+      return Optional.of(
+          "they have %d and %d shards".formatted(local.getShardCount(), other.getShardCount()));
+    }
+    return Collections.disjoint(local.nodes(), other.nodes())
+        ? Optional.of("their topologies have no node and address in common")
+        : Optional.empty();
   }
 
   private synchronized void learn(ClusterKnowledge other) {

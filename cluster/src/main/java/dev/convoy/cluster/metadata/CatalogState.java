@@ -64,6 +64,10 @@ final class CatalogState {
     limitStatistics(catalogIndex);
   }
 
+  Map<String, String> getProperties() {
+    return schema.properties();
+  }
+
   void skipTableIds(long count) {
     lastTableId += count;
   }

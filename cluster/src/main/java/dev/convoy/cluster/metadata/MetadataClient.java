@@ -26,8 +26,14 @@ public final class MetadataClient {
   private final LeaderClient leaders;
   private final int localNodeId;
   private final Witness witness;
+  private final Runnable evidenceSaver;
+  private volatile boolean mustSaveClusterId;
 
-  public MetadataClient(LeaderClient leaders, int localNodeId, Witness witness) {
+  /** {@code evidenceSaver} durably saves the evidence of {@code witness}, and may block. */
+  public MetadataClient(
+      LeaderClient leaders, int localNodeId, Witness witness, Runnable evidenceSaver) {
+    this.evidenceSaver = evidenceSaver;
+    mustSaveClusterId = witness.isUnidentified();
     this.leaders = leaders;
     this.localNodeId = localNodeId;
     this.witness = witness;
@@ -43,6 +49,26 @@ public final class MetadataClient {
   /** Returns the latest era of the metadata group from which this node has had a reply. */
   public long getEra() {
     return witness.getMark().position().getEra();
+  }
+
+  /**
+   * Logs {@code registration}. A directory without a cluster id first obtains and saves one,
+   * because the registration may replace the address by which the cluster recognizes it.
+   */
+  public CompletableFuture<MetadataReply.Registered> registerGateway(
+      MetadataCommand.RegisterGateway registration) {
+    if (!mustSaveClusterId) {
+      return execute(registration, MetadataReply.Registered.class, TIMEOUT);
+    }
+    // Any request succeeds only once the witness has the id.
+    return readFloor(0, TIMEOUT)
+        .thenComposeAsync(
+            _ -> {
+              evidenceSaver.run();
+              mustSaveClusterId = false;
+              return registerGateway(registration);
+            },
+            Thread::startVirtualThread);
   }
 
   /** Logs {@code command}. The future fails if the state machine rejects it. */
@@ -128,7 +154,7 @@ public final class MetadataClient {
   }
 
   private <R> R decodeReply(Operation<?, R> operation, Marked reply) {
-    witness.observeMark(localNodeId, reply.mark());
+    witness.observeMark(localNodeId, reply.nodeId(), reply.mark());
     return RecordCodec.decode(reply.body(), operation.replyType());
   }
 }

@@ -405,6 +405,14 @@ public final class MetadataState implements ReplicatedState {
     return epochs.hasEnded(epoch);
   }
 
+  synchronized List<Long> listRegistrationNonces() {
+    return epochs.capture().epochs().stream().map(EpochTable.Epoch::nonce).toList();
+  }
+
+  synchronized Map<String, String> getProperties() {
+    return catalog.getProperties();
+  }
+
   synchronized List<Long> listLiveEpochs() {
     return epochs.listLiveEpochs();
   }

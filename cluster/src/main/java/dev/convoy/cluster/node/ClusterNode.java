@@ -102,7 +102,7 @@ public final class ClusterNode implements Cluster {
         new LeaderClient(
             transport, groupId -> topology.getTopology().getGroup(groupId).listHostIds());
     witness = new Witness(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
-    metadata = new MetadataClient(leaders, nodeId, witness);
+    metadata = new MetadataClient(leaders, nodeId, witness, () -> directory.saveEvidence(witness));
     peers =
         new PeerDirectory(config.localNode(), transport, topology, witness, directory, metadata);
     shards = new ShardClient(leaders);

@@ -1,8 +1,10 @@
 package dev.convoy.cluster.node;
 
 import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.metadata.StoredMetadata;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DurableFiles;
+import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.transport.ProcessTable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -10,6 +12,7 @@ import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -22,6 +25,8 @@ import java.util.function.Supplier;
 /** A node's data directory. It belongs to one node id and to one process at a time. */
 public final class NodeDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = 3;
+  private static final int FIRST_FORMAT_WITH_NONCES = 3;
+  private static final String REPLICA_DIRECTORY = "replicas";
 
   private final Path directory;
   private final FileChannel lockChannel;
@@ -66,6 +71,9 @@ public final class NodeDirectory implements AutoCloseable {
       throw new IOException(
           "it belongs to node " + found.get().nodeId() + ", not to node " + expected.nodeId());
     }
+    if (found.isPresent() && found.get().formatVersion() < FIRST_FORMAT_WITH_NONCES) {
+      saveRegistrationNonces();
+    }
     // An earlier release then refuses the directory, whose new records it could not read.
     if (!found.equals(Optional.of(expected))) {
       DurableFiles.writeFile(file, RecordCodec.encode(expected));
@@ -73,7 +81,7 @@ public final class NodeDirectory implements AutoCloseable {
   }
 
   Path getReplicaDirectory() {
-    return directory.resolve("replicas");
+    return directory.resolve(REPLICA_DIRECTORY);
   }
 
   /** Returns the last topology seen, which names nodes that the initial peer list does not. */
@@ -87,6 +95,32 @@ public final class NodeDirectory implements AutoCloseable {
    */
   public static Set<Integer> readRetiredIds(Path directory) throws IOException {
     return readEvidence(directory).knowledge().retiredIds();
+  }
+
+  /** Returns whether the node of {@code directory} has ever reached a cluster. */
+  public static boolean hasTopology(Path directory) {
+    return Files.exists(directory.resolve("topology"));
+  }
+
+  /** Replays the metadata replica in {@code directory}, whose node must not be running. */
+  public static Optional<StoredMetadata> readMetadata(Path directory) {
+    return StoredMetadata.readFrom(
+        directory
+            .resolve(REPLICA_DIRECTORY)
+            .resolve(RaftHost.getGroupName(Topology.METADATA_GROUP_ID)));
+  }
+
+  /** Completes the evidence of an earlier release, before any peer's entries reach the replica. */
+  private void saveRegistrationNonces() throws IOException {
+    Witness.Evidence evidence = readEvidence();
+    // If only the replica has a cluster id, the evidence was lost, and the addresses must suffice.
+    Set<Long> nonces =
+        readMetadata(directory)
+            .filter(metadata -> metadata.clusterId() == 0 || evidence.knowledge().clusterId() != 0)
+            .map(StoredMetadata::registrationNonces)
+            .orElse(Set.of());
+    DurableFiles.writeFile(
+        directory.resolve("evidence"), RecordCodec.encode(evidence.withRegistrationNonces(nonces)));
   }
 
   Witness.Evidence readEvidence() throws IOException {

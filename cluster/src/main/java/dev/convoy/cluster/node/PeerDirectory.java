@@ -123,6 +123,9 @@ final class PeerDirectory extends WitnessedMembership {
 
   @Override
   public Map<Integer, ReplicaStatus> pollReplicas(Poll poll, Collection<Integer> nodeIds) {
+    if (poll.groupId() == Topology.METADATA_GROUP_ID) {
+      witness.markMetadataMember();
+    }
     return Futures.await(
         Futures.collectSuccesses(
             nodeIds,

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaDisk implements LogView, JRaftServiceFactory {
   static final String SNAPSHOT_DIRECTORY = "snapshot";
+  static final String LOG_DIRECTORY = "log";
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaDisk.class);
 
@@ -56,7 +57,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     this.hasPeers = hasPeers;
     snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     votes = new VoteFile(directory.resolve("vote"));
-    log = new RaftLog(directory.resolve("log"), hasPeers);
+    log = new RaftLog(directory.resolve(LOG_DIRECTORY), hasPeers);
     try {
       alignLogWithSnapshot();
       log.removeUnsendableEntries(

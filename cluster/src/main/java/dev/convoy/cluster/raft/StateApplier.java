@@ -117,7 +117,7 @@ final class StateApplier extends StateMachineAdapter {
   /** Leaves the position of {@code data} alone: the replicators read the same buffer. */
   @SuppressWarnings(
       "ByteBufferBackingArray") // The length shows that the buffer is the whole array.
-  private static byte[] getBytes(ByteBuffer data) {
+  static byte[] getBytes(ByteBuffer data) {
     if (data.hasArray() && data.array().length == data.remaining()) {
       return data.array();
     }

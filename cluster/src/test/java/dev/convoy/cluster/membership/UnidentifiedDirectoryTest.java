@@ -25,10 +25,10 @@ final class UnidentifiedDirectoryTest {
     assertRefuseEachOther(member, foreign);
 
     member.acceptGreeting(2, createWitness("a", "b", "c").createGreeting(1));
-    member.observeMark(1, MARK);
+    member.observeMark(1, 1, MARK);
     assertRefuseEachOther(member, foreign);
     foreign.acceptGreeting(3, foreign.createGreeting(3));
-    assertThatThrownBy(() -> foreign.observeMark(3, MARK)).hasMessageContaining("no cluster id");
+    assertThatThrownBy(() -> foreign.observeMark(3, 1, MARK)).hasMessageContaining("no cluster id");
     assertThat(foreign.getKnowledge().clusterId()).isZero();
   }
 
@@ -37,7 +37,7 @@ final class UnidentifiedDirectoryTest {
     Witness member = createWitness("a", "b", "c");
     Witness previous = createWitness("a", "b", "c");
     previous.acceptGreeting(1, member.createGreeting(3));
-    previous.observeMark(3, MARK);
+    previous.observeMark(3, 3, MARK);
     member.acceptGreeting(3, previous.createGreeting(1));
 
     Witness foreign = createWitness("x", "y", "z");
@@ -53,9 +53,23 @@ final class UnidentifiedDirectoryTest {
   @Test
   void admitsALateNodeAfterAllOthersHaveMoved() {
     Witness late = createWitness("a", "b", "c");
-    late.acceptGreeting(1, createWitness("x", "y", "c").createGreeting(3));
-    late.observeMark(3, MARK);
+    Witness leader = createWitness("x", "y", "c");
+    leader.observeMark(1, 1, MARK);
+    late.acceptGreeting(1, leader.createGreeting(3));
+    late.observeMark(3, 1, MARK);
     assertThat(late.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
+  }
+
+  @Test
+  void learnsNoClusterIdAfterTwoForeignNodesHaveAcceptedEachOther() {
+    Witness foreign = createWitness("x", "y", "z");
+    foreign.acceptGreeting(2, createWitness("x", "y", "z").createGreeting(3));
+    assertThatThrownBy(() -> foreign.observeMark(3, 1, MARK)).hasMessageContaining("no cluster id");
+  }
+
+  @Test
+  void refusesANodeWithAnotherShardCount() {
+    assertRefuseEachOther(createWitness("a", "b", "c"), createWitness(2, "a", "b", "c"));
   }
 
   private static void assertRefuseEachOther(Witness first, Witness third) {
@@ -67,6 +81,10 @@ final class UnidentifiedDirectoryTest {
 
   /** {@code hosts} are those of the nodes from 1 on. */
   static Witness createWitness(String... hosts) {
+    return createWitness(1, hosts);
+  }
+
+  private static Witness createWitness(int shardCount, String... hosts) {
     List<NodeDescriptor> nodes =
         IntStream.range(0, hosts.length)
             .mapToObj(
@@ -77,7 +95,7 @@ final class UnidentifiedDirectoryTest {
         Witness.Evidence.NONE,
         new TopologyCache(
             Reflection.newProxy(Transport.class, (_, _, _) -> null),
-            InitialPlacement.createTopology(nodes, 1, hosts.length),
+            InitialPlacement.createTopology(nodes, shardCount, hosts.length),
             List.of()));
   }
 }

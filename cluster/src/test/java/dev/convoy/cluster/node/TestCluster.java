@@ -230,7 +230,8 @@ final class TestCluster implements AutoCloseable {
             1,
             Witness.Evidence.NONE,
             new TopologyCache(
-                transport, InitialPlacement.createSeedTopology(initialNodes), List.of())));
+                transport, InitialPlacement.createSeedTopology(initialNodes), List.of())),
+        () -> {});
   }
 
   /** Waits until a loss is reported, accepts it through {@code nodeId}, and waits for all nodes. */
@@ -371,7 +372,7 @@ final class TestCluster implements AutoCloseable {
     ports.close();
   }
 
-  private NodeDescriptor describeNode(int nodeId) {
+  NodeDescriptor describeNode(int nodeId) {
     return descriptors.computeIfAbsent(
         nodeId,
         _ ->

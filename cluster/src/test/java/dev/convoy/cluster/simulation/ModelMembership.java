@@ -76,7 +76,7 @@ final class ModelMembership extends WitnessedMembership {
         leader.get().requireMark(process.nodeId, witness.getMark());
         R reply = request.apply(leader.get());
         if (!world.isReleasedProtocol) {
-          witness.observeMark(process.nodeId, leader.get().getState().getMark());
+          witness.observeMark(process.nodeId, memberId, leader.get().getState().getMark());
         }
         process.offer(leader.get().getState().getTopology());
         return reply;

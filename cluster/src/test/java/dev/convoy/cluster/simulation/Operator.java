@@ -44,7 +44,8 @@ final class Operator {
             peers.forEach(
                 peer ->
                     peer.witness.acceptGreeting(
-                        process.nodeId, new Greeting(1, List.of(), retirement, Map.of(), 0, null)));
+                        process.nodeId,
+                        new Greeting(1, List.of(), retirement, Map.of(), 0, null, Set.of())));
           } else {
             process.witness.abandonNode(lostId);
             greetAll(process).forEach(NodeProcess::saveEvidence);

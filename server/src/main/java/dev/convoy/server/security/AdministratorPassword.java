@@ -1,17 +1,23 @@
 package dev.convoy.server.security;
 
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.cluster.raft.DurableFiles;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.NodeCalls;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +43,31 @@ public final class AdministratorPassword implements AutoCloseable {
    */
   record SavedPassword(long version, @Nullable String storedForm) {}
 
+  private static final SavedPassword UNKNOWN = new SavedPassword(-1, null);
+
+  /** What a data directory says about the password before its node starts. */
+  public static final class InitialState {
+    private final Path file;
+    private final boolean hasFile;
+    private final boolean hasJoinedCluster;
+    private final SavedPassword password;
+
+    /** Earlier releases saved no copy, so the node's metadata replica replaces a missing one. */
+    public InitialState(Path dataDirectory) throws IOException {
+      file = dataDirectory.resolve("administrator-password");
+      Optional<SavedPassword> copy =
+          DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, SavedPassword.class));
+      hasFile = copy.isPresent();
+      hasJoinedCluster = NodeDirectory.hasTopology(dataDirectory);
+      password = copy.or(() -> readFromReplica(dataDirectory)).orElse(UNKNOWN);
+    }
+
+    private static Optional<SavedPassword> readFromReplica(Path dataDirectory) {
+      return NodeDirectory.readMetadata(dataDirectory)
+          .map(stored -> extractPassword(stored.version(), new AccessCatalog(stored.properties())));
+    }
+  }
+
   record Request() {}
 
   private static final Endpoint<Request, SavedPassword> READ =
@@ -46,37 +77,56 @@ public final class AdministratorPassword implements AutoCloseable {
   private final Cluster cluster;
   private final Transport transport;
   private final Path file;
+  private final boolean hasJoinedCluster;
   private final ScheduledExecutorService refresher =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("administrator-password").factory());
   private volatile SavedPassword saved;
+  private boolean hasFile;
 
-  public AdministratorPassword(Cluster cluster, Transport transport, Path dataDirectory)
-      throws IOException {
+  public AdministratorPassword(Cluster cluster, Transport transport, InitialState initial) {
     this.cluster = cluster;
     this.transport = transport;
-    file = dataDirectory.resolve("administrator-password");
-    saved =
-        DurableFiles.readFile(file)
-            .map(bytes -> RecordCodec.decode(bytes, SavedPassword.class))
-            .orElse(new SavedPassword(-1, null));
+    file = initial.file;
+    hasFile = initial.hasFile;
+    hasJoinedCluster = initial.hasJoinedCluster;
+    saved = initial.password;
     transport.registerHandler(READ, (_, _) -> CompletableFuture.completedFuture(saved));
     var _ =
         refresher.scheduleWithFixedDelay(
             this::refreshCopy, 0, REFRESH_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** Returns the newest password that a reachable node has seen, also if this one has missed it. */
+  /**
+   * Returns the newest password that a reachable node has seen, also if this one has missed it.
+   * Throws 57P03 if only unreachable nodes can know whether it was changed.
+   */
   Optional<PasswordVerifier> findNewestPassword() {
-    return Stream.concat(
-            Stream.of(saved),
-            NodeCalls.callNodes(
-                transport, cluster.getKnownMembers().listNodeIds(), READ, _ -> new Request())
-                .values()
-                .stream())
-        .max(Comparator.comparingLong(SavedPassword::version))
-        .map(SavedPassword::storedForm)
-        .map(PasswordVerifier::parse);
+    ClusterStatus members = cluster.getKnownMembers();
+    Map<Integer, SavedPassword> replies =
+        NodeCalls.callNodes(transport, members.listNodeIds(), READ, _ -> new Request());
+    SavedPassword newest =
+        Stream.concat(Stream.of(saved), replies.values().stream())
+            .max(Comparator.comparingLong(SavedPassword::version))
+            .orElseThrow();
+    if (newest.equals(UNKNOWN)
+        && hasJoinedCluster
+        && Collections.disjoint(replies.keySet(), members.metadataNodeIds())) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "this node cannot check the password until it reaches a member of the metadata group");
+    }
+    return Optional.ofNullable(newest.storedForm()).map(PasswordVerifier::parse);
+  }
+
+  private static SavedPassword extractPassword(long version, AccessCatalog catalog) {
+    return new SavedPassword(
+        version,
+        catalog
+            .findRole(Role.ADMINISTRATOR.name())
+            .map(Role::password)
+            .map(PasswordVerifier::toStoredForm)
+            .orElse(null));
   }
 
   @Override
@@ -89,15 +139,10 @@ public final class AdministratorPassword implements AutoCloseable {
       return;
     }
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
-      String storedForm =
-          AccessCatalog.of(snapshot)
-              .findRole(Role.ADMINISTRATOR.name())
-              .map(Role::password)
-              .map(PasswordVerifier::toStoredForm)
-              .orElse(null);
-      SavedPassword current = new SavedPassword(snapshot.getVersion(), storedForm);
-      if (!Objects.equals(storedForm, saved.storedForm())) {
+      SavedPassword current = extractPassword(snapshot.getVersion(), AccessCatalog.of(snapshot));
+      if (!hasFile || !Objects.equals(current.storedForm(), saved.storedForm())) {
         DurableFiles.writeFile(file, RecordCodec.encode(current));
+        hasFile = true;
       }
       saved = current;
     } catch (IOException | RuntimeException failure) {

@@ -1,0 +1,59 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.raft.StoredReplica;
+import dev.convoy.types.io.RecordCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node's own metadata replica contains, including the uncommitted end of its log. An upgrade
+ * reads from it what earlier releases did not save separately, before the group has a leader.
+ *
+ * @param clusterId 0 if only release 0.1.0 has written to the replica
+ * @param registrationNonces the random values of the gateways' registrations
+ * @param version the commit version of {@code properties}
+ */
+public record StoredMetadata(
+    long clusterId, Set<Long> registrationNonces, long version, Map<String, String> properties) {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredMetadata.class);
+
+  /**
+   * Replays the closed replica in {@code directory}. The result is empty if the replica is absent,
+   * has no registration, or is unreadable; the recovery gate then fetches it from a peer.
+   */
+  public static Optional<StoredMetadata> readFrom(Path directory) {
+    try (MetadataState state = new MetadataState()) {
+      StoredReplica replica = new StoredReplica(directory);
+      Optional<Path> snapshot = replica.findSnapshot();
+      if (snapshot.isPresent()) {
+        state.restore(snapshot.get());
+      }
+      Set<Long> nonces = new HashSet<>(state.listRegistrationNonces());
+      replica.readCommands(
+          (bytes, position) -> {
+            MetadataCommand command = RecordCodec.decode(bytes, MetadataCommand.class);
+            var _ = state.apply(command, position);
+            if (command instanceof MetadataCommand.RegisterGateway registration) {
+              nonces.add(registration.nonce());
+            }
+          });
+      return nonces.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              new StoredMetadata(
+                  state.getMark().clusterId(),
+                  Set.copyOf(nonces),
+                  state.getVersion(),
+                  state.getProperties()));
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Cannot read the metadata replica in {}: {}", directory, e.toString());
+      return Optional.empty();
+    }
+  }
+}
