@@ -6,9 +6,9 @@ Found by an independent tester (a model), in the fix of [K19](K19_range_of_dates
 
 **Cause.** The optimizer treats date arithmetic as unable to fail, so the item stayed below the join. No strict plan runs after the first row.
 
-**Fix.** `LateEvaluation` moves such an item like a failing one if only projections read it.
+**Fix.** If only projections read such an item, it moves like a failing one: above joins, and into `CASE` branches (`ReturnedTimeItems`).
 
 **Test.** `LateTimeArithmeticTest` checks the plan, since the error depended on timing. **Cost.** A join that repeats a row also repeats its arithmetic. The freight plans are unchanged.
 
-**What remains.** An item stays in place if a condition, subquery or window reads it too, and it does not move into several `CASE` branches (`known-issues/bounds-6_guarded_date_item.slt`).
+**What remains.** An item stays in place if a condition, subquery or window reads it too (`known-issues/bounds-6_guarded_date_item.slt`).
 Moving those was not tried: such items are the bounds of range joins, which must not count as failing ([templates-2](templates-2_unguarded_date_arithmetic.md)).

@@ -1,14 +1,22 @@
-# A `CASE` with a subquery in `WHERE` does not guard a returned item
+# A `CASE` with a subquery in `WHERE` did not guard a returned item
 
 Found by an independent tester (a model).
 
-**Symptom.** `SELECT rate FROM rates WHERE CASE WHEN weight > 0 AND rate > 3 THEN (SELECT ...) END > 0` raises 22012 for a view with `cost / weight AS
+**Symptom.** `SELECT rate FROM rates WHERE CASE WHEN weight > 0 AND rate > 3 THEN (SELECT ...) END > 0` raised 22012 for a view with `cost / weight AS
 rate`. 1ab9eb4e answers it.
 
-**Cause.** The fix of bounds-1 keeps the subquery's guard, which reads the item and so holds it below the filter.
+So did `WHERE weight = 0 OR rate IN (SELECT ...)` and the same with `EXISTS`, also in 1ab9eb4e.
 
-**Fix.** Open, and none was tried. The fix of bounds-1 stays, because it covers more forms of query.
+**Cause.** The fix of bounds-1 keeps the subquery's guard, which reads the item and so held it below the filter. In `AND` and `OR`, the binder guarded
+only a subquery that can fail itself.
 
-**Test.** `known-issues/spools-3_case_filter_with_subquery.slt`.
+**Fix.** `GuardedItems` counts the reads above such a filter as conditional, and computes the item again for the rows that pass. An operand of `AND` or
+`OR` also gets a guard if its subquery reads a failing item.
 
-**Cost.** None.
+**Test.** `unreached_errors.slt`.
+
+**Cost.** The item is computed twice. Of 4,200 generated plans, four had an estimated cost of 4 to 13 times the earlier one; the one that was read had
+the same joins, and differed in the estimate of the guarded column's distinct values.
+
+**What remains.** An item stays in place if it contains a subquery (`known-issues/spools-3_guarded_subquery_item.slt`), or if a filter or `CASE` reads it
+above an outer join that it cannot pass. A subquery that reads an item of the outer row guards it only by the conditions outside that subquery.

@@ -3,9 +3,11 @@ package dev.convoy.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +29,21 @@ class LateTimeArithmeticTest {
         .filteredOn(HashJoin.class::isInstance)
         .isNotEmpty()
         .noneMatch(LateTimeArithmeticTest::canRaiseError);
+  }
+
+  @Test
+  void computesAReturnedItemInItsCaseBranches() {
+    OptimizedPlan plan =
+        TestPlanner.createForCluster()
+            .planQuery(
+                """
+                SELECT CASE WHEN lane_id < 99 THEN pickup_at END, CASE WHEN lane_id < 9 THEN pickup_at END
+                FROM (SELECT lane_id, shipped_at - interval '1 day' AS pickup_at FROM shipments) p""");
+    assertThat(TestPlanner.listNodes(plan))
+        .flatExtracting(NodeExpressions::getExpressions)
+        .filteredOn(ExpressionFailures::needsGuard)
+        .hasSize(2)
+        .allMatch(Case.class::isInstance);
   }
 
   private static boolean canRaiseError(PlanNode plan) {

@@ -23,6 +23,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.Values;
+import dev.convoy.plan.property.FailingItems;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -204,19 +205,26 @@ final class PlanBuilder {
               expression,
               guard,
               operand -> new Coalesce(List.of(operand, Constant.TRUE)),
-              context.deferredValues::containsFailingValue);
-      case Or _ ->
-          prepareSequence(
-              expression,
-              guard,
-              PlanBuilder::createNotTrue,
-              context.deferredValues::containsFailingValue);
+              this::needsGuard);
+      case Or _ -> prepareSequence(expression, guard, PlanBuilder::createNotTrue, this::needsGuard);
       default -> {
         List<Expression> operands = expression.getOperands();
         findReusedValues(operands).forEach(values -> prepareAll(values, guard));
         yield expression.withOperands(prepareAll(operands, guard));
       }
     };
+  }
+
+  /**
+   * Returns whether a deferred value of {@code operand} can fail, or reads a select-list item that
+   * can. The optimizer moves such an item under the value's guard.
+   */
+  private boolean needsGuard(Expression operand) {
+    DeferredValues values = context.deferredValues;
+    return values.containsFailingValue(operand)
+        || (isIncomplete(operand)
+            && FailingItems.dependsOnFailingItem(
+                values.getBaseColumns(values.getMissingColumns(operand, columns)), plan));
   }
 
   private List<Expression> prepareAll(List<? extends Expression> values, Expression guard) {

@@ -106,7 +106,7 @@ record Correlation(
             ExpressionFailures.canFail(comparison.left())
                 ? new Comparison(
                     comparison.operator(),
-                    inner.addColumn("operand", comparison.left()),
+                    inner.addColumn("operand", guardInnerOperand(comparison, inner)),
                     comparison.right())
                 : comparison;
     return new Correlation(
@@ -114,6 +114,25 @@ record Correlation(
         equalities.stream().map(projector).toList(),
         inequalities.stream().map(projector).toList(),
         residual);
+  }
+
+  /**
+   * Makes the inner operand of {@code comparison} NULL for the rows that another conjunct on the
+   * inner row rejects, such as the filter of a view. A null-safe comparison is no guard, since it
+   * may accept its own operand as NULL.
+   */
+  private Expression guardInnerOperand(Comparison comparison, Projection inner) {
+    List<Expression> guards =
+        getConjuncts().stream()
+            .filter(conjunct -> inner.canCompute(conjunct) && !Expressions.isVolatile(conjunct))
+            .filter(
+                conjunct ->
+                    !(conjunct instanceof Comparison other
+                        && (other.operator().isNullSafe()
+                            || other.left().equals(comparison.left()))))
+            .map(Predicates::createTrueOrFailing)
+            .toList();
+    return Predicates.createGuarded(Expressions.createConjunction(guards), comparison.left());
   }
 
   static List<Column> getInnerKeys(List<Comparison> projectedEqualities) {

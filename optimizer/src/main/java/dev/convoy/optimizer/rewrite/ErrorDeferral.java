@@ -122,11 +122,7 @@ final class ErrorDeferral {
         || !conjuncts.stream().allMatch(ExpressionFailures::canOnlyOverflow)) {
       return input;
     }
-    conjuncts.addFirst(
-        new Coalesce(
-            List.of(
-                DeferredErrors.createTry(condition),
-                Predicates.createIsNotNull(DeferredErrors.createErrorOf(condition)))));
+    conjuncts.addFirst(Predicates.createTrueOrFailing(condition));
     List<Assignment> values =
         input instanceof Project project
             ? project.assignments()

@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
@@ -24,6 +25,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -145,13 +147,15 @@ final class ExistenceRewrites {
     }
     // A two-sided range stays whole, so that its constant limits prune the inner scan.
     Comparison test = RangeCorrelation.countDimensions(bounds) == 1 ? null : summarized;
-    Projection input =
-        context.createProjection(
-            Plans.createFilter(
-                lifted.plan(),
-                correlation.getConjuncts().stream()
-                    .filter(conjunct -> !conjunct.equals(test))
-                    .toList()));
+    List<Expression> conjuncts = new ArrayList<>(correlation.getConjuncts());
+    conjuncts.removeIf(conjunct -> conjunct.equals(test));
+    // A condition on the inner row, such as the filter of a view, may protect the other conjuncts.
+    if (test != null
+        && context.isComputable(test, lifted.plan())
+        && conjuncts.stream().anyMatch(ExpressionFailures::canFail)) {
+      conjuncts.addFirst(Predicates.createTrueOrFailing(test));
+    }
+    Projection input = context.createProjection(Plans.createFilter(lifted.plan(), conjuncts));
     ExtremeSummary summary =
         test == null
             ? ExtremeSummary.create(

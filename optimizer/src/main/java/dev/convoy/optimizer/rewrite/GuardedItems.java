@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.rewrite;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
@@ -12,6 +14,7 @@ import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Expand;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Limit;
@@ -23,6 +26,8 @@ import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
+import dev.convoy.plan.property.FailingItems;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuardedItems {
   private final RewriteContext context;
+  private final ReturnedTimeItems timeItems;
   private final Set<Column> unconditionalReads;
   private final Set<Column> conditionalReads = new HashSet<>();
 
@@ -50,14 +56,17 @@ final class GuardedItems {
   /** The subset of {@link #definitions} that moves into its readers. */
   private final Map<Column, Expression> movedDefinitions = new HashMap<>();
 
-  private GuardedItems(RewriteContext context, Collection<Column> required) {
+  private GuardedItems(
+      RewriteContext context, Collection<Column> required, ReturnedTimeItems timeItems) {
+    this.timeItems = timeItems;
     this.context = context;
     unconditionalReads = new HashSet<>(required);
   }
 
   /** Returns {@code plan} itself if it has no such item. {@code required} is read for all rows. */
   static PlanNode rewrite(PlanNode plan, Collection<Column> required, RewriteContext context) {
-    return new GuardedItems(context, required).rewriteChain(plan);
+    return new GuardedItems(context, required, new ReturnedTimeItems(plan, context))
+        .rewriteChain(plan);
   }
 
   /**
@@ -66,20 +75,7 @@ final class GuardedItems {
   static boolean guardsFailingItem(PlanNode node, RewriteContext context) {
     return node instanceof Apply apply
         && !apply.guard().equals(Constant.TRUE)
-        && readsFailingItem(context.getReadColumns(apply), apply.left());
-  }
-
-  /** Adds the columns from which {@code plan} computes {@code columns} to them. */
-  private static boolean readsFailingItem(Set<Column> columns, PlanNode plan) {
-    if (plan instanceof Project project) {
-      Map<Column, Expression> items = Plans.getDefinitions(project);
-      items.keySet().retainAll(columns);
-      if (items.values().stream().anyMatch(ExpressionFailures::canFail)) {
-        return true;
-      }
-      columns.addAll(Predicates.getColumns(items.values()));
-    }
-    return plan.getInputs().stream().anyMatch(input -> readsFailingItem(columns, input));
+        && FailingItems.dependsOnFailingItem(context.getReadColumns(apply), apply.left());
   }
 
   private PlanNode rewriteChain(PlanNode node) {
@@ -88,10 +84,7 @@ final class GuardedItems {
       case Aggregate aggregate -> rewriteAggregate(aggregate);
       case Window window -> rewriteWindow(window);
       case Apply apply -> rewriteApply(apply);
-      case Filter filter -> {
-        Expressions.getConjuncts(filter.predicate()).forEach(this::recordReads);
-        yield substituteDefinitions(Plans.mapInputs(node, this::rewriteChain));
-      }
+      case Filter filter -> rewriteFilter(filter);
       case Sort _, Limit _, TopNPerKey _, Expand _ -> {
         unconditionalReads.addAll(NodeExpressions.getReadColumns(node));
         yield Plans.mapInputs(node, this::rewriteChain);
@@ -109,7 +102,39 @@ final class GuardedItems {
             .filter(
                 column -> unconditionalReads.contains(column) || conditionalReads.contains(column))
             .toList();
-    return rewrite(plan, required, context);
+    return new GuardedItems(context, required, timeItems).rewriteChain(plan);
+  }
+
+  /**
+   * A filter on the result of a subquery cannot move below the items. So the reads above it count
+   * as conditional, and an item that moves is computed again for the rows that pass.
+   */
+  private PlanNode rewriteFilter(Filter filter) {
+    Set<Column> readsAbove = readsSubquery(filter) ? Set.copyOf(unconditionalReads) : Set.of();
+    unconditionalReads.removeAll(readsAbove);
+    conditionalReads.addAll(readsAbove);
+    Expressions.getConjuncts(filter.predicate()).forEach(this::recordReads);
+    PlanNode rewritten = substituteDefinitions(Plans.mapInputs(filter, this::rewriteChain));
+    List<Assignment> items = new ArrayList<>();
+    Map<Column, Column> renamedColumns = new HashMap<>();
+    for (Column column : filter.getOutputColumns()) {
+      if (readsAbove.contains(column) && movedDefinitions.containsKey(column)) {
+        items.add(new Assignment(column, requireNonNull(movedDefinitions.remove(column))));
+        renamedColumns.put(column, context.copyColumn(column));
+      }
+    }
+    UnaryOperator<Column> mapper = column -> renamedColumns.getOrDefault(column, column);
+    return items.isEmpty()
+        ? rewritten
+        : Plans.appendColumns(
+            Plans.rewriteBottomUp(rewritten, node -> NodeExpressions.mapColumns(node, mapper)),
+            items);
+  }
+
+  private static boolean readsSubquery(PlanNode node) {
+    return node instanceof Apply
+        || ((node instanceof Filter || node instanceof Project)
+            && readsSubquery(node.getInputs().getFirst()));
   }
 
   private PlanNode rewriteProject(Project original) {
@@ -132,7 +157,8 @@ final class GuardedItems {
               definitions.put(column, definition);
               if (guardedColumns.contains(column)
                   && Expressions.isSmall(definition)
-                  && ExpressionFailures.canFail(definition)
+                  && (ExpressionFailures.canFail(definition)
+                      || timeItems.containsItem(column, definition))
                   && !Expressions.isVolatile(definition)) {
                 movedDefinitions.put(column, definition);
               }

@@ -62,21 +62,20 @@ final class LateEvaluation {
 
   private final RewriteContext context;
   private final PlanProperties properties;
+  private final ReturnedTimeItems returnedTimeItems;
 
-  /**
-   * The items with time arithmetic that only projections read. They move like failing ones, since
-   * no strict plan can confirm an error after the first row, and they are no keys or ranges.
-   */
-  private final Set<Column> returnedTimeItems = new HashSet<>();
-
-  LateEvaluation(RewriteContext context) {
+  private LateEvaluation(PlanNode plan, RewriteContext context) {
     this.context = context;
     this.properties = context.properties;
+    this.returnedTimeItems = new ReturnedTimeItems(plan, context);
   }
 
   /** Returns {@code plan} itself if nothing moves. */
-  PlanNode rewrite(PlanNode plan) {
-    collectReturnedTimeItems(plan, new HashSet<>());
+  static PlanNode rewrite(PlanNode plan, RewriteContext context) {
+    return new LateEvaluation(plan, context).moveItems(plan);
+  }
+
+  private PlanNode moveItems(PlanNode plan) {
     return Plans.rewriteBottomUp(
         plan,
         node ->
@@ -86,23 +85,6 @@ final class LateEvaluation {
               case Apply apply when !keepsEachRowOnce(apply) -> moveAbove(node, apply.kind());
               default -> node;
             });
-  }
-
-  /** {@code operands} accumulates the columns on which nodes other than projections depend. */
-  private void collectReturnedTimeItems(PlanNode node, Set<Column> operands) {
-    if (node instanceof Project project) {
-      for (Assignment item : project.assignments()) {
-        if (operands.contains(item.column())) {
-          Expressions.collectColumns(item.expression(), operands);
-        } else if (Expressions.containsMatch(
-            item.expression(), ExpressionFailures::canExceedTimeRange)) {
-          returnedTimeItems.add(item.column());
-        }
-      }
-    } else {
-      operands.addAll(context.getReadColumns(node));
-    }
-    node.getInputs().forEach(input -> collectReturnedTimeItems(input, operands));
   }
 
   private boolean keepsEachRowOnce(Apply apply) {
@@ -180,7 +162,7 @@ final class LateEvaluation {
       boolean isLate =
           !isPinned.test(item)
               && (ExpressionFailures.canFail(item.expression())
-                  || returnedTimeItems.contains(item.column())
+                  || returnedTimeItems.containsItem(item.column(), item.expression())
                   || Predicates.readsAny(item.expression(), input.columns()));
       (isLate ? late : early).add(item);
     }

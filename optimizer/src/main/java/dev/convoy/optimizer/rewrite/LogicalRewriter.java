@@ -8,6 +8,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -59,13 +60,20 @@ public final class LogicalRewriter {
     context.keepsItemGuards = true;
     PlanNode plan = normalize(original, required, context);
     context.keepsItemGuards = false;
+    PlanNode moved = LateEvaluation.rewrite(plan, context);
+    PlanNode guarded = GuardedItems.rewrite(moved, required, context);
+    // An item that has passed a filter may now pass the nodes above it.
     PlanNode late =
-        GuardedItems.rewrite(new LateEvaluation(context).rewrite(plan), required, context);
+        Plans.isSameNode(guarded, moved)
+            ? moved
+            : LateEvaluation.rewrite(
+                ColumnPruning.pruneColumns(guarded, required, context), context);
     if (!Plans.isSameNode(late, plan)) {
       plan = ColumnPruning.pruneColumns(late, required, context);
     }
     // The second normalization removes the guards that only the items needed.
-    return Plans.containsMatch(plan, node -> GuardedItems.guardsFailingItem(node, context))
+    Predicate<PlanNode> hasItemGuard = node -> GuardedItems.guardsFailingItem(node, context);
+    return Plans.containsMatch(original, hasItemGuard) || Plans.containsMatch(plan, hasItemGuard)
         ? normalize(plan, required, context)
         : plan;
   }

@@ -1,7 +1,9 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -45,6 +47,16 @@ final class Predicates {
     return guard.equals(Constant.TRUE)
         ? value
         : new Case(List.of(guard, value, createNull(value.type())));
+  }
+
+  /** Returns a predicate that cannot fail, and is true where {@code condition} is true or fails. */
+  static Expression createTrueOrFailing(Expression condition) {
+    return ExpressionFailures.canFail(condition)
+        ? new Coalesce(
+            List.of(
+                DeferredErrors.createTry(condition),
+                createIsNotNull(DeferredErrors.createErrorOf(condition))))
+        : condition;
   }
 
   static boolean readsAny(Expression expression, Set<Column> columns) {

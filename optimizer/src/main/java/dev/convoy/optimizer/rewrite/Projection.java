@@ -37,6 +37,11 @@ final class Projection {
     return column;
   }
 
+  /** Returns whether {@code expression} reads only columns of the input. */
+  boolean canCompute(Expression expression) {
+    return inputColumns.containsAll(Expressions.getColumns(expression));
+  }
+
   PlanNode build() {
     return Plans.appendColumns(input, appended);
   }
