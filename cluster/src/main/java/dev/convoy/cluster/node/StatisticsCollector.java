@@ -39,6 +39,9 @@ final class StatisticsCollector {
 
   private static final int COOLDOWN_FACTOR = 10;
 
+  /** Limits the samples of all shards together. Merging them makes several copies. */
+  private static final long MAX_SAMPLE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private final Gateway gateway;
   private final TopologyCache topology;
   private final MetadataClient metadata;
@@ -81,7 +84,11 @@ final class StatisticsCollector {
             : topology.getTopology().getShardCount();
     List<CompletableFuture<TableSummary>> summaries =
         IntStream.range(0, shardCount)
-            .mapToObj(shardId -> summarizeTable(view, shardId, table))
+            .mapToObj(
+                shardId ->
+                    summarizeTable(view, shardId, table)
+                        .thenApply(
+                            summary -> summary.limitSample(table, MAX_SAMPLE_BYTES / shardCount)))
             .toList();
     List<TableSummary> results = Futures.await(Futures.collectAll(summaries));
     for (IndexDescriptor index :

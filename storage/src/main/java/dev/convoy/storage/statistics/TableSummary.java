@@ -67,6 +67,27 @@ public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sa
             .toList());
   }
 
+  /** Returns a summary whose sample is thinned to about {@code maxBytes}, or to one row. */
+  public TableSummary limitSample(TableDescriptor table, long maxBytes) {
+    if (sample.length <= maxBytes) {
+      return this;
+    }
+    Batch rows = BatchCodec.read(new ByteReader(sample), table.getColumnTypes());
+    BatchBuilder thinned = new BatchBuilder(table.getColumnTypes());
+    appendEvenlySpacedRows(
+        rows, Math.max(1, rows.getRowCount() * maxBytes / sample.length), thinned);
+    ByteWriter output = new ByteWriter();
+    BatchCodec.write(thinned.toBatch(), output);
+    return new TableSummary(rowCount, columns, output.toByteArray());
+  }
+
+  private static void appendEvenlySpacedRows(Batch rows, long maxRowCount, BatchBuilder target) {
+    long count = Math.min(rows.getRowCount(), maxRowCount);
+    for (long row = 0; row < count; row++) {
+      target.appendRow(rows, (int) (row * rows.getRowCount() / count));
+    }
+  }
+
   /** Thins the samples to one sampling rate. */
   private static Batch mergeSamples(
       TableDescriptor table, List<TableSummary> summaries, long rowCount) {
@@ -82,11 +103,8 @@ public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sa
     }
     BatchBuilder merged = new BatchBuilder(table.getColumnTypes());
     for (int i = 0; i < samples.size(); i++) {
-      Batch sample = samples.get(i);
-      long count = Math.min(sample.getRowCount(), Math.round(rate * summaries.get(i).rowCount()));
-      for (long row = 0; row < count; row++) {
-        merged.appendRow(sample, (int) (row * sample.getRowCount() / count));
-      }
+      appendEvenlySpacedRows(
+          samples.get(i), Math.round(rate * summaries.get(i).rowCount()), merged);
     }
     return merged.toBatch();
   }
