@@ -9,9 +9,11 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
@@ -37,6 +39,7 @@ import picocli.CommandLine.Option;
     description =
         "Copy one consistent snapshot of all tables, indexes, views and roles into a new directory.")
 public final class BackupCommand implements Callable<Integer> {
+  private static final String LOCK_FILE_NAME = "backup.lock";
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** The version in a plan that has only a snapshot id, because its tables are not divided yet. */
@@ -62,8 +65,10 @@ public final class BackupCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--jobs " + jobCount + " and --part-rows " + partRowCount + " must be positive");
     }
-    try (Client client = Client.connectWithFixedSettings(connection, 0)) {
-      BackupManifest stored = isResumed ? loadPlan() : startPlan(client);
+    try (Client client = Client.connectWithFixedSettings(connection, 0);
+        var _ = lockDirectory()) {
+      BackupManifest stored =
+          isResumed ? BackupManifest.load(requirePlanFile()) : startPlan(client);
       BackupManifest plan =
           stored.snapshotVersion() == UNKNOWN_VERSION
               ? createPlan(client, stored.snapshotId())
@@ -92,18 +97,42 @@ public final class BackupCommand implements Callable<Integer> {
         }
         Files.delete(directory.resolve(BackupManifest.PLAN_FILE_NAME));
       }
+      Files.delete(directory.resolve(LOCK_FILE_NAME));
       System.out.printf("The backup of version %d is in %s.%n", plan.snapshotVersion(), directory);
     }
     return 0;
   }
 
-  private BackupManifest loadPlan() throws IOException {
+  /**
+   * Excludes other processes until the result is closed. The directory is checked first, so that a
+   * wrong one gets no lock file; the caller must check it again.
+   */
+  private FileChannel lockDirectory() throws IOException {
+    if (isResumed) {
+      var _ = requirePlanFile();
+    } else {
+      createEmptyDirectory();
+    }
+    FileChannel channel =
+        FileChannel.open(
+            directory.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException(
+          "another process is writing a backup to --directory "
+              + directory
+              + "; end it before you use --resume");
+    }
+    return channel;
+  }
+
+  private Path requirePlanFile() throws IOException {
     Path file = directory.resolve(BackupManifest.PLAN_FILE_NAME);
     if (!Files.exists(file)) {
       throw new IOException(
           "--directory " + directory + " has no interrupted backup of a superuser");
     }
-    return BackupManifest.load(file);
+    return file;
   }
 
   /**
@@ -172,7 +201,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void createEmptyDirectory() throws IOException {
     try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
-      if (entries.findAny().isPresent()) {
+      if (entries.anyMatch(entry -> !entry.endsWith(LOCK_FILE_NAME))) {
         throw new IOException(
             "--directory "
                 + directory
