@@ -7,12 +7,11 @@
 **Fix.** 32 statements are pipelined, and the server writes their rows together. It does not combine statements with `ON CONFLICT`, so `InsertPipeline`
 makes those longer: 512 KiB for each shard, up to 24 MiB and about half of the limit on tokens. A first version with 32 MiB exceeded the limit of a message.
 
-**Test.** `TransferLimitTest.importsALargeDumpOfInserts`.
+That was not enough with about 100 shards, or with `ON CONFLICT` on a small node. After 53200 or 54000, the table is now loaded again into a temporary table with the same defaults and keys,
+one statement for each transaction. Its primary key keeps the first of equal keys. One `INSERT ... SELECT` then copies the rows, so the table is still loaded completely or not at all.
+With `ON CONFLICT`, that statement ran out of memory too; `NOT EXISTS` skips the stored keys instead. Converting the rows to `COPY` was no remedy: 165 MB exceeded the same limit on 192 shards and 512 MB.
 
-**Cost.** The client holds 32 MiB of statements for each job.
+**Tests.** `TransferLimitTest.importsALargeDumpOfInserts`, `StagedDumpTest`.
 
-**What remains.** By calculation, a share can still be small with more than about 100 shards, or with `ON CONFLICT` and short values if columns times shards exceeds about 1,000.
-Such a table fails, and stores nothing, from 64 MB of small writes on each shard. A staging table would lose the order of rows with equal keys, and a segment for every small write would leave the
-number of files unbounded; neither was built.
-A small node refuses it earlier, at its limit for uncommitted rows, and its memory also [limits the statements](repairs-4_conflict_dump_memory.md).
-With 512 MB, a table of 165 MB fails on 192 shards, which `KnownImportIssueTest` shows. With `ON CONFLICT` it fails on 64 shards, where 1ab9eb4e loads it.
+**Cost.** The client holds 32 MiB of statements for each job. A staged table is written twice, and needs the `TEMPORARY` privilege, and `SELECT` on a table that existed.
+165 MB took 38 s on 192 shards, and 31 s with 1ab9eb4e (one run each). A key that another client inserts during the last statement fails the load.

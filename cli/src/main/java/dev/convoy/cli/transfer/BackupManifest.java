@@ -29,12 +29,18 @@ record BackupManifest(
 
   private static final String FORMAT_VERSION = "2";
 
+  /** Tells a backup without tables, and so without checksums, from one of an earlier release. */
+  private static final String OWN_SETTINGS_KEY = "separates_own_settings";
+
   /**
    * A statement that restores an object.
    *
    * @param table the table that the object belongs to, or the empty string
    */
   record Definition(String kind, String table, String sql) {
+    /** The {@code sql} of this kind is not run, but reported as left out. */
+    static final String OMISSION_KIND = "omission";
+
     boolean isPrivileges() {
       return kind.equals("privileges");
     }
@@ -129,6 +135,9 @@ record BackupManifest(
     // Only earlier releases wrote no checksums.
     if (!properties.containsKey("part.0.sha256")) {
       definitions.replaceAll(Definition::upgradeSql);
+      if (!properties.containsKey(OWN_SETTINGS_KEY)) {
+        definitions = RoleSettingsUpgrade.separateOwnSettings(definitions);
+      }
     }
     // An upgraded cluster keeps such definitions, so any backup can have them.
     definitions.replaceAll(Definition::upgradeSchemas);
@@ -146,6 +155,7 @@ record BackupManifest(
   void store(Path file) throws IOException {
     Properties properties = new Properties();
     properties.setProperty("format", FORMAT_VERSION);
+    properties.setProperty(OWN_SETTINGS_KEY, "true");
     properties.setProperty("snapshot_id", "" + snapshotId);
     properties.setProperty("snapshot_version", "" + snapshotVersion);
     properties.setProperty("statement_count", "" + definitions.size());

@@ -50,6 +50,10 @@ record CsvHeader(
     int width = row.getNames().size();
     for (CsvRecords.Row other : precedingRows) {
       List<String> names = other.getNames();
+      if (names.isEmpty()) {
+        // An empty row of a writer that quotes every field.
+        continue;
+      }
       long filledCount = names.stream().filter(name -> !name.isEmpty()).count();
       boolean isWide = other.fields().length >= width;
       boolean resemblesData = isWide && filledCount > 1 && 2 * filledCount > width;

@@ -92,6 +92,8 @@ final class DefinitionRestorer {
           DefinitionUpgrade.mergeGrants(definition.sql(), name -> roles.contains(List.of(name)))) {
         var _ = tryStatement(client, statement, MISSING_ROLE);
       }
+    } else if (definition.kind().equals(BackupManifest.Definition.OMISSION_KIND)) {
+      omissions.add(definition.sql());
     } else if (reservedRole.lookingAt()) {
       omissions.add("the role " + reservedRole.group(1) + ", whose name is reserved");
     } else if (definition.kind().equals("index")) {

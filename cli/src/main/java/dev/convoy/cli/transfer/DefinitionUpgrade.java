@@ -162,7 +162,7 @@ final class DefinitionUpgrade {
   }
 
   /** Splits by tokens alone, because the parser may refuse one of the statements. */
-  private static List<String> splitStatements(String sql) {
+  static List<String> splitStatements(String sql) {
     return splitElements(sql, ";");
   }
 

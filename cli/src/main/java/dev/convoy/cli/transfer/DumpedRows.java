@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -35,6 +36,8 @@ record DumpedRows(
     ValueOptions valueOptions)
     implements ParallelLoader.Task {
   private static final String CONFLICT_CLAUSE = " ON CONFLICT DO NOTHING";
+  private static final Set<String> SIZE_LIMIT_STATES =
+      Set.of(SqlState.OUT_OF_MEMORY.getCode(), SqlState.PROGRAM_LIMIT_EXCEEDED.getCode());
 
   /** Captures the column list, which may be empty, and the rows. */
   private static final Pattern INSERT_PARTS =
@@ -53,38 +56,31 @@ record DumpedRows(
         table, table, sections.stream().mapToLong(Section::length).sum(), this);
   }
 
-  /** Repeats the transaction with shorter statements if the node lacks memory for merged ones. */
+  /** Repeats the load through a staging table if its statements do not fit in one transaction. */
   @Override
   public long writeRows(Client client, ProgressBar progress) throws SQLException, IOException {
-    long maxStatementLength = InsertPipeline.MAX_STATEMENT_LENGTH;
-    SQLException memoryFailure = null;
-    while (true) {
-      InsertPipeline pipeline = new InsertPipeline(client, maxStatementLength);
-      try (pipeline) {
-        return writeSections(client, pipeline, progress);
-      } catch (SQLException failure) {
-        if (memoryFailure != null
-            && SqlState.PROGRAM_LIMIT_EXCEEDED.getCode().equals(failure.getSQLState())) {
-          // The shorter statements exceed the limit on small writes. After 53200, MemoryRetry
-          // repeats the load without concurrent jobs, and longer statements may then fit.
-          throw new SQLException(
-              memoryFailure.getMessage() + "; with shorter statements: " + failure.getMessage(),
-              memoryFailure.getSQLState(),
-              failure);
-        }
-        if (!SqlState.OUT_OF_MEMORY.getCode().equals(failure.getSQLState())) {
-          throw failure;
-        }
-        maxStatementLength = pipeline.computeReducedStatementLength().orElseThrow(() -> failure);
-        memoryFailure = failure;
+    client.execute("BEGIN");
+    try (InsertPipeline pipeline = new InsertPipeline(client, /* commitsEachStatement= */ false)) {
+      return writeSections(client, SchemaFormatter.qualifyName(table), pipeline, progress);
+    } catch (SQLException failure) {
+      if (!SIZE_LIMIT_STATES.contains(String.valueOf(failure.getSQLState()))
+          || sections.stream().anyMatch(section -> section.copyClause() != null)) {
+        throw failure;
       }
-      client.execute("ROLLBACK");
+    }
+    client.execute("ROLLBACK");
+    StagingTable staging = new StagingTable(table);
+    staging.createTable(client);
+    try (InsertPipeline pipeline = new InsertPipeline(client, /* commitsEachStatement= */ true)) {
+      var _ = writeSections(client, staging.getQuotedName(), pipeline, progress);
+      return staging.copyToTarget(
+          client, !existingColumns.isEmpty() && !pipeline.hasRowWithoutConflictClause());
     }
   }
 
-  private long writeSections(Client client, InsertPipeline pipeline, ProgressBar progress)
+  private long writeSections(
+      Client client, String quotedTarget, InsertPipeline pipeline, ProgressBar progress)
       throws SQLException, IOException {
-    client.execute("BEGIN");
     long rowCount = 0;
     for (Section section : sections) {
       String copyClause = section.copyClause();
@@ -96,10 +92,8 @@ record DumpedRows(
       try (InputStream input = progress.trackInput(openSection(section))) {
         rowCount +=
             copyClause == null
-                ? runInserts(pipeline, new DumpScanner(input))
-                : client.copyIn(
-                    "COPY " + SchemaFormatter.qualifyName(table) + " " + copyClause,
-                    input::transferTo);
+                ? runInserts(pipeline, quotedTarget, new DumpScanner(input))
+                : client.copyIn("COPY " + quotedTarget + " " + copyClause, input::transferTo);
       }
     }
     return rowCount;
@@ -113,10 +107,10 @@ record DumpedRows(
   }
 
   /** Runs the statements of {@code pg_dump --inserts}, merging neighbours with the same columns. */
-  private long runInserts(InsertPipeline pipeline, DumpScanner scanner)
+  private long runInserts(InsertPipeline pipeline, String quotedTarget, DumpScanner scanner)
       throws IOException, SQLException {
     try {
-      addInserts(pipeline, scanner);
+      addInserts(pipeline, quotedTarget, scanner);
       return pipeline.finishInserts();
     } catch (BatchUpdateException failure) {
       // The driver's message quotes the whole statement.
@@ -124,7 +118,7 @@ record DumpedRows(
     }
   }
 
-  private void addInserts(InsertPipeline pipeline, DumpScanner scanner)
+  private void addInserts(InsertPipeline pipeline, String quotedTarget, DumpScanner scanner)
       throws IOException, SQLException {
     Map<String, DumpValueChecker> checkers = new HashMap<>();
     for (var statement = scanner.readStatement();
@@ -154,8 +148,7 @@ record DumpedRows(
                 columnList, names -> new DumpValueChecker(existingColumns, names, valueOptions))
             .checkInsertRows(rows);
       }
-      String prefix =
-          "INSERT INTO " + SchemaFormatter.qualifyName(table) + " " + columnList + " VALUES ";
+      String prefix = "INSERT INTO " + quotedTarget + " " + columnList + " VALUES ";
       String suffix = rows.endsWith(CONFLICT_CLAUSE) ? CONFLICT_CLAUSE : "";
       pipeline.addRows(prefix, rows.substring(0, rows.length() - suffix.length()), suffix);
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
@@ -18,27 +17,28 @@ final class InsertPipeline implements AutoCloseable {
   private static final int PIPELINE_LENGTH = 32 << 20;
 
   /** Keeps a statement below the server's limit of 32 MiB for a message. */
-  static final int MAX_STATEMENT_LENGTH = 24 << 20;
+  private static final int MAX_STATEMENT_LENGTH = 24 << 20;
 
   /** Keeps a statement below the server's limit of 2,000,000 tokens. */
   private static final int MAX_PUNCTUATION_COUNT = 500_000;
 
   private final Client client;
-  private final long maxStatementLength;
+  private final boolean commitsEachStatement;
   private final Statement pipeline;
   private final StringBuilder statement = new StringBuilder();
   private String prefix = "";
   private String conflictClause = "";
   private long statementByteCount;
-  private long longestConflictStatementLength;
+  private boolean hasRowWithoutConflictClause;
   private long punctuationCount;
   private long pipelinedLength;
   private long rowCount;
   private int shardCount;
 
-  InsertPipeline(Client client, long maxStatementLength) throws SQLException {
+  /** With {@code commitsEachStatement}, statements stay short and run one at a time. */
+  InsertPipeline(Client client, boolean commitsEachStatement) throws SQLException {
     this.client = client;
-    this.maxStatementLength = maxStatementLength;
+    this.commitsEachStatement = commitsEachStatement;
     pipeline = client.connection().createStatement();
     pipeline.setEscapeProcessing(false);
   }
@@ -56,6 +56,7 @@ final class InsertPipeline implements AutoCloseable {
     conflictClause = newConflictClause;
     statement.append(statement.isEmpty() ? prefix : ",").append(rows);
     statementByteCount += rowsByteCount;
+    hasRowWithoutConflictClause |= conflictClause.isEmpty();
     if (!conflictClause.isEmpty()) {
       punctuationCount +=
           1
@@ -75,13 +76,8 @@ final class InsertPipeline implements AutoCloseable {
     return insertedRowCount;
   }
 
-  /**
-   * Returns a {@code maxStatementLength} that halves the longest statement with a conflict clause,
-   * or nothing if none was merged beyond {@link #STATEMENT_LENGTH}.
-   */
-  OptionalLong computeReducedStatementLength() {
-    long length = Math.min(maxStatementLength, longestConflictStatementLength);
-    return length > STATEMENT_LENGTH ? OptionalLong.of(length / 2) : OptionalLong.empty();
+  boolean hasRowWithoutConflictClause() {
+    return hasRowWithoutConflictClause;
   }
 
   @Override
@@ -92,11 +88,12 @@ final class InsertPipeline implements AutoCloseable {
   private boolean isStatementFull(int addedByteCount) throws SQLException {
     long byteCount = statementByteCount + addedByteCount;
     return byteCount > STATEMENT_LENGTH
-        && (conflictClause.isEmpty()
+        && (commitsEachStatement
+            || conflictClause.isEmpty()
             || punctuationCount > MAX_PUNCTUATION_COUNT
             || byteCount
                 > Math.min(
-                    maxStatementLength,
+                    MAX_STATEMENT_LENGTH,
                     (long) CONFLICT_STATEMENT_LENGTH_PER_SHARD * getShardCount()));
   }
 
@@ -110,13 +107,10 @@ final class InsertPipeline implements AutoCloseable {
   private void queueStatement() throws SQLException {
     pipeline.addBatch(statement + conflictClause);
     pipelinedLength += statement.length();
-    if (!conflictClause.isEmpty()) {
-      longestConflictStatementLength = Math.max(longestConflictStatementLength, statementByteCount);
-    }
     statement.setLength(0);
     statementByteCount = 0;
     punctuationCount = 0;
-    if (pipelinedLength >= PIPELINE_LENGTH) {
+    if (commitsEachStatement || pipelinedLength >= PIPELINE_LENGTH) {
       runStatements();
     }
   }

@@ -1,5 +1,6 @@
 package dev.convoy.cli.transfer;
 
+import dev.convoy.server.system.SchemaFormatter;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,17 @@ record TableColumn(String name, String type, String constraints) {
 
   TableColumn(String name, String type) {
     this(name, type, "");
+  }
+
+  /** Returns the names of the primary-key columns of {@code table}. */
+  static List<String> readKeyNames(Client client, String table) throws SQLException {
+    return client
+        .queryRows(
+            "SELECT column_name FROM information_schema.key_column_usage WHERE table_name = "
+                + SchemaFormatter.quoteLiteral(table))
+        .stream()
+        .map(List::getFirst)
+        .toList();
   }
 
   /**

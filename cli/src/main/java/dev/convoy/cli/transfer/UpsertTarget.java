@@ -12,14 +12,7 @@ import java.util.stream.Stream;
 record UpsertTarget(String table, List<String> columnNames) {
   /** Leaves the transaction of the merge open. */
   long loadRows(Client client, Client.DataWriter writer) throws SQLException, IOException {
-    List<String> keyNames =
-        client
-            .queryRows(
-                "SELECT column_name FROM information_schema.key_column_usage WHERE table_name = "
-                    + SchemaFormatter.quoteLiteral(table))
-            .stream()
-            .map(List::getFirst)
-            .toList();
+    List<String> keyNames = TableColumn.readKeyNames(client, table);
     if (keyNames.isEmpty() || !columnNames.containsAll(keyNames)) {
       throw new IllegalArgumentException(
           keyNames.isEmpty()

@@ -83,6 +83,13 @@ public final class Settings {
     return settings;
   }
 
+  /** Returns whether an assigned value of {@code parameterName} is a maximum. */
+  public static boolean canHaveLimit(String parameterName) {
+    return LIMITED_UNITS.keySet().stream()
+        .map(Setting::getParameterName)
+        .anyMatch(parameterName::equals);
+  }
+
   /** Returns whether a role that is not a superuser may give {@code setting} this value. */
   public boolean isWithinLimit(Setting setting, String value) {
     String normalized = setting.normalizeValue(value);

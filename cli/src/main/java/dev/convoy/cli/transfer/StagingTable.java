@@ -1,0 +1,62 @@
+package dev.convoy.cli.transfer;
+
+import static dev.convoy.server.system.SchemaFormatter.qualifyName;
+import static dev.convoy.server.system.SchemaFormatter.quoteLiteral;
+import static dev.convoy.server.system.SchemaFormatter.quoteName;
+
+import dev.convoy.bench.client.Sql;
+import dev.convoy.types.SqlState;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A temporary table with the defaults and keys of {@code targetName}. It collects the rows of many
+ * transactions, which the target then receives in one.
+ */
+record StagingTable(String targetName) {
+  String getQuotedName() {
+    return quoteName("convoy_staging_" + targetName);
+  }
+
+  void createTable(Client client) throws SQLException {
+    List<List<String>> definitions =
+        client.queryRows(
+            "SELECT definition FROM convoy.definitions WHERE kind = 'table' AND name = "
+                + quoteLiteral(targetName));
+    if (definitions.isEmpty()) {
+      throw new SQLException(
+          "table " + targetName + " was dropped", SqlState.UNDEFINED_TABLE.getCode());
+    }
+    String statement =
+        DefinitionUpgrade.splitStatements(definitions.getFirst().getFirst()).getFirst();
+    client.execute(
+        "CREATE TEMPORARY TABLE "
+            + getQuotedName()
+            + statement.substring(("CREATE TABLE " + quoteName(targetName)).length()));
+  }
+
+  /** Copies the rows to the target in a transaction that stays open, and returns their count. */
+  long copyToTarget(Client client, boolean skipsExistingKeys) throws SQLException {
+    List<String> keyNames =
+        skipsExistingKeys ? TableColumn.readKeyNames(client, targetName) : List.of();
+    // ON CONFLICT needs more memory, and writes in batches that may be small writes again.
+    String filter =
+        keyNames.isEmpty()
+            ? ""
+            : keyNames.stream()
+                .map(name -> "stored.%1$s = staged.%1$s".formatted(quoteName(name)))
+                .collect(
+                    Collectors.joining(
+                        " AND ",
+                        " WHERE NOT EXISTS (SELECT 1 FROM "
+                            + qualifyName(targetName)
+                            + " stored WHERE ",
+                        ")"));
+    client.execute("BEGIN");
+    return Sql.executeStatement(
+        client.connection(),
+        "INSERT INTO %s SELECT * FROM %s staged%s"
+            .formatted(qualifyName(targetName), getQuotedName(), filter));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.convoy.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Dumps with more INSERT statements than one transaction can hold on a small node. */
+@Timeout(600)
+final class StagedDumpTest {
+  private static final int ROW_COUNT = 40_000;
+
+  @TempDir Path directory;
+
+  @Test
+  void importsALargeDumpOfInsertsOnManyShards() throws IOException, SQLException {
+    Path dump =
+        writeDump("CREATE TABLE public.notes (\n    id integer,\n    note text\n);\n", "", "");
+    try (TestCluster cluster = new TestCluster(1, 192, "--memory", "512m");
+        SqlClient client = cluster.connectAs(1, "convoy")) {
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
+          .contains(ROW_COUNT + " rows loaded")
+          .doesNotContain("ANALYZE failed");
+      assertThat(client.queryValue("SELECT count(*), count(DISTINCT id) FROM notes"))
+          .isEqualTo(ROW_COUNT + "|" + ROW_COUNT);
+    }
+  }
+
+  @Test
+  void keepsTheFirstRowOfEachKeyAndAppliesDefaults() throws IOException, SQLException {
+    Path dump =
+        writeDump(
+            "",
+            " ON CONFLICT DO NOTHING",
+            "INSERT INTO public.notes VALUES (1, 'repeated') ON CONFLICT DO NOTHING;\n");
+    try (TestCluster cluster = new TestCluster(1, 64, "--memory", "512m");
+        SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute(
+          "CREATE TABLE notes (id integer PRIMARY KEY, note text, source text DEFAULT 'a;b'); INSERT INTO notes VALUES (0, 'stored', 'client')");
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
+          .contains((ROW_COUNT - 1) + " rows loaded");
+      assertThat(
+              client.queryRows(
+                  "SELECT length(note), source, count(*) FROM notes GROUP BY 1, 2 ORDER BY 1"))
+          .containsExactly("6|client|1", "4096|a;b|" + (ROW_COUNT - 1));
+    }
+  }
+
+  private Path writeDump(String prefix, String conflictClause, String suffix) throws IOException {
+    Path dump = directory.resolve("notes.sql");
+    String note = "x".repeat(4096);
+    try (Writer writer = Files.newBufferedWriter(dump)) {
+      writer.write(prefix);
+      for (int id = 0; id < ROW_COUNT; id++) {
+        writer.write(
+            "INSERT INTO public.notes VALUES (%d, '%s')%s;\n".formatted(id, note, conflictClause));
+      }
+      writer.write(suffix);
+    }
+    return dump;
+  }
+}
