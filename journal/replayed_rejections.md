@@ -11,17 +11,27 @@ Found by a model that followed up three leads of independent testers (models). I
 
 **Cause.** The log has no results, and in these cases the state does not determine them. The wrongly stored write locks the rows of the one that committed.
 
-**Fix.** The commit decides. Such a write is *uncertain*. A replica keeps the prepares that it blocks, and the later rejected ones of the same transaction.
-If that transaction commits, the replica revokes the writes in its way, and applies the kept prepares. A transaction that commits with a revoked write marks its table as damaged.
+**Fix.** The commit decides, because a transaction commits only if each of its prepares was accepted or rolled back.
 
-**Rejected.** Restoring the released rule is impossible, because it depended on the progress of the leader's compaction. Keeping every blocked prepare would let a
+| Term | Writes |
+|---|---|
+| *Uncertain*: stored, but perhaps rejected originally | A delete of an earlier release, a write that could not be checked, and a write to a table that has a contested prepare |
+| *Contested*: rejected, but perhaps accepted originally | A prepare of an earlier release, one that a transaction with an uncertain write blocks, and the later ones of the same transaction |
+
+A replica keeps a contested prepare, in checkpoints too, and counts its transaction as pending. If that commits, the replica revokes the writes in its way, and applies the kept prepares.
+Until then, a scan that sees the commit gets 57P03, and is tried again. A transaction that commits with a revoked write marks its table as damaged.
+The leader's checkpoint may lack such transactions, so a follower also has them aborted once they have finished. A gateway marks its prepares as current by an empty `checkedRowIds` in place of null.
+
+**The first fix was incomplete.** It kept the prepares only in memory, and only for 256 transactions. It also missed that a rejected prepare locks nothing: a third transaction then passed, and blocked a fourth that had committed.
+
+**Rejected.** Restoring the released rule is impossible, because it depended on the progress of the leader's compaction. Keeping every blocked prepare of this release would let a
 replica hide the loss of its accepted retry. A later write of the blocked transaction is no proof of acceptance that a live write could safely be revoked for.
 
-**Layouts can differ after an upgrade.** A revoked write may have taken a segment id, and a replayed job above today's size limits leaves inputs that an earlier build merged. That replica then has other segments than
-one whose checkpoint was past the entry. Rows, results and caches do not depend on that, with one exception that is now fixed: a job whose id named a segment with added columns dropped
-their values. A segment that the leader lacks is compacted only once its own replica leads.
+**Tests.** `ReplayedRejectionTest`, `UncertainWriteTest`, `DamagedTableTest.keepsCommittedInsertBesideReplayedDuplicateKey`, `ShardStateTest.commitsDeleteThatOnlyTheReplayBlocks`.
+`RandomReplayTest` replays the log of a leader that blocks random deletes, with random checkpoints, and compares the rows after each step. It passed 3,000 seeds (`-Drandom.replayCount`).
 
-**Tests.** `ReplayedRejectionTest`, `DamagedTableTest.keepsCommittedInsertBesideReplayedDuplicateKey`, `ShardStateTest.commitsDeleteThatOnlyTheReplayBlocks`.
+**Cost.** Two new checkpoint entries. The chunks of an uncertain write stay until its transaction ends or writes to that table again. [Layouts can differ](D21_layouts_after_upgrade.md) afterwards.
 
-**Cost and limits.** A delete visits its candidate segments once more. The kept prepares are not in checkpoints. If one is saved between the prepare and its commit, or if a third transaction that was wrongly
-accepted blocks a fourth, the replica still reports XX001.
+**Still open.** A contested prepare locks nothing. Suppose that a wrongly replayed delete was still open when the old build stopped, and a new transaction changes that row before the sweep, which takes up to 4 s.
+If the replica then becomes the leader while the new transaction is open, it accepts a second change of the row, and the table fails with XX001 once both commit (`KnownReplayIssueTest.lacksALockOfThePreviousLeader`).
+The first prepare of this release could abort all pending transactions of earlier ones. That was not built: one entry with a stale resolution would then abort a committed transaction, in any upgrade.

@@ -23,7 +23,7 @@ public sealed interface ShardCommand {
    * @param payload the result of {@link PayloadEncoder#encodeRows}, or its last chunk; empty for no
    *     rows
    * @param checkedRowIds distinct rows that stay unchanged and unlocked, but conflict like deleted
-   *     ones if another transaction has deleted them
+   *     ones if another transaction has deleted them; null in the entries of earlier releases
    */
   record Prepare(
       TransactionId transaction,
@@ -51,7 +51,11 @@ public sealed interface ShardCommand {
           deletedRowIds,
           chunkCount,
           payload,
-          null);
+          new long[0]);
+    }
+
+    public boolean isFromEarlierRelease() {
+      return checkedRowIds == null;
     }
   }
 

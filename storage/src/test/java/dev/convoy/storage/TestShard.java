@@ -44,6 +44,7 @@ final class TestShard implements AutoCloseable {
   final List<ShardCommand> log = new ArrayList<>();
   long version;
   boolean hasPeers = true;
+  boolean isEarlierRelease;
   long usableDiskBytes = DISK_BYTES;
   private long nextRowId = 1;
   private int nextNumber;
@@ -150,7 +151,14 @@ final class TestShard implements AutoCloseable {
       List<List<Object>> rows,
       long... deletedRowIds) {
     return new ShardCommand.Prepare(
-        transaction, statementNumber, nextNumber++, table, deletedRowIds, 0, encode(table, rows));
+        transaction,
+        statementNumber,
+        nextNumber++,
+        table,
+        deletedRowIds,
+        0,
+        encode(table, rows),
+        isEarlierRelease ? null : new long[0]);
   }
 
   CommandResult prepare(

@@ -4,7 +4,6 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all. */
 record EncodedWrite(
@@ -13,7 +12,7 @@ record EncodedWrite(
     int writeNumber,
     long[] deletedRowIds,
     byte[] payload,
-    long @Nullable [] checkedRowIds) {
+    long[] checkedRowIds) {
   /** Returns a leading part of a payload that is too large for one log entry. */
   ShardCommand createChunk(TransactionId transaction, int chunkIndex) {
     int offset = chunkIndex * ShardCommand.MAX_CHUNK_BYTES;

@@ -265,11 +265,9 @@ final class TableWriter {
       long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
 
       long[] checkedIds =
-          checkedRowIds.getRowCount() == 0
-              ? null
-              : Arrays.stream(checkedRowIds.getValues(), 0, checkedRowIds.getRowCount())
-                  .distinct()
-                  .toArray();
+          Arrays.stream(checkedRowIds.getValues(), 0, checkedRowIds.getRowCount())
+              .distinct()
+              .toArray();
       int rowIdCount = countRowIds();
       int writeNumber = lastWriteNumber.incrementAndGet();
       boolean isReinserted = !hasNewKeys && rows.getRowCount() > 0;

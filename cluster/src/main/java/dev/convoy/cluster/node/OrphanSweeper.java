@@ -6,6 +6,7 @@ import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.replica.ReplicaStore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Aborts the transactions that stay pending on the shards that this node leads although they have
- * finished: their gateway died, their abort was lost, or a prepare arrived late.
+ * finished: their gateway died, their abort was lost, or a prepare arrived late. A follower does
+ * the same for the transactions that its leader may lack.
  */
 final class OrphanSweeper {
   /** The period of {@link #sweep}. */
@@ -50,11 +52,15 @@ final class OrphanSweeper {
             (shardId, replica) -> {
               Set<TransactionId> contended =
                   new HashSet<>(replica.getState().drainContendedTransactions());
-              if (!replica.isLeader() || (contended.isEmpty() && !isFullSweep)) {
+              if (contended.isEmpty() && !isFullSweep) {
                 return;
               }
+              ReplicaStore store = replica.getState().getStore();
               Set<TransactionId> pending =
-                  Set.copyOf(replica.getState().getStore().getPendingTransactions());
+                  Set.copyOf(
+                      replica.isLeader()
+                          ? store.getPendingTransactions()
+                          : store.getUncertainTransactions());
               contended.retainAll(pending);
               Set<TransactionId> suspects = new HashSet<>(contended);
               if (isFullSweep) {

@@ -126,7 +126,6 @@ public final class ShardState implements ReplicatedState {
     List<Outcome> outcomes = new ArrayList<>();
     if (!resolution.outcomes().isEmpty() || !entry.finishedTransactions().isEmpty()) {
       Set<TransactionId> pending = new HashSet<>(store.getPendingTransactions());
-      pending.addAll(store.getContestedTransactions());
       resolution.outcomes().stream()
           .filter(outcome -> pending.remove(outcome.transaction()))
           .forEach(outcomes::add);

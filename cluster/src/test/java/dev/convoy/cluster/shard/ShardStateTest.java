@@ -126,7 +126,7 @@ final class ShardStateTest {
   }
 
   private static ShardCommand createDelete(TransactionId transaction) {
-    return new ShardCommand.Prepare(transaction, 1, 1, TABLE, new long[] {1}, 0, new byte[0]);
+    return new ShardCommand.Prepare(transaction, 1, 1, TABLE, new long[] {1}, 0, new byte[0], null);
   }
 
   @Test

@@ -103,6 +103,14 @@ public final class Checkpoint implements AutoCloseable {
                 chunks
                     .values()
                     .forEach(chunk -> leadingEntries.add(new ManifestEntry.Chunk(chunk))));
+    transaction
+        .contestedPrepares
+        .values()
+        .forEach(prepare -> leadingEntries.add(new ManifestEntry.ContestedPrepare(prepare)));
+    if (transaction.hasUncertainWrite) {
+      leadingEntries.add(
+          new ManifestEntry.Uncertainty(id, new TreeMap<>(transaction.retriableWriteNumbers)));
+    }
     transaction.rejectedWrites.forEach(
         (writeNumber, write) ->
             leadingEntries.add(new ManifestEntry.Rejection(id, writeNumber, write)));

@@ -93,7 +93,16 @@ public final class CheckpointLoader {
         transaction.markCounts.putAll(stored.markCounts());
         transaction.rowBytesByStatement.putAll(
             requireNonNullElse(stored.rowBytesByStatement(), Map.of()));
+        // The replicas of an earlier release could disagree about a delete.
+        transaction.hasUncertainWrite = stored.rowBytesByStatement() == null;
       }
+      case ManifestEntry.Uncertainty uncertainty -> {
+        TransactionState transaction = state.getOrCreateTransaction(uncertainty.transaction());
+        transaction.hasUncertainWrite = true;
+        transaction.retriableWriteNumbers.putAll(uncertainty.retriableWriteNumbers());
+      }
+      case ManifestEntry.ContestedPrepare(ShardCommand.Prepare prepare) ->
+          state.addContestedPrepare(prepare);
       case ManifestEntry.Write write -> {
         WriteStamp stamp =
             new WriteStamp(write.transaction(), write.statementNumber(), write.version());

@@ -49,6 +49,12 @@ sealed interface ManifestEntry {
   record Rejection(TransactionId transaction, int writeNumber, RejectedWrite write)
       implements ManifestEntry {}
 
+  record ContestedPrepare(ShardCommand.Prepare prepare) implements ManifestEntry {}
+
+  /** The transaction has an uncertain write. */
+  record Uncertainty(TransactionId transaction, Map<Long, Integer> retriableWriteNumbers)
+      implements ManifestEntry {}
+
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}
 
   /** The entries up to the next table belong to this one. */

@@ -38,6 +38,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -156,17 +157,19 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   public List<TransactionId> getPendingTransactions() {
-    return state.transactions.entrySet().stream()
-        .filter(entry -> entry.getValue().isPending())
-        .map(Map.Entry::getKey)
-        .toList();
+    return listTransactions(TransactionState::isPending);
   }
 
-  /** See {@link ReplicaState#getContestedTransactions}. */
-  public Set<TransactionId> getContestedTransactions() {
-    synchronized (commandLock) {
-      return state.getContestedTransactions();
-    }
+  /** Returns the pending transactions that the other replicas may lack. */
+  public List<TransactionId> getUncertainTransactions() {
+    return listTransactions(transaction -> transaction.isPending() && transaction.isUncertain());
+  }
+
+  private List<TransactionId> listTransactions(Predicate<TransactionState> isIncluded) {
+    return state.transactions.entrySet().stream()
+        .filter(entry -> isIncluded.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Sets the heap beyond which committed recent rows are flushed, also those of small tables. */

@@ -12,11 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A late duplicate of a prepare, or a repeated step of an index build, stores a pending copy of
  * a committed row. Compaction reorders the copies, so their order must not decide which is found.
- *
- * @param mayHavePendingCopy whether a pending segment of another transaction covers one of the ids
  */
-public record RowLocations(
-    int[] recentRows, List<SegmentRows> segmentRows, int rowCount, boolean mayHavePendingCopy) {
+public record RowLocations(int[] recentRows, List<SegmentRows> segmentRows, int rowCount) {
   record SegmentRows(StoredSegment stored, int[] positions) {}
 
   /**
@@ -36,7 +33,7 @@ public record RowLocations(
     search.includeAllIds();
     search.addRecentRows(isForeign);
     search.addSegmentRows(isForeign);
-    return search.getLocations(isForeign);
+    return search.getLocations();
   }
 
   /** The insert and the delete mark of one row. */

@@ -75,16 +75,8 @@ final class RowSearch {
     searchedIds = allIds;
   }
 
-  RowLocations getLocations(Predicate<WriteStamp> isForeign) {
-    return new RowLocations(
-        recentRows.build().toArray(),
-        segmentRows,
-        foundIds.getRowCount(),
-        segmentCandidates.stream()
-            .anyMatch(
-                stored ->
-                    isForeign.test(stored.stamp())
-                        && allIds.overlaps(stored.segment().getRowIdRanges())));
+  RowLocations getLocations() {
+    return new RowLocations(recentRows.build().toArray(), segmentRows, foundIds.getRowCount());
   }
 
   private boolean isComplete() {

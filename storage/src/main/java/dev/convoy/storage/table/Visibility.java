@@ -77,6 +77,15 @@ public record Visibility(
                 || (stamp.isPending() && stamp.getTransaction().equals(transaction)));
   }
 
+  /** Returns this visibility without the pending inserts of {@code transaction}. */
+  public Visibility excludeInserts(TransactionId transaction) {
+    return new Visibility(
+        version,
+        seesInsert.and(stamp -> !stamp.isPending() || stamp.isPendingElsewhere(transaction)),
+        seesDelete,
+        selectsDeletedRows);
+  }
+
   boolean seesRow(WriteStamp insert, @Nullable WriteStamp delete) {
     return seesInsert.test(insert)
         && (delete != null && seesDelete.test(delete)) == selectsDeletedRows;

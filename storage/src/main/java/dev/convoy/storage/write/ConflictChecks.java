@@ -25,10 +25,11 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Function;
 
 /**
  * The write-write and primary-key checks of a prepare. Whether they pass does not depend on the
- * layout.
+ * layout. An {@code onLock} returns the result for a row that the given write has locked.
  */
 final class ConflictChecks {
   private ConflictChecks() {}
@@ -38,7 +39,11 @@ final class ConflictChecks {
    * {@code rowIds}.
    */
   static CommandResult checkDeletes(
-      StoredTable table, long[] rowIds, RowLocations locations, TransactionId transaction) {
+      StoredTable table,
+      long[] rowIds,
+      RowLocations locations,
+      TransactionId transaction,
+      Function<WriteStamp, CommandResult> onLock) {
     if (locations.rowCount() < rowIds.length) {
       return Arrays.stream(rowIds).distinct().count() < rowIds.length
           ? rejectRepeatedDelete(table)
@@ -56,9 +61,9 @@ final class ConflictChecks {
         result =
             delete.getTransaction().equals(transaction)
                 ? rejectRepeatedDelete(table)
-                : new CommandResult.Blocked(delete.getTransaction());
+                : onLock.apply(delete);
       } else if (row.insert().isPendingElsewhere(transaction)) {
-        result = new CommandResult.Blocked(row.insert().getTransaction());
+        result = onLock.apply(row.insert());
       }
     }
     return result;
@@ -98,7 +103,12 @@ final class ConflictChecks {
    * Checks that {@code table} has none of {@code keys}, the primary-key columns of the rows to
    * insert.
    */
-  static CommandResult checkPrimaryKeys(StoredTable table, Batch keys, TransactionId transaction) {
+  static CommandResult checkPrimaryKeys(
+      StoredTable table,
+      Batch keys,
+      TransactionId transaction,
+      Visibility visibility,
+      Function<WriteStamp, CommandResult> onLock) {
     TableDescriptor descriptor = table.getDescriptor();
     if (keys.getColumnCount() == 0 || isOutsideStoredRange(table, keys)) {
       return CommandResult.ACCEPTED;
@@ -109,7 +119,6 @@ final class ConflictChecks {
     for (int i = 0; i < keys.getColumnCount(); i++) {
       filter.addKeyHint(i, keys.getVector(i).flatten());
     }
-    Visibility visibility = Visibility.forKeyCheck(transaction);
     try (BatchSource scan =
         new TableScan(filter, visibility, table.captureContents(filter, visibility), () -> {})) {
       KeyIndex index = null;
@@ -117,7 +126,7 @@ final class ConflictChecks {
         index = index == null ? new KeyIndex(keys) : index;
         int row = index.findFirstMatch(batch);
         if (row != KeyIndex.NOT_FOUND) {
-          return rejectKey(table, batch, row, transaction);
+          return rejectKey(table, batch, row, transaction, onLock);
         }
       }
     }
@@ -142,7 +151,11 @@ final class ConflictChecks {
   }
 
   private static CommandResult rejectKey(
-      StoredTable table, Batch keysAndRowIds, int row, TransactionId transaction) {
+      StoredTable table,
+      Batch keysAndRowIds,
+      int row,
+      TransactionId transaction,
+      Function<WriteStamp, CommandResult> onLock) {
     long rowId =
         (Long)
             requireNonNull(
@@ -153,11 +166,11 @@ final class ConflictChecks {
             .findFirst()
             .orElseThrow();
     if (stamps.insert().isPendingElsewhere(transaction)) {
-      return new CommandResult.Blocked(stamps.insert().getTransaction());
+      return onLock.apply(stamps.insert());
     }
     WriteStamp delete = stamps.delete();
     return delete != null
-        ? new CommandResult.Blocked(delete.getTransaction())
+        ? onLock.apply(delete)
         : new CommandResult.Failed(
             SqlState.UNIQUE_VIOLATION,
             describeDuplicateKey(table.getDescriptor(), keysAndRowIds, row));

@@ -12,10 +12,12 @@ import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.Visibility;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica without peers cannot replace a corrupt block, and does not know whether it is
  * replaying a prepare that it accepted before the corruption. So it answers XX001, but stores what
  * it can. The outcome of the transaction then decides.
+ *
+ * <p>The log has no results, and an earlier release blocked some deletes that a replay accepts.
+ * Such a write, and one that may have passed only because another was rejected, is
+ * <em>uncertain</em>. A prepare whose rejection may be wrong is <em>contested</em>, and is kept
+ * until its outcome.
  */
 final class PrepareExecution {
   private final ReplicaState state;
@@ -32,12 +39,24 @@ final class PrepareExecution {
   private final TransactionState transaction;
   private final WriteStamp stamp;
   private @Nullable SqlException corruption;
+  private boolean isCommitted;
+  private @Nullable WriteStamp blockingStamp;
 
   PrepareExecution(ReplicaState state, ShardCommand.Prepare prepare, TransactionState transaction) {
     this.state = state;
     this.prepare = prepare;
     this.transaction = transaction;
     stamp = new WriteStamp(prepare.transaction(), prepare.statementNumber(), WriteStamp.PENDING);
+  }
+
+  /**
+   * Applies a contested prepare of a transaction that has committed. If another transaction's write
+   * blocks it, returns the stamp of that write.
+   */
+  Optional<WriteStamp> applyCommittedPrepare() {
+    isCommitted = true;
+    var _ = applyPrepare();
+    return Optional.ofNullable(blockingStamp);
   }
 
   CommandResult applyPrepare() {
@@ -74,9 +93,14 @@ final class PrepareExecution {
     }
     if (isStored) {
       transaction.contestedPrepares.remove(prepare.writeNumber());
-    } else if (!transaction.contestedPrepares.isEmpty()
-        || state.findHolder(result).filter(TransactionState::hasUncertainWrite).isPresent()) {
-      transaction.contestedPrepares.put(prepare.writeNumber(), prepare);
+      boolean isUncertain = isAcceptanceUncertain();
+      if (isUncertain) {
+        transaction.hasUncertainWrite = true;
+      }
+      transaction.releaseChunks(prepare, isUncertain);
+    } else if (isRejectionUncertain(result)) {
+      state.registerTransaction(prepare.transaction(), transaction);
+      state.addContestedPrepare(prepare);
     }
     if (isStored || corruption != null) {
       state.registerTransaction(prepare.transaction(), transaction);
@@ -88,9 +112,31 @@ final class PrepareExecution {
         : new CommandResult.Failed(corruption.getState(), corruption.getMessage());
   }
 
+  private boolean isAcceptanceUncertain() {
+    return corruption != null
+        || (prepare.isFromEarlierRelease() && prepare.deletedRowIds().length > 0)
+        || state.hasContestedPrepare(prepare.table().tableId());
+  }
+
+  private boolean isRejectionUncertain(CommandResult result) {
+    return prepare.isFromEarlierRelease()
+        || !transaction.contestedPrepares.isEmpty()
+        || state.findHolder(result).filter(holder -> holder.hasUncertainWrite).isPresent();
+  }
+
+  private CommandResult handleLock(WriteStamp holder) {
+    if (holder.isPendingElsewhere(prepare.transaction())) {
+      blockingStamp = holder;
+    } else if (isCommitted) {
+      // The key is in a late duplicate of a deleted row.
+      return CommandResult.ACCEPTED;
+    }
+    return new CommandResult.Blocked(holder.getTransaction());
+  }
+
   private CommandResult storeWrite(byte[] payload) {
     long heapBytes = transaction.heapBytes + TransactionState.estimateHeapBytes(payload);
-    if (heapBytes > TransactionState.MAX_HEAP_BYTES) {
+    if (heapBytes > TransactionState.MAX_HEAP_BYTES && !isCommitted) {
       return new CommandResult.Failed(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the small writes of one transaction exceed "
@@ -110,11 +156,9 @@ final class PrepareExecution {
     }
     if (result instanceof CommandResult.Accepted) {
       transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
-      transaction.lastWriteNumbers.put(prepare.table().tableId(), prepare.writeNumber());
       transaction.addHeapBytes(prepare.statementNumber(), payload);
       transaction.markCounts.merge(
           prepare.table().tableId(), (long) prepare.deletedRowIds().length, Long::sum);
-      transaction.removeChunks(chunk -> chunk.writeNumber() == prepare.writeNumber());
     } else {
       stamp.decide(Outcome.ABORTED);
     }
@@ -137,7 +181,7 @@ final class PrepareExecution {
 
   private CommandResult checkRows(StoredTable table) {
     long[] rowIds = prepare.checkedRowIds();
-    return rowIds == null
+    return rowIds == null || rowIds.length == 0 || isCommitted
         ? CommandResult.ACCEPTED
         : ConflictChecks.checkRowsExist(table, rowIds, prepare.transaction());
   }
@@ -149,10 +193,10 @@ final class PrepareExecution {
     }
     RowLocations locations = RowLocations.find(table, rowIds, prepare.transaction());
     CommandResult result =
-        ConflictChecks.checkDeletes(table, rowIds, locations, prepare.transaction());
+        ConflictChecks.checkDeletes(
+            table, rowIds, locations, prepare.transaction(), this::handleLock);
     if (result instanceof CommandResult.Accepted) {
       table.markDeleted(locations, stamp);
-      transaction.hasDeletedCopiedRow |= locations.mayHavePendingCopy();
     }
     return result;
   }
@@ -177,8 +221,22 @@ final class PrepareExecution {
     return PayloadEncoder.isReinserted(payload)
         ? CommandResult.ACCEPTED
         : runReadingSegments(
-            () -> ConflictChecks.checkPrimaryKeys(table, keys.get(), prepare.transaction()),
+            () ->
+                ConflictChecks.checkPrimaryKeys(
+                    table,
+                    keys.get(),
+                    prepare.transaction(),
+                    createKeyVisibility(),
+                    this::handleLock),
             CommandResult.ACCEPTED);
+  }
+
+  /**
+   * A committed prepare is applied after later writes of its transaction, which may reuse a key.
+   */
+  private Visibility createKeyVisibility() {
+    Visibility visibility = Visibility.forKeyCheck(prepare.transaction());
+    return isCommitted ? visibility.excludeInserts(prepare.transaction()) : visibility;
   }
 
   private CommandResult insertRows(StoredTable table, TableDescriptor columns, byte[] payload) {

@@ -1,6 +1,5 @@
 package dev.convoy.storage.write;
 
-import com.google.common.collect.Maps;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.Outcome;
@@ -30,7 +29,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +58,9 @@ public final class ReplicaState {
    */
   private final SequencedMap<TransactionId, TransactionState> rejectedTransactions =
       new LinkedHashMap<>();
+
+  /** Includes every transaction that has contested prepares. */
+  private final Set<TransactionState> contestedTransactions = new HashSet<>();
 
   /** The damaged tables whose missing writes are only in this replica's log. */
   private final Set<Long> tableIdsAwaitingReplay = new HashSet<>();
@@ -124,8 +125,7 @@ public final class ReplicaState {
    * entries.
    */
   public void forgetRejections() {
-    Stream.concat(transactions.values().stream(), rejectedTransactions.values().stream())
-        .forEach(transaction -> transaction.contestedPrepares.clear());
+    contestedTransactions.forEach(transaction -> transaction.contestedPrepares.clear());
     transactions
         .values()
         .forEach(
@@ -133,11 +133,17 @@ public final class ReplicaState {
                 transaction.rejectedWrites.values().removeIf(write -> !write.isStored()));
   }
 
-  /** Returns the transactions that are not pending, but whose contested prepares may commit. */
-  public Set<TransactionId> getContestedTransactions() {
-    return Set.copyOf(
-        Maps.filterValues(rejectedTransactions, state -> !state.contestedPrepares.isEmpty())
-            .keySet());
+  /** Keeps {@code prepare} until the outcome of its transaction, which is pending from now on. */
+  public void addContestedPrepare(ShardCommand.Prepare prepare) {
+    TransactionState transaction = getOrCreateTransaction(prepare.transaction());
+    transaction.contestedPrepares.put(prepare.writeNumber(), prepare);
+    contestedTransactions.add(transaction);
+  }
+
+  boolean hasContestedPrepare(long tableId) {
+    return contestedTransactions.stream()
+        .flatMap(transaction -> transaction.contestedPrepares.values().stream())
+        .anyMatch(prepare -> prepare.table().tableId() == tableId);
   }
 
   /** Returns the transaction that {@code result} names as the holder of a lock. */
@@ -147,16 +153,21 @@ public final class ReplicaState {
         : Optional.empty();
   }
 
-  /** The commit of {@code id} proves that the writes which block its prepares were rejected. */
-  private void applyContestedPrepares(TransactionId id) {
-    for (ShardCommand.Prepare prepare :
-        List.copyOf(findOrCreateTransaction(id).contestedPrepares.values())) {
-      Optional<TransactionState> holder = findHolder(apply(prepare));
-      while (holder.isPresent() && holder.get().revokeLastWrite(prepare.table().tableId())) {
-        removeAbortedWrites(holder.get());
-        holder = findHolder(apply(prepare));
-      }
+  /** A commit proves that the writes which block its prepares were rejected. */
+  private void applyContestedPrepares(TransactionState committed) {
+    for (ShardCommand.Prepare prepare : List.copyOf(committed.contestedPrepares.values())) {
+      Optional<WriteStamp> blocker;
+      do {
+        blocker = new PrepareExecution(this, prepare, committed).applyCommittedPrepare();
+        blocker.ifPresent(stamp -> revokeWrite(stamp, prepare.table().tableId()));
+      } while (blocker.isPresent());
     }
+  }
+
+  private void revokeWrite(WriteStamp stamp, long tableId) {
+    TransactionState holder = Objects.requireNonNull(transactions.get(stamp.getTransaction()));
+    holder.revokeWrite(stamp, tableId);
+    removeAbortedWrites(holder);
   }
 
   private void applyRollback(ShardCommand.Rollback rollback) {
@@ -199,9 +210,6 @@ public final class ReplicaState {
   private void applyOutcome(Outcome outcome) {
     // A transaction that is pending below the resolved version consists of late duplicates.
     boolean isCommit = outcome.isCommitted() && outcome.version() > resolvedVersion;
-    if (isCommit) {
-      applyContestedPrepares(outcome.transaction());
-    }
     rejectedTransactions.remove(outcome.transaction());
 
     TransactionState transaction = transactions.get(outcome.transaction());
@@ -211,6 +219,12 @@ public final class ReplicaState {
     if (transaction == null || !transaction.isPending()) {
       return;
     }
+    if (isCommit) {
+      applyContestedPrepares(transaction);
+    }
+    transaction.contestedPrepares.clear();
+    contestedTransactions.remove(transaction);
+
     transaction
         .stampsByWriteNumber
         .values()
@@ -371,6 +385,11 @@ public final class ReplicaState {
         TransactionState transaction = transactions.get(outcome.transaction());
         if (transaction == null && outcome.version() > resolvedVersion) {
           throw createMissingPrepareError(outcome);
+        }
+        if (transaction != null && !transaction.contestedPrepares.isEmpty()) {
+          throw new SqlException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "the replica has yet to apply the commit of version " + outcome.version());
         }
         if (transaction != null
             && !transaction.rejectedWrites.isEmpty()

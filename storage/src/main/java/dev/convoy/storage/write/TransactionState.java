@@ -1,5 +1,6 @@
 package dev.convoy.storage.write;
 
+import com.google.common.collect.Maps;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
@@ -50,16 +51,20 @@ public final class TransactionState {
   public final Map<Integer, RejectedWrite> rejectedWrites = new ConcurrentHashMap<>();
 
   /**
-   * The rejected prepares, by write number, from the first that an uncertain write has blocked. If
-   * this transaction commits, their original result was an acceptance. Not in checkpoints.
+   * The rejected prepares whose original result may have been an acceptance, by write number. It
+   * was if this transaction commits.
    */
-  final NavigableMap<Integer, ShardCommand.Prepare> contestedPrepares = new TreeMap<>();
+  public final NavigableMap<Integer, ShardCommand.Prepare> contestedPrepares =
+      new ConcurrentSkipListMap<>();
 
-  /** The number of its last stored write, by table id. Not in checkpoints. */
-  final Map<Long, Integer> lastWriteNumbers = new TreeMap<>();
+  /** Whether the original result of a stored write may have been a rejection. */
+  public volatile boolean hasUncertainWrite;
 
-  /** Whether it has deleted a row with a pending copy, which released builds often blocked. */
-  boolean hasDeletedCopiedRow;
+  /**
+   * The number of its last write to each table, by table id, if that write is uncertain. Its chunks
+   * stay, for a retry after a revocation.
+   */
+  public final Map<Long, Integer> retriableWriteNumbers = new TreeMap<>();
 
   /** Whether a prepare failed on a corrupt file that no peer can replace. Not in checkpoints. */
   boolean hasCorruptionFailure;
@@ -132,29 +137,35 @@ public final class TransactionState {
     contestedPrepares.values().removeIf(prepare -> isRolledBack(prepare.statementNumber()));
   }
 
-  /** Returns whether a stored write may be the replay of one whose result was a rejection. */
-  boolean hasUncertainWrite() {
-    return hasDeletedCopiedRow
-        || rejectedWrites.values().stream().anyMatch(RejectedWrite::isStored);
+  /** Returns whether another replica may hold other writes of this transaction, or none. */
+  public boolean isUncertain() {
+    return hasUncertainWrite || !contestedPrepares.isEmpty();
+  }
+
+  /** Turns the pending write with {@code stamp} into a rejected one. */
+  void revokeWrite(WriteStamp stamp, long tableId) {
+    int writeNumber =
+        Maps.filterValues(stampsByWriteNumber, stamp::equals).keySet().iterator().next();
+    abortWrite(writeNumber, stamp);
+    stampsByWriteNumber.remove(writeNumber);
+    retriableWriteNumbers.remove(tableId, writeNumber);
+    rejectedWrites.put(writeNumber, new RejectedWrite(stamp.getStatementNumber(), tableId, false));
   }
 
   /**
-   * Turns its last write to {@code tableId} into a rejected one, and returns false if there is
-   * none. Earlier writes are certain: a gateway sends the next only after an acceptance.
+   * Removes the chunks that no retry needs once {@code prepare} is stored. A gateway sends a write
+   * only after the acceptance of its previous one to that table.
    */
-  boolean revokeLastWrite(long tableId) {
-    Integer writeNumber = lastWriteNumbers.remove(tableId);
-    if (writeNumber == null) {
-      return false;
+  void releaseChunks(ShardCommand.Prepare prepare, boolean isUncertain) {
+    Integer previous = retriableWriteNumbers.remove(prepare.table().tableId());
+    if (previous != null) {
+      removeChunks(chunk -> chunk.writeNumber() == previous);
     }
-    WriteStamp stamp = stampsByWriteNumber.get(writeNumber);
-    if (stamp == null || !stamp.isPending()) {
-      return false;
+    if (isUncertain) {
+      retriableWriteNumbers.put(prepare.table().tableId(), prepare.writeNumber());
+    } else {
+      removeChunks(chunk -> chunk.writeNumber() == prepare.writeNumber());
     }
-    abortWrite(writeNumber, stamp);
-    stampsByWriteNumber.remove(writeNumber);
-    rejectedWrites.put(writeNumber, new RejectedWrite(stamp.getStatementNumber(), tableId, false));
-    return true;
   }
 
   private void abortWrite(int writeNumber, WriteStamp stamp) {

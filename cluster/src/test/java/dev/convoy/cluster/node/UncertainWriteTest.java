@@ -1,0 +1,56 @@
+package dev.convoy.cluster.node;
+
+import static dev.convoy.cluster.node.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.replica.ReplicaStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.extractor.Extractors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class UncertainWriteTest {
+  @TempDir Path directory;
+
+  /** Each replica in turn replays an entry that the checkpoints of the others have passed. */
+  @Test
+  void abortsFinishedTransactionThatOnlyOneReplicaHolds() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      List<ReplicaStore> stores = Stream.of(1, 2, 3).map(id -> getStore(cluster, id)).toList();
+      TransactionId finished;
+      try (Transaction transaction = accounts.begin(1)) {
+        accounts.insert(transaction, 0, 1, _ -> 0);
+        transaction.flush();
+        waitUntil("all replicas have the prepare", () -> countPending(stores) == 3);
+        finished = stores.getFirst().getPendingTransactions().getFirst();
+        assertThat(stores.getFirst().getUncertainTransactions()).isEmpty();
+      }
+      waitUntil("the transaction is aborted", () -> countPending(stores) == 0);
+
+      for (ReplicaStore store : stores) {
+        ShardCommand delete =
+            new ShardCommand.Prepare(
+                finished, 1, 1, accounts.table(), new long[] {1}, 0, new byte[0], null);
+        assertThat(store.apply(delete)).isEqualTo(new CommandResult.Conflict());
+        waitUntil("the contested prepare is aborted", () -> countPending(stores) == 0);
+      }
+    }
+  }
+
+  private static int countPending(List<ReplicaStore> stores) {
+    return stores.stream().mapToInt(store -> store.getPendingTransactions().size()).sum();
+  }
+
+  private static ReplicaStore getStore(TestCluster cluster, int nodeId) {
+    var shards = (ShardService) Extractors.byName("shardService").apply(cluster.getNode(nodeId));
+    return shards.getRunningReplicas().get(0).getState().getStore();
+  }
+}
