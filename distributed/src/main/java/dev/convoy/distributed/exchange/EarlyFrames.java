@@ -1,9 +1,11 @@
 package dev.convoy.distributed.exchange;
 
+import com.google.common.collect.Maps;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.transport.Transport;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /**
  * Limits the frames that reach a node before their attempt's request: reserves their memory, and
@@ -42,14 +44,18 @@ public final class EarlyFrames implements AutoCloseable {
   /**
    * Resumes the paused streams. Call before the attempt gets the frames, which may pause them
    * again.
+   *
+   * @param unreachableListener gets each node that stays paused, because the transport drops the
+   *     message. The transport itself reports a later loss.
    */
-  public void resumeStreams() {
-    byteCounts.forEach(
-        (sender, byteCount) -> {
-          if (exceedsWindow(byteCount)) {
-            sendFlow(sender, false);
-          }
-        });
+  public void resumeStreams(IntConsumer unreachableListener) {
+    for (Sender sender : Maps.filterValues(byteCounts, EarlyFrames::exceedsWindow).keySet()) {
+      if (transport.isReachable(sender.nodeId())) {
+        sendFlow(sender, false);
+      } else {
+        unreachableListener.accept(sender.nodeId());
+      }
+    }
   }
 
   @Override

@@ -243,13 +243,17 @@ public final class AttemptRegistry {
   private void handleDisconnect(int peerId) {
     for (NodeAttempt attempt : running) {
       if (attempt.getRequiredPeers().contains(peerId)) {
-        attempt.fail(
-            new SqlException(
-                SqlState.CONNECTION_FAILURE,
-                "node " + transport.getLocalNodeId() + " lost its connection to node " + peerId),
-            peerId);
+        failDisconnected(attempt, peerId);
       }
     }
+  }
+
+  private void failDisconnected(NodeAttempt attempt, int peerId) {
+    attempt.fail(
+        new SqlException(
+            SqlState.CONNECTION_FAILURE,
+            "node " + transport.getLocalNodeId() + " lost its connection to node " + peerId),
+        peerId);
   }
 
   private Slot getSlot(long attemptId) {
@@ -310,7 +314,7 @@ public final class AttemptRegistry {
                 "the request arrived after its frames were discarded"));
       }
       if (earlyFrames != null) {
-        earlyFrames.resumeStreams();
+        earlyFrames.resumeStreams(peerId -> failDisconnected(started, peerId));
       }
       releaseEarlyFrames();
       earlyMessages.forEach(message -> message.accept(started));

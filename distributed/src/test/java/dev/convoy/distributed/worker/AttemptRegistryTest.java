@@ -2,6 +2,7 @@ package dev.convoy.distributed.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.convoy.distributed.exchange.StreamMessage;
 import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.distributed.schedule.WorkerLayout;
@@ -19,6 +20,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -184,6 +186,40 @@ class AttemptRegistryTest {
   }
 
   @Test
+  void attemptFailsIfItCannotResumeAnEarlySender() {
+    CompletableFuture<StreamMessage> pause = new CompletableFuture<>();
+    Transport sender = transports.get(1);
+    sender.registerReceiver(StreamMessage.FLOW_ENDPOINT, (_, flow) -> pause.complete(flow));
+    Transport transport = transports.getFirst();
+    // The disconnect has been reported before the attempt starts, and is not reported again.
+    Transport interrupted =
+        Reflection.newProxy(
+            Transport.class,
+            (_, method, arguments) ->
+                switch (pause.isDone() ? method.getName() : "") {
+                  case "isReachable" -> false;
+                  case "send" -> null;
+                  default -> method.invoke(transport, arguments);
+                });
+    AttemptRegistry receiver =
+        createRegistry(interrupted, new NodeResources(1, 64 << 20, spillDirectory, 0));
+    ByteWriter frame = new ByteWriter();
+    frame.writeVarLong(-1);
+    frame.writeInt(1 << 20);
+    frame.extend(1 << 20);
+    sender.send(
+        0,
+        StreamMessage.ENDPOINT,
+        new StreamMessage.Rows(ATTEMPT_ID, 0, 0, 0, false, frame.toByteArray()));
+    assertThat(pause).succeedsWithin(TIMEOUT);
+
+    NodeAttempt attempt = startAttempt(receiver, createProgram(createExchange(0, ONE_ROW), 1));
+    assertThat(attempt.getFailure()).isNotNull();
+    assertThat(attempt.getFailure().state()).isEqualTo(SqlState.CONNECTION_FAILURE);
+    assertThat(attempt.getFailure().suspectNodeId()).isEqualTo(1);
+  }
+
+  @Test
   void buffersOfManyPausedTasksCountAgainstQueryMemory() {
     List<Column> columns = List.of(new Column(0, "note", SqlType.TEXT));
     PlanNode wideRow =
@@ -223,8 +259,12 @@ class AttemptRegistryTest {
   }
 
   private AttemptRegistry createRegistry(int nodeId, NodeResources resources) {
+    return createRegistry(transports.get(nodeId), resources);
+  }
+
+  private static AttemptRegistry createRegistry(Transport transport, NodeResources resources) {
     return new AttemptRegistry(
-        transports.get(nodeId),
+        transport,
         resources,
         (_, _) -> {
           throw new AssertionError("the plans read no shard");
