@@ -79,7 +79,7 @@ public final class QueryExecution implements BatchSource {
       }
       Batch batch = withheld.readBatch();
       if (batch == null && !isEnded) {
-        batch = requireNonNull(attempt).readBatch();
+        batch = readStreamedBatch(requireNonNull(attempt));
       }
       if (batch == null) {
         finishQuery();
@@ -90,6 +90,27 @@ public final class QueryExecution implements BatchSource {
       waiter.getQuery().cancel(SqlException.from(e));
       close();
       throw e;
+    }
+  }
+
+  /**
+   * This query can no longer be retried, but its statement can, which must avoid the same nodes.
+   */
+  private @Nullable Batch readStreamedBatch(CoordinatedAttempt current) {
+    try {
+      return current.readBatch();
+    } catch (SqlException e) {
+      // A terminated session cancels the query with a retryable state.
+      waiter.checkpoint();
+      recordSuspects(current, e);
+      throw e;
+    }
+  }
+
+  private void recordSuspects(CoordinatedAttempt failed, SqlException failure) {
+    if (RETRYABLE_STATES.contains(failure.getState())
+        && failure.getState() != SqlState.CACHED_RESULT_EVICTED) {
+      planner.recordFailure(failed.getSuspectNodeIds());
     }
   }
 
@@ -135,9 +156,7 @@ public final class QueryExecution implements BatchSource {
         CoordinatedAttempt failed = attempt;
         if (failed != null) {
           abandonAttempt(failed);
-          if (e.getState() != SqlState.CACHED_RESULT_EVICTED) {
-            planner.recordFailure(failed.getSuspectNodeIds());
-          }
+          recordSuspects(failed, e);
         }
         long backoffMillis = SchedulingConfig.RETRY_BACKOFF_MILLIS * Math.max(0, attemptCount - 2);
         waiter.await(

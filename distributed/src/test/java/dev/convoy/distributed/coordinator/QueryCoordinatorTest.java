@@ -292,6 +292,35 @@ class QueryCoordinatorTest {
     }
   }
 
+  /** A write whose query fails after its first rows runs it again as a new one. */
+  @Test
+  void avoidsReplicaThatFailedAfterTheFirstRows() {
+    cluster.setRowCount(20_000);
+    CompletableFuture<Integer> laggingId = new CompletableFuture<>();
+    cluster.setShardOpenListener(
+        nodeId -> {
+          if (nodeId <= 3 && laggingId.complete(nodeId)) {
+            catchUp.join();
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "lags behind");
+          }
+        });
+    try (QueryExecution execution = cluster.getNode(0).execute(request)) {
+      execution.readBatch();
+      catchUp.complete(true);
+      assertThatThrownBy(() -> waitUntil(() -> execution.readBatch() == null))
+          .hasMessage("lags behind");
+    }
+    waitUntil(() -> sumOverNodes(QueryCoordinator::getRunningAttemptCount) == 0);
+
+    cluster.setRowCount(1);
+    Set<Integer> usedIds = ConcurrentHashMap.newKeySet();
+    cluster.setShardOpenListener(usedIds::add);
+    for (int index = 0; index < 20; index++) {
+      cluster.runQuery(0, request);
+    }
+    assertThat(usedIds).doesNotContain(laggingId.join());
+  }
+
   private static QueryRequest createRequest(
       SimulatedCluster target, PlanNode root, boolean isCacheEnabled, StragglerPolicy policy) {
     return target.createRequest(
