@@ -236,6 +236,22 @@ public final class QueryRunner {
         context.evaluation());
   }
 
+  private @Nullable Batch readBatch(QueryExecution execution) {
+    try {
+      return context.session().getCanceller().readBatch(execution);
+    } catch (SqlException failure) {
+      NodeServices node = context.node();
+      if (failure.getState() == SqlState.SNAPSHOT_TOO_OLD
+          && !node.cluster().getKnownMembers().listNodeIds().contains(node.nodeId())) {
+        throw new SqlException(
+            SqlState.ADMIN_SHUTDOWN,
+            "node " + node.nodeId() + " was removed from the cluster: connect to another node",
+            failure);
+      }
+      throw failure;
+    }
+  }
+
   private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
@@ -282,7 +298,7 @@ public final class QueryRunner {
                     .thenApply(statistics -> statistics.addRoundTrips(planningRequestCount, 1))
                 : execution.getStatistics());
     return new QueryRows(
-        () -> callHidingValues(() -> context.session().getCanceller().readBatch(execution)),
+        () -> callHidingValues(() -> readBatch(execution)),
         execution::close,
         context.node().resources().openQuery(0).createReservation());
   }
