@@ -12,9 +12,10 @@ never handed over, while its other connections still answered.
 pile up. A stalled replica fails its pending proposals however it lost the leadership. A leader that has applied none of its proposals for 0.5 s logs an empty entry: if the stall began in the
 creation of a segment, no write to the log would otherwise show it.
 
-Holding the lock through `tryLock` for the whole inline call was rejected without a trial: JRaft releases it before it wakes the apply thread, which may need it. So a save that begins between the check and the
-append can still block the loop. Moving every append off the loop would add a thread switch to each commit.
+A save that began between that check and the append could still block the loop. So an append now runs on the loop only if `tryLock` succeeds, and holds the lock throughout; a read waits for it for 100 ms at most.
+JRaft itself releases the lock before it wakes the apply thread, which may need it while its queue is full. The append therefore also requires half of that queue to be free.
+Moving every append off the loop would add a thread switch to each commit.
 
-**Tests.** `StalledDiskTest` blocks the vote with a named pipe, and the apply thread with a lock. With a frozen volume, the slowest statement of 15 stalls took 3.1 s.
+**Tests.** `StalledDiskTest` blocks the vote with a named pipe, and the apply thread and the group with their locks. With a frozen volume, the slowest statement of 15 stalls took 3.1 s.
 
 **Cost.** Two empty entries a second while a leader's commits wait.

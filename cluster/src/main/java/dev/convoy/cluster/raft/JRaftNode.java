@@ -15,10 +15,12 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +45,8 @@ final class JRaftNode extends NodeImpl implements LogView {
       findMethod("increaseTermTo", long.class, Status.class);
   private static final Method ELECTION_TIMEOUT = findMethod("handleElectionTimeout");
 
+  private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
+
   private final Set<Thread> votingThreads = new HashSet<>();
 
   /** The last term in which this replica left an election to a peer. Guarded by writeLock. */
@@ -65,10 +69,13 @@ final class JRaftNode extends NodeImpl implements LogView {
   /**
    * Applies the log through {@code position}, if it has that entry, without waiting for the
    * leader's next message. The entry must have been committed by the leader of its own term: every
-   * later leader then has it, and the log up to it is final.
+   * later leader then has it, and the log up to it is final. Does nothing if the lock stays held,
+   * as during the save of a vote on a stalled disk.
    */
   void commitThrough(LogPosition position) {
-    readLock.lock();
+    if (!Uninterruptibles.tryLockUninterruptibly(readLock, LOCK_TIMEOUT)) {
+      return;
+    }
     try {
       boolean isFollowing =
           getNodeState() == State.STATE_FOLLOWER || getNodeState() == State.STATE_CANDIDATE;
@@ -77,6 +84,27 @@ final class JRaftNode extends NodeImpl implements LogView {
       }
     } finally {
       readLock.unlock();
+    }
+  }
+
+  /**
+   * Runs {@code append} on this thread if it need not wait for the lock, and returns whether it
+   * has. The apply thread may need that lock, so its queue must have room for what an append adds.
+   */
+  boolean tryRunAppend(Runnable append) {
+    if (!writeLock.tryLock()) {
+      return false;
+    }
+    try {
+      boolean hasCapacity =
+          ((FSMCaller) FSM_CALLER.get(this))
+              .hasAvailableCapacity(getRaftOptions().getDisruptorBufferSize() / 2);
+      if (hasCapacity) {
+        append.run();
+      }
+      return hasCapacity;
+    } finally {
+      writeLock.unlock();
     }
   }
 

@@ -28,10 +28,14 @@ final class OrderedExecutor implements Executor {
 
   /** Runs {@code task} on this thread unless that would overtake the caller's earlier tasks. */
   void executeInlineIfIdle(Runnable task) {
-    if (queuedCount.get() == 0) {
+    if (isIdle()) {
       task.run();
     } else {
       execute(task);
     }
+  }
+
+  boolean isIdle() {
+    return queuedCount.get() == 0;
   }
 }

@@ -335,28 +335,32 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   /**
    * Entries stay in order, and heartbeats overtake them. An append of the current term only queues
-   * its entries, so a small one can run on the event loop, unless the save of a vote holds the
-   * lock.
+   * its entries, so a small one can run on the event loop, unless the lock is held, perhaps for the
+   * save of a vote.
    */
   private Executor selectExecutor(RaftProtocol.Call call) {
     boolean isCurrentAppend =
-        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES
-            && call.term() == getTerm()
-            && !disk.getVotes().isSaving();
-    if (!call.hasEntries()) {
-      return isCurrentAppend ? Runnable::run : host.getExecutor();
-    }
-    if (isCurrentAppend
-        && call.body().length <= RaftProtocol.MAX_CONTROL_BYTES
-        && node.hasLogCapacity()) {
-      return appendExecutor::executeInlineIfIdle;
-    }
-    return task ->
-        appendExecutor.execute(
-            () -> {
-              awaitLogCapacity();
-              task.run();
-            });
+        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES && call.term() == getTerm();
+    boolean mayRunInline =
+        isCurrentAppend
+            && (!call.hasEntries()
+                || (call.body().length <= RaftProtocol.MAX_CONTROL_BYTES
+                    && node.hasLogCapacity()
+                    && appendExecutor.isIdle()));
+    Executor executor = call.hasEntries() ? this::enqueueAppend : host.getExecutor();
+    return task -> {
+      if (!mayRunInline || !node.tryRunAppend(task)) {
+        executor.execute(task);
+      }
+    };
+  }
+
+  private void enqueueAppend(Runnable append) {
+    appendExecutor.execute(
+        () -> {
+          awaitLogCapacity();
+          append.run();
+        });
   }
 
   /** JRaft would refuse the entries, and the leader would keep sending them to a busy follower. */

@@ -3,6 +3,7 @@ package dev.convoy.cluster.node;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,23 +83,8 @@ final class StalledDiskTest {
             });
         accounts.commitInsert(successorId, 0, 10);
 
-        waitUntil(
-            "the control connection answers",
-            () ->
-                cluster
-                    .getTransport(successorId)
-                    .call(stalledId, ECHO, new Echo(), TIMEOUT)
-                    .handle((_, failure) -> failure == null)
-                    .join());
-        try (Snapshot snapshot = cluster.getNode(successorId).acquireSnapshot()) {
-          assertThat(
-                  CompletableFuture.supplyAsync(
-                      () -> stalled.openShard(0, snapshot.getReadToken(0)).join(),
-                      Thread::startVirtualThread))
-              .failsWithin(TIMEOUT)
-              .withThrowableThat()
-              .withMessageContaining("lags behind");
-        }
+        awaitEcho(cluster, successorId, stalledId);
+        assertLagsBehind(cluster, successorId, stalled);
         waitUntil("the node reports the stall", () -> stalled.getState() == NodeState.RECOVERING);
       } finally {
         try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
@@ -107,6 +94,55 @@ final class StalledDiskTest {
 
       cluster.waitUntilUp();
       assertThat(accounts.read(stalledId)).hasSize(10);
+    }
+  }
+
+  /** JRaft takes the group's lock before the save begins, which shows that the disk is stalled. */
+  @Test
+  void blocksNoCallerWhileTheLockOfTheGroupIsHeld(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int leaderId = awaitPreferredLeader(cluster);
+      int followerId = leaderId % 3 + 1;
+      ClusterNode follower = cluster.getNode(followerId);
+      cluster
+          .getTransport(followerId)
+          .registerHandler(ECHO, (_, echo) -> CompletableFuture.completedFuture(echo));
+      Field lockField = NodeImpl.class.getDeclaredField("writeLock");
+      lockField.setAccessible(true);
+      Lock lock = (Lock) lockField.get(readField(findShardReplica(follower).getRunning(), "node"));
+
+      lock.lock();
+      try {
+        accounts.commitInsert(leaderId, 0, 10);
+        awaitEcho(cluster, leaderId, followerId);
+        assertLagsBehind(cluster, leaderId, follower);
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private static void awaitEcho(TestCluster cluster, int senderId, int receiverId) {
+    waitUntil(
+        "the control connection answers",
+        () ->
+            cluster
+                .getTransport(senderId)
+                .call(receiverId, ECHO, new Echo(), TIMEOUT)
+                .handle((_, failure) -> failure == null)
+                .join());
+  }
+
+  private static void assertLagsBehind(TestCluster cluster, int currentId, ClusterNode lagging) {
+    try (Snapshot snapshot = cluster.getNode(currentId).acquireSnapshot()) {
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () -> lagging.openShard(0, snapshot.getReadToken(0)).join(),
+                  Thread::startVirtualThread))
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("lags behind");
     }
   }
 
