@@ -8,10 +8,15 @@ Found by an independent tester (a model). A replica stopped between a transactio
 and the entry that accepts the loss carries the archived outcomes whose prepares all lie before that. Committing every pending transaction that the archive
 names would have stored halves of transactions.
 
-The archive holds 65,536 outcomes, divided among the shards, and keeps the oldest. A transaction that was open when the survivor stopped, and committed
-after that many others, is still discarded (`KnownArchiveIssueTest`).
+The archive holds 65,536 resolved outcomes, divided among the shards. At first it kept the oldest, and so discarded a transaction that was open when the survivor stopped,
+and committed after that many others. It now keeps those with the lowest prepare positions, which are the ones that a stopped replica holds, and evicts once a second,
+after it has removed what all members have reported.
 
-**Test.** `AbandonedShardTest.keepsTheCommitsWhosePreparesAreAllOnTheSurvivor`.
+**Still open.** The survivor can hold the prepares of more commits than that without having reported them: it stopped again while it caught up, or had no contact with the metadata leader.
+A transaction that is pending at the end of its log is then discarded. That end can be anywhere, so only an archive of every commit since the replica's last report would do.
+It would grow in the memory of all metadata members for as long as a node is down, and was rejected.
+
+**Tests.** `AbandonedShardTest.keepsTheCommitsWhosePreparesAreAllOnTheSurvivor`, and `OutcomeArchiveTest`, whose last test shows the open case.
 
 **Cost.** One more metadata entry a second while writes go on, and one number per replica in each heartbeat.
 

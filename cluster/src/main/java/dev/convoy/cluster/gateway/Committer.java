@@ -111,16 +111,28 @@ final class Committer {
         failure);
   }
 
+  /** A lost entry may have committed a batch that was first sent in an earlier {@code era}. */
+  private List<MetadataReply> requireKnownOutcomes(List<MetadataReply> results, long era) {
+    if (metadata.getEra() != era
+        && results.stream().allMatch(MetadataReply.EpochEnded.class::isInstance)) {
+      throw new SqlException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the metadata group may have lost entries since the commit was sent");
+    }
+    return results;
+  }
+
   /** The transactions of an older epoch than the batch's are rejected, as that epoch has ended. */
   private CompletableFuture<List<MetadataReply>> sendBatch(List<CommitRequest> requests) {
     long epoch =
         requests.stream().mapToLong(request -> request.transaction().epoch()).max().orElseThrow();
+    long era = metadata.getEra();
     return metadata
         .execute(
             new MetadataCommand.CommitBatch(epoch, lastBatchNumber.incrementAndGet(), requests),
             MetadataReply.BatchResults.class,
             RETRY_TIMEOUT)
-        .thenApply(MetadataReply.BatchResults::results)
+        .thenApply(reply -> requireKnownOutcomes(reply.results(), era))
         // Ending the epoch settles the batch: the shards then ask the commit log.
         .whenComplete(
             (_, failure) -> {

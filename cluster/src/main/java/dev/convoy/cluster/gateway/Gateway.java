@@ -207,6 +207,10 @@ public final class Gateway {
     return channels.computeIfAbsent(shardId, _ -> new ShardChannel(shardId, shards, views));
   }
 
+  long getMetadataEra() {
+    return metadata.getEra();
+  }
+
   Topology getTopology() {
     return topology.getTopology();
   }

@@ -35,6 +35,7 @@ final class GatewayLease {
       CompletableFuture.failedFuture(new IllegalStateException("not registered"));
   private long nonce = ThreadLocalRandom.current().nextLong();
   private long nextSequence;
+  private volatile long registrationEra;
 
   GatewayLease(NodeDescriptor localNode, MetadataClient metadata, TopologyCache topology) {
     this.localNode = localNode;
@@ -44,7 +45,9 @@ final class GatewayLease {
 
   /** Returns the current epoch, and registers if there is none. */
   synchronized CompletableFuture<Long> getEpoch() {
-    if (epoch.isCompletedExceptionally()) {
+    // A new era may have ended the epoch. If it has not, the same nonce gets the same epoch.
+    if (epoch.isCompletedExceptionally()
+        || (epoch.isDone() && registrationEra != metadata.getEra())) {
       epoch = register();
     }
     return epoch;
@@ -107,6 +110,7 @@ final class GatewayLease {
         .registerGateway(new MetadataCommand.RegisterGateway(localNode, nonce))
         .thenApply(
             registered -> {
+              registrationEra = metadata.getEra();
               topology.offer(registered.topology());
               nextId.compareAndSet(
                   0, Epochs.getRegistrationNumber(registered.epoch()) << ID_COUNTER_BITS);

@@ -9,6 +9,7 @@ import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogLimit;
 import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -43,6 +44,7 @@ final class GatewayTransaction implements Transaction {
   private final IsolationLevel isolationLevel;
   private final WriteMemory.Account memory;
   private final Executor encoder;
+  private final long initialMetadataEra;
   private final AtomicInteger lastWriteNumber = new AtomicInteger();
 
   /** The writers of the current statement, by table id. */
@@ -73,6 +75,9 @@ final class GatewayTransaction implements Transaction {
   /** The last committed schema that passed {@link #checkPreconditions}. */
   private @Nullable Schema checkedSchema;
 
+  /** The {@link LostColumns#getBoundary boundary} in the view of the first write. */
+  private long lossBoundary;
+
   private ViewReader.@Nullable PinnedView repeatableView;
   private volatile @Nullable Participants participants;
   private volatile Duration lockTimeout = Duration.ZERO;
@@ -96,6 +101,7 @@ final class GatewayTransaction implements Transaction {
     this.gateway = gateway;
     this.isolationLevel = isolationLevel;
     this.memory = memory;
+    initialMetadataEra = gateway.getMetadataEra();
   }
 
   @Override
@@ -518,7 +524,7 @@ final class GatewayTransaction implements Transaction {
     requireOpen();
     if (participants == null) {
       // Prepares carry the gateway's view, which must have the commits that precede this one.
-      var _ = getView();
+      lossBoundary = LostColumns.getBoundary(getView().catalog().schema());
       participants =
           new Participants(gateway, gateway.getLease().beginTransaction(), () -> lockTimeout);
     }
@@ -581,6 +587,7 @@ final class GatewayTransaction implements Transaction {
       if (current == null || (tableChanges.isEmpty() && schemaChanges.isEmpty())) {
         return OptionalLong.empty();
       }
+      requireNoAcceptedLoss();
       // After reconciliation, the schema changes may no longer apply to the last snapshot.
       List<CommitRequest.RequiredTable> requiredTables =
           tableRequirements.listRequirements(getSchema());
@@ -597,6 +604,16 @@ final class GatewayTransaction implements Transaction {
       }
     } finally {
       close();
+    }
+  }
+
+  /** A loss ends all epochs, but a write on an earlier snapshot can get the next one. */
+  private void requireNoAcceptedLoss() {
+    if (gateway.getMetadataEra() != initialMetadataEra
+        && LostColumns.getBoundary(gateway.readSchema()) != lossBoundary) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the transaction was aborted, because an operator has accepted a loss of metadata since its snapshot");
     }
   }
 

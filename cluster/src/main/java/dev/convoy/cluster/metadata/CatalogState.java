@@ -31,6 +31,9 @@ final class CatalogState {
   /** Every node holds the statistics of all tables, and receives them in one message. */
   private static final long MAX_STATISTICS_BYTES = 32 << 20;
 
+  /** A new era uses the indexes of lost entries again, but must not match their cached plans. */
+  private static final long CATALOG_VERSIONS_PER_ERA = 1L << 44;
+
   private final Map<Long, TableState> tables = new TreeMap<>();
   private Schema schema = Schema.EMPTY;
   private long schemaIndex;
@@ -229,7 +232,7 @@ final class CatalogState {
     return versions;
   }
 
-  ViewUpdate.CatalogUpdate createUpdate(long knownIndex, long knownVersion) {
+  ViewUpdate.CatalogUpdate createUpdate(long knownIndex, long knownVersion, long era) {
     Map<Long, Long> versions = new HashMap<>();
     Map<Long, EncodedStatistics> statistics = new HashMap<>();
     tables.forEach(
@@ -242,7 +245,10 @@ final class CatalogState {
           }
         });
     return new ViewUpdate.CatalogUpdate(
-        catalogIndex, schemaIndex > knownIndex ? schema : null, versions, statistics);
+        era * CATALOG_VERSIONS_PER_ERA + catalogIndex,
+        schemaIndex > knownIndex ? schema : null,
+        versions,
+        statistics);
   }
 
   private void updateTable(long tableId, UnaryOperator<TableState> update) {

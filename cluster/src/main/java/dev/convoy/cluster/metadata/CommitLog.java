@@ -93,6 +93,14 @@ final class CommitLog {
     }
   }
 
+  int getShardCount() {
+    return shards.size();
+  }
+
+  long getResolvedVersion(int shardId) {
+    return shards.get(shardId).resolvedVersion;
+  }
+
   LogPosition getPosition(int shardId) {
     return shards.get(shardId).position;
   }
@@ -150,29 +158,38 @@ final class CommitLog {
    * so a shard with steady writes needs one only for its horizon.
    *
    * @param overdueVersion the outcomes through this version have waited long enough for a prepare
-   * @param archive has the outcomes that the shard needs again after a loss
    */
-  Optional<ShardEntry> findDueEntry(
-      int shardId, long overdueVersion, boolean isHorizonDue, OutcomeArchive archive) {
+  Optional<ShardEntry> findDueEntry(int shardId, long overdueVersion, boolean isHorizonDue) {
     Shard shard = shards.get(shardId);
-    List<ShardCommand> commands =
-        List.copyOf(drops.stream().filter(drop -> drop.version() > shard.pushedVersion).toList());
-    boolean isLossAccepted = isLossPending(shardId);
+    List<ShardCommand> commands = List.copyOf(listUnloggedDrops(shard));
     boolean isOverdue =
         !shard.outcomes.isEmpty() && shard.outcomes.getFirst().version() <= overdueVersion;
     boolean isHorizonBehind =
         isHorizonDue && shard.horizon < Math.min(horizon, shard.changedVersion);
-    if (commands.isEmpty() && !isLossAccepted && !isOverdue && !isHorizonBehind) {
+    if (commands.isEmpty() && !isOverdue && !isHorizonBehind) {
       return Optional.empty();
     }
-    List<Outcome> outcomes = new ArrayList<>(shard.outcomes);
-    if (isLossAccepted) {
-      outcomes.addAll(0, archive.listSurvivors(shardId, shard.resolvedVersion));
-    }
-    // The shard's own resolved version then decides which of the outcomes it lacks.
-    long baseVersion = isLossAccepted ? 0 : shard.resolvedVersion;
-    Resolution resolution = new Resolution(baseVersion, version, outcomes);
-    return Optional.of(new ShardEntry(resolution, isLossAccepted, horizon, List.of(), commands));
+    Resolution resolution =
+        new Resolution(shard.resolvedVersion, version, List.copyOf(shard.outcomes));
+    return Optional.of(new ShardEntry(resolution, false, horizon, List.of(), commands));
+  }
+
+  /**
+   * Returns the entry that ends the pending loss of a shard.
+   *
+   * @param survivors the commits whose prepares have all survived; absent if the log is intact
+   */
+  ShardEntry createLossEntry(int shardId, Optional<List<Outcome>> survivors) {
+    Shard shard = shards.get(shardId);
+    List<ShardCommand> commands = List.copyOf(listUnloggedDrops(shard));
+    // With a base of 0, the shard's own resolved version decides which of the outcomes it lacks.
+    Resolution resolution =
+        new Resolution(0, version, survivors.orElseGet(() -> List.copyOf(shard.outcomes)));
+    return new ShardEntry(resolution, true, horizon, List.of(), commands);
+  }
+
+  private List<ShardCommand.DropTable> listUnloggedDrops(Shard shard) {
+    return drops.stream().filter(drop -> drop.version() > shard.pushedVersion).toList();
   }
 
   long countOutcomes() {

@@ -233,7 +233,7 @@ final class MetadataLeader {
     Map<Integer, Long> versions = new HashMap<>();
     for (int shardId = 0; shardId < state.getTopology().getShardCount(); shardId++) {
       long version = monitor.computeLowestResolvedVersion(shardId);
-      if (state.hasArchivedOutcome(shardId, version)) {
+      if (state.hasReleasableOutcome(shardId, version)) {
         versions.put(shardId, version);
       }
     }

@@ -65,7 +65,7 @@ public final class MetadataState implements ReplicatedState {
   private final EpochTable epochs = new EpochTable();
   private final CommitLog commitLog = new CommitLog();
   private final CatalogState catalog = new CatalogState();
-  private final OutcomeArchive archive = new OutcomeArchive();
+  private final OutcomeArchive archive = new OutcomeArchive(commitLog);
   private final Lineage lineage = new Lineage();
   private @Nullable Topology topology;
   private long index;
@@ -136,7 +136,7 @@ public final class MetadataState implements ReplicatedState {
       case MetadataCommand.BeginTerm term -> beginTerm(term);
       case MetadataCommand.CheckEvidence evidence -> checkEvidence(evidence);
       case MetadataCommand.ReleaseOutcomes(var resolvedVersions) ->
-          resolvedVersions.forEach(archive::removeThrough);
+          resolvedVersions.forEach(archive::releaseEntries);
       case MetadataCommand.RecordSurvivingLog(int shardId, LogPosition end) ->
           archive.retainSurvivors(shardId, end);
       case MetadataCommand.AllocateEra _ -> {
@@ -163,6 +163,8 @@ public final class MetadataState implements ReplicatedState {
           getTopology().withVersion(getTopology().version() + eraCount * SKIPPED_VERSION_COUNT);
     }
     if (isLossAccepted && registrationNumber != null) {
+      // A lost entry may have ended any of them, whereupon the shards aborted its prepares.
+      epochs.listLiveEpochs().forEach(epochs::expire);
       commitChanges(LostColumns.planBoundary(catalog.allocateTableId()));
     }
     if (isLossAccepted) {
@@ -250,7 +252,7 @@ public final class MetadataState implements ReplicatedState {
     }
     List<Long> droppedTableIds = catalog.commit(request, commitLog.getVersion() + 1, index);
     commitLog.commit(request, droppedTableIds, index);
-    archive.addCommit(request, commitLog.getVersion(), getTopology().getShardCount());
+    archive.addCommit(request);
     return new MetadataReply.Committed(commitLog.getVersion());
   }
 
@@ -371,7 +373,8 @@ public final class MetadataState implements ReplicatedState {
         index,
         commitLog.getVersion(),
         findNewerTopology(request.knownTopologyVersion()),
-        catalog.createUpdate(request.knownIndex(), request.knownVersion()),
+        catalog.createUpdate(
+            request.knownIndex(), request.knownVersion(), Eras.getEra(lineage.getTerm())),
         commitLog.listUpdates(request.knownIndex(), request.knownVersion()));
   }
 
@@ -394,11 +397,13 @@ public final class MetadataState implements ReplicatedState {
 
   synchronized Optional<ShardEntry> findDueEntry(
       int shardId, long overdueVersion, boolean isHorizonDue) {
-    return commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue, archive);
+    return commitLog.isLossPending(shardId)
+        ? Optional.of(commitLog.createLossEntry(shardId, archive.findSurvivors(shardId)))
+        : commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue);
   }
 
-  synchronized boolean hasArchivedOutcome(int shardId, long maxVersion) {
-    return archive.hasEntryThrough(shardId, maxVersion);
+  synchronized boolean hasReleasableOutcome(int shardId, long maxVersion) {
+    return archive.hasReleasableEntry(shardId, maxVersion);
   }
 
   synchronized boolean hasEnded(long epoch) {

@@ -3,12 +3,16 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.Outcome;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The commits that some replica of a shard may not have resolved. The {@link CommitLog} forgets one
@@ -16,12 +20,10 @@ import java.util.TreeMap;
  * No result of an entry depends on this class.
  */
 final class OutcomeArchive {
-  /**
-   * For all shards together. A full archive keeps the oldest commits: a replica that has stopped
-   * holds the prepares of those.
-   */
+  /** For all shards together. The commits that a majority has not resolved do not count. */
   private static final int MAX_ENTRY_COUNT = 1 << 16;
 
+  private final CommitLog commitLog;
   private final Map<Integer, Deque<ArchivedOutcome>> entries = new TreeMap<>();
 
   /** The shards whose entries were all compared with the surviving log since the last loss. */
@@ -34,25 +36,55 @@ final class OutcomeArchive {
     static final Image EMPTY = new Image(Map.of(), Set.of());
   }
 
-  void addCommit(CommitRequest request, long version, int shardCount) {
-    Outcome outcome = new Outcome(request.transaction(), version);
+  OutcomeArchive(CommitLog commitLog) {
+    this.commitLog = commitLog;
+  }
+
+  /** Adds the latest commit of the log. */
+  void addCommit(CommitRequest request) {
+    Outcome outcome = new Outcome(request.transaction(), commitLog.getVersion());
     for (CommitRequest.Participant participant : request.participants()) {
-      Deque<ArchivedOutcome> shardEntries = getEntries(participant.shardId());
-      if (shardEntries.size() < MAX_ENTRY_COUNT / shardCount) {
-        shardEntries.add(new ArchivedOutcome(outcome, participant.position()));
-      }
+      getEntries(participant.shardId()).add(new ArchivedOutcome(outcome, participant.position()));
     }
   }
 
-  boolean hasEntryThrough(int shardId, long version) {
-    Deque<ArchivedOutcome> shardEntries = getEntries(shardId);
-    return !shardEntries.isEmpty() && shardEntries.getFirst().outcome().version() <= version;
+  /** Returns whether {@link #releaseEntries} would remove an entry. */
+  boolean hasReleasableEntry(int shardId, long version) {
+    return hasEntryThrough(shardId, version) || streamResolved(shardId).count() > getCapacity();
   }
 
-  void removeThrough(int shardId, long version) {
+  /**
+   * Removes the commits through {@code version}, which every replica has resolved. Beyond the
+   * capacity, it keeps those with the lowest positions: a replica that has stopped holds their
+   * prepares, however late they committed.
+   */
+  void releaseEntries(int shardId, long version) {
     while (hasEntryThrough(shardId, version)) {
       getEntries(shardId).removeFirst();
     }
+    Set<ArchivedOutcome> excess =
+        streamResolved(shardId)
+            .sorted(Comparator.comparing(ArchivedOutcome::position))
+            .skip(getCapacity())
+            .collect(Collectors.toSet());
+    getEntries(shardId).removeAll(excess);
+  }
+
+  private boolean hasEntryThrough(int shardId, long version) {
+    Deque<ArchivedOutcome> shardEntries = getEntries(shardId);
+    return !shardEntries.isEmpty()
+        && shardEntries.getFirst().outcome().version()
+            <= Math.min(version, commitLog.getResolvedVersion(shardId));
+  }
+
+  private Stream<ArchivedOutcome> streamResolved(int shardId) {
+    long resolvedVersion = commitLog.getResolvedVersion(shardId);
+    return getEntries(shardId).stream()
+        .takeWhile(entry -> entry.outcome().version() <= resolvedVersion);
+  }
+
+  private int getCapacity() {
+    return MAX_ENTRY_COUNT / commitLog.getShardCount();
   }
 
   void acceptLoss(List<Integer> shardIds) {
@@ -65,14 +97,11 @@ final class OutcomeArchive {
     checkedShardIds.add(shardId);
   }
 
-  /** Returns the commits through {@code version} whose prepares have all survived a loss. */
-  List<Outcome> listSurvivors(int shardId, long version) {
+  /** Returns the commits whose prepares have all survived, if the shard has lost its log's end. */
+  Optional<List<Outcome>> findSurvivors(int shardId) {
     return checkedShardIds.contains(shardId)
-        ? getEntries(shardId).stream()
-            .map(ArchivedOutcome::outcome)
-            .takeWhile(outcome -> outcome.version() <= version)
-            .toList()
-        : List.of();
+        ? Optional.of(getEntries(shardId).stream().map(ArchivedOutcome::outcome).toList())
+        : Optional.empty();
   }
 
   Image capture() {

@@ -127,7 +127,11 @@ public final class ClusterNode implements Cluster {
             () -> createInitialTopology(config));
     shardService =
         new ShardService(
-            transport, config.dataDirectory(), encodingExecutor, resources.getMemoryPool());
+            transport,
+            config.dataDirectory(),
+            encodingExecutor,
+            resources.getMemoryPool(),
+            shardId -> metadata.readFloor(shardId, MetadataClient.TIMEOUT));
     replicas = new LocalReplicas(nodeId, host, metadataService, shardService, compactionExecutor);
     scans = new RemoteScanService(transport, leaders, shardService, resources);
     gateway =

@@ -205,21 +205,22 @@ public final class RecoveryProtocol {
     if (!missingIds.isEmpty()) {
       return new Wait(Severity.INCOMPLETE, "waiting for the nodes " + missingIds + ": " + loss);
     }
+    // The new entries of a shard must come after the lost ones, which the commit log still names.
+    // The fence precedes the report of the loss, so no lost prepare commits after its acceptance.
+    boolean isFenced =
+        survey.getRetiredIds().equals(fencedRetiredIds) && floor.position().term() < barrierTerm;
+    if (!isMetadataGroup() && !isFenced) {
+      return fenceShard(local) ? decide(local, elapsed) : new Wait(Severity.INCOMPLETE, loss);
+    }
     if (lastPosition.max(floor.position()).getEra() >= floor.acceptedEra()) {
       return new Wait(
           Severity.LOST,
           loss + ". Start a node that has the data, or run 'convoy admin accept-data-loss'");
     }
-    // The new entries of a shard must come after the lost ones, which the commit log still names.
-    boolean isFenced =
-        survey.getRetiredIds().equals(fencedRetiredIds) && floor.position().term() < barrierTerm;
-    if (isFenced) {
+    if (!isMetadataGroup()) {
       membership.recordSurvivingLog(groupId, lastPosition);
     }
-    if (isMetadataGroup() || isFenced) {
-      return createStart(local, survey, floor);
-    }
-    return fenceShard(local) ? decide(local, elapsed) : new Wait(Severity.INCOMPLETE, loss);
+    return createStart(local, survey, floor);
   }
 
   /** Returns whether the next survey has a new barrier. */

@@ -22,6 +22,11 @@ public final class LostColumns {
   }
 
   static boolean mayExistIn(Schema schema, long tableId) {
-    return tableId < Long.parseLong(schema.properties().getOrDefault(PROPERTY_KEY, "0"));
+    return tableId < getBoundary(schema);
+  }
+
+  /** Returns a table id that rises with each accepted loss of metadata; 0 before the first. */
+  public static long getBoundary(Schema schema) {
+    return Long.parseLong(schema.properties().getOrDefault(PROPERTY_KEY, "0"));
   }
 }

@@ -2,6 +2,8 @@ package dev.convoy.cluster.shard;
 
 import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.ShardSize;
+import dev.convoy.cluster.raft.CommitFloor;
+import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /** Serves reads and writes from this node's shard replicas. */
@@ -38,6 +41,7 @@ public final class ShardService {
 
   private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
   private final WriteMemory writeMemory;
+  private final PendingLossCheck pendingLossCheck;
   private final int localNodeId;
   private final DiskSpace diskSpace;
   private final Transport transport;
@@ -49,7 +53,12 @@ public final class ShardService {
   private volatile List<Integer> fullPeerIds = List.of();
 
   public ShardService(
-      Transport transport, Path directory, Executor summaryExecutor, MemoryPool memoryPool) {
+      Transport transport,
+      Path directory,
+      Executor summaryExecutor,
+      MemoryPool memoryPool,
+      IntFunction<CompletableFuture<CommitFloor>> floorReader) {
+    pendingLossCheck = new PendingLossCheck(floorReader);
     writeMemory = new WriteMemory(memoryPool);
     this.localNodeId = transport.getLocalNodeId();
     this.transport = transport;
@@ -242,7 +251,12 @@ public final class ShardService {
       requireDiskSpace(request.shardId(), leader);
     }
     writeMemory.checkEntry(leader.getState().getStore(), request.entry());
-    return leader.propose(request.entry(), ShardReply.class);
+    long era = Eras.getEra(leader.getLeaderTerm());
+    return pendingLossCheck.isVerified(request.shardId(), era)
+        ? leader.propose(request.entry(), ShardReply.class)
+        : pendingLossCheck
+            .verifyEntry(request.shardId(), era, request.entry())
+            .thenCompose(_ -> leader.propose(request.entry(), ShardReply.class));
   }
 
   /** A full minority of followers may fall behind; a full majority would stop the shard. */

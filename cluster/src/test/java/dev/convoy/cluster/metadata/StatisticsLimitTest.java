@@ -45,7 +45,7 @@ final class StatisticsLimitTest {
     Map<Long, EncodedStatistics> received = new HashMap<>();
     for (long index : tableIds) {
       catalog.setStatistics(new MetadataCommand.SetStatistics(index, 0, encodeColumns(30)), index);
-      received.putAll(catalog.createUpdate(index - 1, 0).statistics());
+      received.putAll(catalog.createUpdate(index - 1, 0, 0).statistics());
     }
     assertThat(received.values().stream().mapToInt(EncodedStatistics::getByteCount).sum())
         .isBetween(28 << 20, 32 << 20);

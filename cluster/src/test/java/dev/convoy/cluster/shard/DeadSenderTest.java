@@ -8,6 +8,7 @@ import dev.convoy.transport.Transport;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,7 +31,12 @@ final class DeadSenderTest {
                   default -> null;
                 });
     ShardService service =
-        new ShardService(transport, directory, Runnable::run, new MemoryPool(1 << 20));
+        new ShardService(
+            transport,
+            directory,
+            Runnable::run,
+            new MemoryPool(1 << 20),
+            _ -> new CompletableFuture<>());
     ByteWindow window = service.getWindow(0);
     assertThat(window.request(DEAD_NODE_ID, 1, 10)).isDone();
 

@@ -141,6 +141,10 @@ final class Clients {
         throw new Violation(
             Violation.Kind.REUSED_VERSION, "version " + version + " after " + lastVersion);
       }
+      if (transaction.sequence() <= forfeitedSequence) {
+        throw new Violation(
+            Violation.Kind.COMMIT_ACROSS_LOSS, transaction + " has version " + version);
+      }
       lastVersion = version;
       acknowledged.add(transaction);
     }

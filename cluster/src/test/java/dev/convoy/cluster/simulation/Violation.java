@@ -11,6 +11,8 @@ final class Violation extends RuntimeException {
     MISSING_WRITE,
     /** A commit got a version that is not above all acknowledged ones. */
     REUSED_VERSION,
+    /** A transaction whose prepare precedes an accepted loss committed after it. */
+    COMMIT_ACROSS_LOSS,
     /** A shard serves a log without a committed write that another disk holds. */
     DIVERGED_SHARD,
     /** Two replicas of the metadata group have committed different entries at one index. */

@@ -1,0 +1,85 @@
+package dev.convoy.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.TransactionId;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class OutcomeArchiveTest {
+  private static final int SHARD_COUNT = 64;
+  private static final int SHARD_CAPACITY = 1024;
+  private static final int COMMIT_COUNT = 2000;
+
+  private final CommitLog commitLog = new CommitLog();
+  private final OutcomeArchive archive = new OutcomeArchive(commitLog);
+
+  @BeforeEach
+  void addShards() {
+    commitLog.addShards(SHARD_COUNT);
+  }
+
+  @Test
+  void keepsAnEarlyPrepareThatCommitsAfterManyOthers() {
+    LongStream.rangeClosed(2, COMMIT_COUNT).forEach(this::commitPrepare);
+    resolveAndRelease();
+    commitPrepare(1);
+    resolveAndRelease();
+
+    assertThat(archive.capture().entries().get(0)).hasSize(SHARD_CAPACITY);
+    assertThat(listSurvivingVersions(1)).containsExactly((long) COMMIT_COUNT);
+  }
+
+  @Test
+  void keepsEveryUnresolvedCommit() {
+    LongStream.rangeClosed(1, COMMIT_COUNT).forEach(this::commitPrepare);
+    assertThat(archive.hasReleasableEntry(0, COMMIT_COUNT)).isFalse();
+    archive.releaseEntries(0, COMMIT_COUNT);
+
+    assertThat(listSurvivingVersions(COMMIT_COUNT - 1)).hasSize(COMMIT_COUNT - 1);
+  }
+
+  /** The known issue leads-19 of the README. The last assertion is expected to fail. */
+  @Test
+  void forgetsASurvivingCommitAfterManyThatTheSurvivorHasNotReported() {
+    LongStream.rangeClosed(1, COMMIT_COUNT).forEach(this::commitPrepare);
+    resolveAndRelease();
+    List<Long> versions = listSurvivingVersions(COMMIT_COUNT - 1);
+
+    assertThatThrownBy(
+            () -> assertThat(versions).contains(COMMIT_COUNT - 1L),
+            "it passes: remove its known issue from README.md")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void commitPrepare(long prepareIndex) {
+    CommitRequest request =
+        new CommitRequest(
+            new TransactionId(1, prepareIndex),
+            List.of(new CommitRequest.Participant(0, new LogPosition(1, prepareIndex), 0)),
+            List.of(),
+            List.of());
+    commitLog.commit(request, List.of(), 0);
+    archive.addCommit(request);
+  }
+
+  /** A majority resolves all commits, and one replica reports none. */
+  private void resolveAndRelease() {
+    MetadataCommand.ShardProgress progress =
+        new MetadataCommand.ShardProgress(0, LogPosition.START, commitLog.getVersion(), 0);
+    commitLog.recordProgress(new MetadataCommand.RecordProgress(0, List.of(progress)), 0);
+    assertThat(archive.hasReleasableEntry(0, 0)).isTrue();
+    archive.releaseEntries(0, 0);
+    assertThat(archive.hasReleasableEntry(0, 0)).isFalse();
+  }
+
+  private List<Long> listSurvivingVersions(long endIndex) {
+    archive.retainSurvivors(0, new LogPosition(1, endIndex));
+    return archive.findSurvivors(0).orElseThrow().stream().map(Outcome::version).toList();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.convoy.cluster.node;
+
+import static dev.convoy.cluster.node.Accounts.assertFailsWith;
+import static dev.convoy.cluster.node.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.types.SqlState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Node 1 is the metadata group, and returns to a backup. Node 2 has the shard, and keeps running.
+ */
+final class AcceptedMetadataLossTest {
+  private TestCluster cluster;
+  private Accounts accounts;
+
+  @BeforeEach
+  void backUpMetadata(@TempDir Path directory) throws IOException {
+    cluster =
+        new TestCluster(directory, 2, 1, 1, Duration.ofHours(1), TestCluster::listSeparateRoles);
+    accounts = Accounts.create(cluster, "accounts");
+    accounts.commitInsert(2, 0, 10);
+    cluster.stop(1);
+    cluster.backUpDisk(1);
+    cluster.start(1);
+    cluster.waitUntilUp();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesTheCommitOfAPrepareFromBeforeTheLoss() throws IOException {
+    try (Transaction transaction = accounts.begin(2)) {
+      accounts.insert(transaction, 10, 20, _ -> 1);
+      transaction.flush();
+      loseMetadata();
+
+      assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::commit);
+    }
+    assertThat(accounts.read(2)).hasSize(10);
+  }
+
+  @Test
+  void refusesTheCommitOfALaterWriteOnALostSnapshot() throws IOException {
+    try (Transaction transaction =
+        cluster.getNode(2).beginTransaction(IsolationLevel.REPEATABLE_READ)) {
+      transaction.acquireSnapshot().close();
+      loseMetadata();
+      accounts.commitInsert(2, 10, 11);
+      accounts.insert(transaction, 20, 30, _ -> 1);
+
+      assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::commit);
+    }
+    assertThat(accounts.read(2)).hasSize(11);
+  }
+
+  /** The catalog version is the key of cached plans. */
+  @Test
+  void reusesNoCatalogVersion() throws IOException {
+    for (int index = 0; index < 50; index++) {
+      var _ = Accounts.create(cluster, "lost" + index);
+    }
+    long lostVersion = readCatalogVersion();
+    loseMetadata();
+
+    assertThat(readCatalogVersion()).isGreaterThan(lostVersion);
+  }
+
+  private long readCatalogVersion() {
+    try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
+      return snapshot.getCatalogVersion();
+    }
+  }
+
+  private void loseMetadata() throws IOException {
+    // Node 2 thereby has evidence of an entry that the backup lacks.
+    var _ = readCatalogVersion();
+    cluster.stop(1);
+    cluster.restoreDisk(1);
+    cluster.start(1);
+    cluster.acceptDataLoss(2);
+    waitUntil("the metadata is readable", () -> catchThrowable(this::readCatalogVersion) == null);
+  }
+}

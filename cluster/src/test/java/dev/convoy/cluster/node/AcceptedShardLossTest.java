@@ -1,0 +1,152 @@
+package dev.convoy.cluster.node;
+
+import static dev.convoy.cluster.node.Accounts.assertFailsWith;
+import static dev.convoy.cluster.node.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.reflect.Reflection;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.assertj.core.extractor.Extractors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Node 1 is the metadata group and the gateway. Of the shard's replicas, only node 4 survives. */
+final class AcceptedShardLossTest {
+  @TempDir Path directory;
+
+  /** Node 1 cannot send the matching entries. */
+  private volatile Predicate<ShardEntry> blockedEntries = _ -> false;
+
+  /** Completes when the shard's leader has answered an entry of node 1 that has commands. */
+  private volatile CompletableFuture<Void> prepareReply = new CompletableFuture<>();
+
+  @Test
+  void refusesTheCommitOfALostPrepareOnceTheLossIsReported() {
+    try (TestCluster cluster = startCluster()) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stop(4);
+      accounts.commitInsert(1, 0, 10);
+      try (Transaction transaction = accounts.begin(1)) {
+        accounts.insert(transaction, 10, 20, _ -> 1);
+        transaction.flush();
+        abandonMajority(cluster);
+        waitUntil(
+            "the loss is reported",
+            () ->
+                String.valueOf(catchThrowable(() -> accounts.read(1)))
+                    .contains("accept-data-loss"));
+
+        assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::commit);
+      }
+    }
+  }
+
+  @Test
+  void discardsAnUnresolvedCommitOfWhichAPrefixSurvives() {
+    try (TestCluster cluster = startCluster()) {
+      Accounts accounts = loseMajorityWithUnresolvedCommits(cluster);
+      blockedEntries = _ -> false;
+      cluster.acceptDataLoss(1);
+
+      assertKeysBelow(accounts, 10);
+    }
+  }
+
+  @Test
+  void discardsThatCommitIfAGatewaySendsItBeforeTheLossEntry() {
+    try (TestCluster cluster = startCluster()) {
+      Accounts accounts = loseMajorityWithUnresolvedCommits(cluster);
+      blockedEntries = ShardEntry::isLossAccepted;
+      cluster.acceptDataLoss(1);
+      prepareReply = new CompletableFuture<>();
+      CompletableFuture<Long> insert =
+          CompletableFuture.supplyAsync(
+              () -> accounts.commitInsert(1, 10, 11), Thread::startVirtualThread);
+      waitUntil("the shard has answered the prepare", prepareReply::isDone);
+      blockedEntries = _ -> false;
+      insert.join();
+
+      assertKeysBelow(accounts, 11);
+    }
+  }
+
+  /** Node 4 has all prepares of the keys 0 to 9, and one of the two of another commit. */
+  private Accounts loseMajorityWithUnresolvedCommits(TestCluster cluster) {
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    try (Transaction complete = accounts.begin(1);
+        Transaction partial = accounts.begin(1)) {
+      accounts.insert(complete, 0, 10, _ -> 1);
+      complete.flush();
+      accounts.insert(partial, 20, 30, _ -> 1);
+      partial.flush();
+      // A restart makes the replica copy and sync what it lacks.
+      cluster.stop(4);
+      cluster.start(4);
+      cluster.waitUntilUp();
+      cluster.stop(4);
+      accounts.insert(partial, 30, 40, _ -> 1);
+      partial.flush();
+      blockedEntries = _ -> true;
+      complete.commit();
+      partial.commit();
+    }
+    abandonMajority(cluster);
+    return accounts;
+  }
+
+  private static void abandonMajority(TestCluster cluster) {
+    cluster.stop(2, 3);
+    cluster.start(4);
+    var _ = cluster.getNode(1).abandonNode(2);
+    var _ = cluster.getNode(1).abandonNode(3);
+  }
+
+  private static void assertKeysBelow(Accounts accounts, long endKey) {
+    waitUntil("the shard is readable", () -> catchThrowable(() -> accounts.read(1)) == null);
+    assertThat(accounts.read(1)).containsOnlyKeys(LongStream.range(0, endKey).boxed().toList());
+  }
+
+  private TestCluster startCluster() {
+    TestCluster cluster =
+        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles);
+    cluster.stop(1);
+    cluster.decorateTransports(this::decorateTransport);
+    cluster.start(1);
+    cluster.waitUntilUp();
+    return cluster;
+  }
+
+  private Transport decorateTransport(Transport transport) {
+    return Reflection.newProxy(
+        Transport.class,
+        (_, method, arguments) -> {
+          if (!method.getName().equals("call")
+              || !((Endpoint<?, ?>) arguments[1]).name().equals("shard.append")) {
+            return method.invoke(transport, arguments);
+          }
+          ShardEntry entry =
+              RecordCodec.decode(
+                  (byte[]) Extractors.byName("entry").apply(arguments[2]), ShardEntry.class);
+          if (blockedEntries.test(entry)) {
+            return CompletableFuture.failedFuture(
+                new SqlException(SqlState.INTERNAL_ERROR, "the test blocks this entry"));
+          }
+          CompletableFuture<?> reply = (CompletableFuture<?>) method.invoke(transport, arguments);
+          return entry.commands().isEmpty() || !arguments[0].equals(4)
+              ? reply
+              : reply.whenComplete((_, _) -> prepareReply.complete(null));
+        });
+  }
+}
