@@ -95,6 +95,9 @@ final class BindingContext {
   /** The values whose modifiers count as declared, such as folded explicit casts, by identity. */
   final Set<Expression> declaredValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The right operands' columns for each result column of INTERSECT and EXCEPT. */
+  final Map<Column, List<Column>> matchedColumns = new HashMap<>();
+
   /** How many rows have been turned into text so far. */
   int printedRowCount;
 

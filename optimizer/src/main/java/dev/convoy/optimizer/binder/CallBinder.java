@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * Binds scalar, aggregate and set-returning calls, and passes window calls to {@link WindowBinder}.
  */
 final class CallBinder {
-  private static final Set<String> ORDER_SENSITIVE_AGGREGATES = Set.of("array_agg", "string_agg");
+  static final Set<String> ORDER_SENSITIVE_AGGREGATES = Set.of("array_agg", "string_agg");
   private static final Set<String> PRINTING_FUNCTIONS = Set.of("concat", "concat_ws", "format");
 
   private final Scope scope;

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.node.Join;
+import java.util.Collections;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
@@ -91,6 +93,16 @@ final class DeclaredModifiers {
       case UnionAll union ->
           addOutputs(
               node, index -> union.inputColumns().stream().map(columns -> columns.get(index)));
+      case Join join -> {
+        List<Column> undeclared =
+            join.right().getOutputColumns().stream().filter(column -> !isDeclared(column)).toList();
+        join.left().getOutputColumns().stream()
+            .filter(
+                column ->
+                    !Collections.disjoint(
+                        undeclared, context.matchedColumns.getOrDefault(column, List.of())))
+            .forEach(declaredColumns::remove);
+      }
       default -> {}
     }
   }

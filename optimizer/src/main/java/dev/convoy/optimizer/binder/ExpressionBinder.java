@@ -265,7 +265,11 @@ final class ExpressionBinder {
       return context.factory.createCall("ascii", List.of(value));
     }
     Expression result = context.coerce(value, type, CoercionContext.EXPLICIT);
-    if (result instanceof Constant) {
+    if (result instanceof Constant || !typeName.modifiers().isEmpty()) {
+      // A cast to the derived type is omitted. Other uses of its operand stay undeclared.
+      if (result instanceof Column(int id, String name, SqlType columnType)) {
+        result = new Column(id, name, columnType);
+      }
       context.declaredValues.add(result);
     }
     return result;

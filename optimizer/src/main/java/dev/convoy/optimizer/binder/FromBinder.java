@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.types.TypeKind;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
@@ -374,6 +376,13 @@ final class FromBinder {
             case RIGHT -> unified.getLast();
             case FULL -> new Coalesce(unified);
           });
+      if (mergedValues.getLast() instanceof Column column
+          && column.type().kind() == TypeKind.NUMERIC
+          && !column.type().equals(SqlType.NUMERIC)
+          && !leftColumn.type().equals(rightColumn.type())) {
+        // The cast marks the precision, which covers both sides, as derived.
+        mergedValues.set(mergedValues.size() - 1, new Cast(column, column.type(), false));
+      }
     }
     PlanBuilder builder =
         new PlanBuilder(

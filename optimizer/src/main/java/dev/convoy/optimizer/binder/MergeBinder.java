@@ -38,6 +38,7 @@ final class MergeBinder {
   private final WriteBinder writes;
   private final Scan scan;
   private final Column rowId;
+  private boolean keepsPrimaryKey = true;
 
   MergeBinder(BindingContext context, Statement.Merge merge) {
     this.context = context;
@@ -92,7 +93,7 @@ final class MergeBinder {
         Namespace.EMPTY,
         List.of(),
         null,
-        false);
+        keepsPrimaryKey);
   }
 
   private void rejectUnreachableClauses() {
@@ -170,6 +171,9 @@ final class MergeBinder {
     for (int index = 0; index < merge.clauses().size(); index++) {
       MergeClause clause = merge.clauses().get(index);
       List<Expression> values = bindAction(clause, getScope.apply(clause));
+      if (clause.action() instanceof MergeClause.Update) {
+        keepsPrimaryKey &= writes.keepsPrimaryKey(scan, values);
+      }
       Expression isChosen =
           new Comparison(ComparisonOperator.EQUAL, clauseIndex, createIndex(index));
       for (int ordinal = 0; ordinal < values.size(); ordinal++) {

@@ -121,7 +121,7 @@ final class SelectBinder {
     if (usage == QueryBinder.Usage.EXISTENCE_TEST && keepsFirstRow && block.setCalls.isEmpty()) {
       return new Relation(builder.getPlan(), List.of(), List.of(), List.of());
     }
-    block.windows.addToPlan(builder);
+    block.windows.addToPlan(builder, block.grouping.isAggregated() ? List.of() : block.inputOrder);
     // As in PostgreSQL, DISTINCT ON chooses its rows before their sets are expanded, unless a key
     // reads a set.
     boolean expandsAfterDistinct =
@@ -164,7 +164,7 @@ final class SelectBinder {
     // The remaining items are evaluated above the limit, so that their subqueries run only for the
     // rows returned.
     List<Expression> results =
-        values.subList(0, itemCount).stream().map(builder::prepareExpression).toList();
+        IntStream.range(0, itemCount).mapToObj(index -> items.restoreCast(index, builder.prepareExpression(values.get(index)))).toList();
     return new Relation(builder.getPlan(), items.getNames(), results, List.copyOf(order));
   }
 

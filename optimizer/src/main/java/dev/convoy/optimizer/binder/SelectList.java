@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.expression.Cast;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.syntax.Query;
@@ -101,6 +103,18 @@ final class SelectList {
       values.set(index, value);
     }
     return value;
+  }
+
+  /**
+   * Returns {@code value}, the result of the item {@code index}, under that item's cast to a type
+   * with modifiers. Binding omits a cast to the derived type, but {@link DeclaredModifiers} needs it.
+   */
+  Expression restoreCast(int index, Expression value) {
+    return terms.get(index) instanceof Term.TypeCast(_, TypeName type)
+            && !type.modifiers().isEmpty()
+            && !(value instanceof Cast)
+        ? new Cast(value, value.type(), true)
+        : value;
   }
 
   /** Binds a GROUP BY key. A bare name means an input column if there is one, else an item. */

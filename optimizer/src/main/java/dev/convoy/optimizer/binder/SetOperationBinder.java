@@ -144,6 +144,12 @@ final class SetOperationBinder {
       Query.SetOperation operation,
       PlanNode leftInput,
       PlanNode rightInput) {
+    for (int index = 0; index < leftInput.getOutputColumns().size(); index++) {
+      context
+          .matchedColumns
+          .computeIfAbsent(leftInput.getOutputColumns().get(index), _ -> new ArrayList<>())
+          .add(rightInput.getOutputColumns().get(index));
+    }
     PlanBuilder distinctLeft = new PlanBuilder(context, leftInput);
     distinctLeft.addDistinct(leftInput.getOutputColumns());
     PlanNode left =

@@ -43,12 +43,6 @@ final class WindowBinder {
           "last_value",
           "nth_value");
 
-  /**
-   * The functions that ignore peers and frames, so that an order can be supplied without changing
-   * anything else.
-   */
-  private static final Set<String> POSITIONAL_NAMES = Set.of("row_number", "ntile", "lag", "lead");
-
   private record Signature(List<SqlType> argumentTypes, SqlType resultType) {}
 
   private final Scope scope;
@@ -218,11 +212,6 @@ final class WindowBinder {
     List<Ordering> order = expressions.bindOrderings(definition.orderBy());
     WindowDefinition.Frame syntax = definition.frame();
     if (syntax == null) {
-      if (order.isEmpty()
-          && POSITIONAL_NAMES.contains(name)
-          && !scope.block().grouping.isAggregated()) {
-        order = Ordering.fromKeys(scope.block().inputOrder);
-      }
       return new WindowCalls.Invocation(
           new WindowCalls.Specification(partitionKeys, order),
           name,

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,21 @@ final class WindowCalls {
     }
   }
 
+  /**
+   * The functions that ignore peers and frames, so that an order can be supplied without changing
+   * anything else.
+   */
+  private static final Set<String> POSITIONAL_NAMES = Set.of("row_number", "ntile", "lag", "lead");
+
+  private static final Set<String> FRAME_ROW_NAMES = Set.of("first_value", "last_value", "nth_value");
+
+  private static final WindowFrame WHOLE_PARTITION =
+      new WindowFrame(
+          WindowFrame.Unit.ROWS,
+          new WindowFrame.Bound(WindowFrame.BoundKind.UNBOUNDED_PRECEDING, null),
+          new WindowFrame.Bound(WindowFrame.BoundKind.UNBOUNDED_FOLLOWING, null),
+          WindowFrame.Exclusion.NO_OTHERS);
+
   private final BindingContext context;
   private final Map<Invocation, Column> outputs = new LinkedHashMap<>();
 
@@ -63,10 +79,12 @@ final class WindowCalls {
     return outputs.keySet().stream().flatMap(Invocation::getInputs).toList();
   }
 
-  void addToPlan(PlanBuilder builder) {
+  /** {@code inputOrder} is the order of the rows for the calls that have no ORDER BY. */
+  void addToPlan(PlanBuilder builder, List<SortKey> inputOrder) {
     Map<Specification, List<WindowCall>> windows = new LinkedHashMap<>();
     outputs.forEach(
-        (invocation, output) -> {
+        (original, output) -> {
+          Invocation invocation = supplyOrder(original, inputOrder);
           Column filter =
               invocation.filter().equals(Constant.TRUE)
                   ? null
@@ -95,6 +113,35 @@ final class WindowCalls {
           List<SortKey> order = builder.computeSortKeys(specification.order());
           builder.setPlan(new Window(builder.getPlan(), partitionKeys, order, List.copyOf(calls)));
         });
+  }
+
+  /** Without ORDER BY all rows of a partition are peers, which the supplied order must not change. */
+  private static Invocation supplyOrder(Invocation call, List<SortKey> inputOrder) {
+    if (inputOrder.isEmpty() || !call.specification().order().isEmpty()) {
+      return call;
+    }
+    WindowFrame frame = call.frame();
+    boolean readsFrameInOrder =
+        FRAME_ROW_NAMES.contains(call.name())
+            || CallBinder.ORDER_SENSITIVE_AGGREGATES.contains(call.name());
+    boolean ignoresPeers =
+        frame.unit() == WindowFrame.Unit.ROWS
+            && frame.exclusion() != WindowFrame.Exclusion.GROUP
+            && frame.exclusion() != WindowFrame.Exclusion.TIES
+            && (readsFrameInOrder || !WindowBinder.isWindowFunction(call.name()));
+    if (readsFrameInOrder && frame.unit() == WindowFrame.Unit.RANGE && frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS) {
+      frame = WHOLE_PARTITION;
+    } else if (!ignoresPeers && !POSITIONAL_NAMES.contains(call.name())) {
+      return call;
+    }
+    return new Invocation(
+        new Specification(call.specification().partitionKeys(), Ordering.fromKeys(inputOrder)),
+        call.name(),
+        call.arguments(),
+        call.filter(),
+        frame,
+        call.start(),
+        call.end());
   }
 
   private static WindowFrame.Bound computeBound(

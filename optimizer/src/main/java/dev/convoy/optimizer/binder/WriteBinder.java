@@ -94,7 +94,7 @@ final class WriteBinder {
       PlanBuilder builder,
       List<Column> proposedRow,
       List<SortKey> order) {
-    rejectNullValues(builder, proposedRow);
+    List<Column> nullChecks = computeNullChecks(builder, proposedRow);
     Scan existing = FromBinder.createScan(context, table, true);
     List<Column> key = table.primaryKey().stream().map(proposedRow::get).toList();
     Expression isSameKey =
@@ -109,8 +109,12 @@ final class WriteBinder {
                 .toList());
     boolean updatesRows = !onConflict.assignments().isEmpty();
     if (!updatesRows) {
+      // As sort keys, the checks are evaluated for the discarded duplicates too.
+      List<SortKey> checkedOrder =
+          ImmutableLists.concatenate(
+              order, nullChecks.stream().map(check -> new SortKey(check, false, false)).toList());
       builder.setPlan(
-          new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), order, 1));
+          new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), checkedOrder, 1));
     }
     boolean hasUniqueKey = context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
     builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
@@ -123,11 +127,14 @@ final class WriteBinder {
         target.bindAssignments(conflictScope, onConflict.assignments(), getRow(existing));
     Expression condition =
         updatesRows ? bindConflictCondition(conflictScope, onConflict, isNew) : isNew;
+    Expression writeTest =
+        hasUniqueKey || !updatesRows
+            ? condition
+            : rejectSecondWrite(builder, key, order, condition);
     Column isWritten =
         builder.computeColumn(
-            hasUniqueKey || !updatesRows
-                ? new Coalesce(List.of(condition, Constant.FALSE))
-                : rejectSecondWrite(builder, key, order, condition));
+            new Coalesce(
+                Stream.concat(nullChecks.stream(), Stream.of(writeTest, Constant.FALSE)).toList()));
     Expression keepsProposedRow = new Or(List.of(isNew, new Not(isWritten)));
     List<Column> row =
         updatesRows
@@ -158,8 +165,11 @@ final class WriteBinder {
                         .contains(updatedRow.get(ordinal))));
   }
 
-  /** As in PostgreSQL, NOT NULL holds for a proposed row even if it is not inserted. */
-  private void rejectNullValues(PlanBuilder builder, List<Column> row) {
+  /**
+   * As in PostgreSQL, NOT NULL holds for a proposed row even if it is not inserted. Returns at most
+   * one column, which is NULL or raises 23502. A filter would be pushed below the source's joins.
+   */
+  private List<Column> computeNullChecks(PlanBuilder builder, List<Column> row) {
     Set<Column> nonNullColumns = context.properties.getNonNullColumns(builder.getPlan());
     List<Expression> checks = new ArrayList<>();
     for (int ordinal = 0; ordinal < row.size(); ordinal++) {
@@ -172,10 +182,9 @@ final class WriteBinder {
                 column.describeNullViolation(table.name())));
       }
     }
-    if (!checks.isEmpty()) {
-      checks.add(Constant.TRUE);
-      builder.addFilter(new Coalesce(List.copyOf(checks)));
-    }
+    return checks.isEmpty()
+        ? List.of()
+        : List.of(builder.computeColumn(new Coalesce(List.copyOf(checks))));
   }
 
   /** Returns whole rows in the table's column types. */
@@ -347,8 +356,12 @@ final class WriteBinder {
         createNamespace(targetName, newRow).concatenate(others),
         update.returning(),
         null,
-        table.primaryKey().stream()
-            .allMatch(ordinal -> newRow.get(ordinal).equals(getRow(scan).get(ordinal))));
+        keepsPrimaryKey(scan, newRow));
+  }
+
+  boolean keepsPrimaryKey(Scan scan, List<? extends Expression> newRow) {
+    return table.primaryKey().stream()
+        .allMatch(ordinal -> newRow.get(ordinal).equals(getRow(scan).get(ordinal)));
   }
 
   BoundStatement.Write bindDelete(Statement.Delete delete) {

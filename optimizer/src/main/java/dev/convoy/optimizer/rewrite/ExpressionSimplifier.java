@@ -164,6 +164,7 @@ final class ExpressionSimplifier {
           simplifyNode(
               new Comparison(ComparisonOperator.EQUAL, list.operand(), list.values().getFirst()));
       case Call _ -> PrefixTest.normalize(fold(node), evaluation);
+      case Cast cast when cast.type().equals(cast.operand().type()) -> cast.operand();
       case Cast _, IsNull _, InList _ -> fold(node);
     };
   }

@@ -80,8 +80,13 @@ public record RowWriter(StatementContext context) {
               if (write.deletesRows()) {
                 deleteRows(table, batch.selectColumns(keyColumns));
               }
-              if (write.keepsPrimaryKey() && !write.hasConflictClause()) {
-                reinsertRows(table, batch.selectColumns(rowColumns));
+              if (write.kind() == BoundStatement.WriteKind.UPDATE) {
+                if (write.keepsPrimaryKey()) {
+                  reinsertRows(table, batch.selectColumns(rowColumns));
+                } else {
+                  // A later batch can delete the row that holds a new key.
+                  updatedRows.addRows(batch.selectColumns(rowColumns));
+                }
               } else if (write.hasConflictClause() && !write.keepsPrimaryKey()) {
                 // The duplicate of an assigned key is no conflict, so UpsertChecks must not see it.
                 IntPredicate isNew = batch.getVector(0)::isNull;
@@ -89,10 +94,12 @@ public record RowWriter(StatementContext context) {
                 updatedRows.addRows(selectRows(batch.selectColumns(rowColumns), isNew.negate()));
               } else if (write.kind() == BoundStatement.WriteKind.MERGE) {
                 Vector flags = batch.getVector(rowEnd);
-                insertSelectedRows(
-                    table,
-                    batch.selectColumns(rowColumns),
-                    row -> Boolean.TRUE.equals(flags.getValue(row)));
+                IntPredicate isInserted = row -> Boolean.TRUE.equals(flags.getValue(row));
+                if (write.keepsPrimaryKey()) {
+                  insertSelectedRows(table, batch.selectColumns(rowColumns), isInserted);
+                } else {
+                  updatedRows.addRows(selectRows(batch.selectColumns(rowColumns), isInserted));
+                }
               } else if (write.kind() != BoundStatement.WriteKind.DELETE) {
                 insertRows(table, batch.selectColumns(rowColumns));
               }

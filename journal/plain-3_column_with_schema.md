@@ -2,7 +2,7 @@
 
 Found by an independent tester (a model).
 
-**Symptom.** The tester noted that `other.t.id` is accepted. Following that up showed that `public.t.id` in a subquery denoted an inner alias, `WITH`
+**Symptom.** Another tester reported it as plain-3. The first noted that `other.t.id` is accepted. Following that up showed that `public.t.id` in a subquery denoted an inner alias, `WITH`
 query or temporary table called `t`. A `DELETE` with such a correlation removed every row.
 
 **Cause.** Only the last two parts of the name were resolved.
