@@ -29,11 +29,11 @@ public final class SqlParser {
 
   /** Parses statements separated by semicolons; empty ones are skipped. */
   public static List<ParsedStatement> parseStatements(String sql) {
-    return parseStatements(sql, SchemaQualifiers::checkSchemas);
+    return parseStatements(sql, true);
   }
 
   private static List<ParsedStatement> parseStatements(
-      String sql, Consumer<ParserRuleContext> validator) {
+      String sql, boolean isNewText) {
     StatementTokenizer tokenizer = new StatementTokenizer(sql);
     List<ParsedStatement> statements = new ArrayList<>();
     for (List<CommonToken> tokens = tokenizer.readStatement();
@@ -41,7 +41,10 @@ public final class SqlParser {
         tokens = tokenizer.readStatement()) {
       PostgresParser.StatementContext context =
           BoundedParser.parse(tokens, PostgresParser::singleStatement).statement();
-      validator.accept(context);
+      if (isNewText) {
+NumberSuffixes.rejectSuffixes(tokens);
+SchemaQualifiers.checkSchemas(context);
+}
       statements.add(
           new ParsedStatement(
               new StatementBuilder().visit(context),
@@ -94,7 +97,7 @@ public final class SqlParser {
    * schemas of functions and types, as the release that stored the text may have.
    */
   public static Query parseQuery(String sql) {
-    List<ParsedStatement> statements = parseStatements(sql, _ -> {});
+    List<ParsedStatement> statements = parseStatements(sql, false);
     if (statements.size() == 1
         && statements.getFirst().statement() instanceof Statement.Select(Query query)) {
       return query;

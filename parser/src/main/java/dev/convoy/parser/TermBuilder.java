@@ -222,7 +222,10 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
   @Override
   public Term visitCollate(PostgresParser.CollateContext context) {
     Lexemes.checkCollation(context.qualifiedName());
-    return buildTerm(context.valueExpression());
+    Term operand = buildTerm(context.valueExpression());
+    return operand instanceof Term.Name name && name.parts().size() == 1
+        ? new Term.CollatedName(name)
+        : operand;
   }
 
   @Override
@@ -304,11 +307,13 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
   @Override
   public Term visitTypedLiteral(PostgresParser.TypedLiteralContext context) {
     PostgresParser.LiteralTypeContext type = context.literalType();
+    boolean isCharacterKeyword =
+        List.of(PostgresLexer.CHAR, PostgresLexer.CHARACTER).contains(type.getStart().getType());
     return new Term.TypeCast(
         visitString(context.string()),
         type.multiWordType() != null
             ? Lexemes.getTypeName(type.multiWordType(), false)
-            : new TypeName(Lexemes.getName(type)));
+            : new TypeName(isCharacterKeyword ? "bpchar" : Lexemes.getName(type)));
   }
 
   @Override

@@ -83,6 +83,9 @@ final class BindingContext {
   /** The schema of each table or view without an alias, by the identity of its list of fields. */
   final IdentityHashMap<List<Namespace.Field>, String> tableSchemas = new IdentityHashMap<>();
 
+  /** The results of functions in FROM that have no other column, by identity. */
+  final Set<Namespace.Field> scalarFields = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** For each {@code *}, its columns among {@link #systemFields}, until a view names them. */
   final List<List<Column>> systemStars = new ArrayList<>();
 

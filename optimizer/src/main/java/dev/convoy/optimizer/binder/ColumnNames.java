@@ -28,6 +28,7 @@ final class ColumnNames {
   private static @Nullable String findSpecificName(Term term) {
     return switch (term) {
       case Term.Name name -> name.parts().getLast();
+      case Term.CollatedName(Term.Name name) -> findSpecificName(name);
       case Term.FieldSelection selection -> selection.field();
       case Term.FunctionCall call ->
           call.name().equals("array_slice")

@@ -96,11 +96,16 @@ final class FromBinder {
               QueryBinder.bindQuery(derived.isLateral() ? lateralScope : scope, derived.query()),
               null,
               derived.alias());
-      case FromItem.TableFunction function ->
-          createSource(
+      case FromItem.TableFunction function -> {
+        Source source = createSource(
               bindFunction(function, lateralScope.createBlock()),
               function.call().name(),
               function.alias());
+        if (source.namespace().fields().size() == 1) {
+          context.scalarFields.addAll(source.namespace().fields());
+        }
+        yield source;
+      }
       case FromItem.Sample sample -> bindSample(sample, lateralScope);
       case FromItem.Joined join -> bindJoin(join, lateralScope);
     };

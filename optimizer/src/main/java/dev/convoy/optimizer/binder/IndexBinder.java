@@ -190,7 +190,7 @@ public final class IndexBinder {
     TableDescriptor table = context.getUserTable(create.table());
     List<String> keyNames = new ArrayList<>();
     for (Term key : create.keys()) {
-      if (!(key instanceof Term.Name(List<String> parts))) {
+      if (!(key.removeCollation() instanceof Term.Name(List<String> parts))) {
         return skipCreation("no index was created: a key of an index must be a column");
       }
       keyNames.add(parts.getLast());

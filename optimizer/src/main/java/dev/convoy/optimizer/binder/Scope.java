@@ -71,14 +71,23 @@ record Scope(
         : new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
   }
 
+  /** Returns the column {@code name}, else the value of the scalar function with that alias. */
   @Nullable Column findColumn(String name) {
+    Column column = findField(name);
+    List<Namespace.Field> fields = column == null ? findTable(name) : null;
+    return fields != null && fields.size() == 1 && context.scalarFields.contains(fields.getFirst())
+        ? fields.getFirst().column()
+        : column;
+  }
+
+  private @Nullable Column findField(String name) {
     Column column = Namespace.findColumn(namespace.fields(), name);
     if (column != null) {
       context.recordReference(column, block);
       context.usedColumns.add(column);
       return column;
     }
-    return parent == null ? null : parent.findColumn(name);
+    return parent == null ? null : parent.findField(name);
   }
 
   /** Returns the fields of {@code qualifier.*}, or of {@code *} for an empty qualifier. */

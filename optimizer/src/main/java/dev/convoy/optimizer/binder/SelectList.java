@@ -8,6 +8,7 @@ import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -171,7 +172,7 @@ final class SelectList {
 
   /** Returns the column of this block's FROM clause that {@code term} names, or null. */
   private @Nullable Column findOwnColumn(@Nullable Term term) {
-    if (!(term instanceof Term.Name(List<String> parts))) {
+    if (term == null || !(term.removeCollation() instanceof Term.Name(List<String> parts))) {
       return null;
     }
     Namespace namespace = scope.namespace();
@@ -183,10 +184,17 @@ final class SelectList {
   }
 
   private Column addKey(@Nullable Term term, Expression value, PlanBuilder input) {
+    // The value of a call such as current_date cannot be told from a literal.
     boolean isMatchedBySyntax =
-        scope.context().deferredValues.containsDeferredValue(value)
+        (value instanceof Constant && isComputed(term)) || scope.context().deferredValues.containsDeferredValue(value)
             || scope.block().groupingSetCalls.isReadBy(List.of(value));
     return scope.block().grouping.addKey(isMatchedBySyntax ? term : null, value, input);
+  }
+
+  private static boolean isComputed(@Nullable Term term) {
+    return term instanceof Term.TypeCast cast
+        ? isComputed(cast.operand())
+        : term instanceof Term.FunctionCall || term instanceof Term.Operator;
   }
 
   /**
@@ -244,6 +252,7 @@ final class SelectList {
         }
         yield first;
       }
+      case Term.CollatedName(Term.Name name) when findOwnColumn(name) == null -> findItem(clause, name);
       default -> -1;
     };
   }

@@ -18,7 +18,7 @@ final class ChangedPredicates {
                   |array_\\w+|regexp_\\w+)"?\\s*\\(
           | \\^ | \\|\\| | @> | <@ | && | \\\\[1-9] | "char" | '\\s*\\{
           | (?:::|\\bAS\\s)\\s*(?:name|date|timestamp|timestamptz|interval)\\b
-          | \\b(?:MSK|SGT)\\b
+          | \\b(?:MSK|SGT)\\b | \\bchar(?:acter)?\\s*E?['$]
           """);
 
   /** A cast of such a literal has kept its value. */

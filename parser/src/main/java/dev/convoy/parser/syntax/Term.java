@@ -47,6 +47,14 @@ public sealed interface Term {
   /** A column name with its qualifiers. */
   record Name(List<String> parts) implements Term {}
 
+  /** An unqualified name under COLLATE, which prefers an input column even in ORDER BY. */
+  record CollatedName(Name name) implements Term {}
+
+  /** Returns this term without its COLLATE clause. */
+  default Term removeCollation() {
+    return this instanceof CollatedName(Name name) ? name : this;
+  }
+
   /** {@code *} or {@code table.*}. */
   record Star(List<String> qualifier) implements Term {}
 
