@@ -40,6 +40,7 @@ public final class NumberSuffixes {
             index ->
                 tokens.get(index - 1).getType() == PostgresLexer.NUMBER
                     && tokens.get(index).getType() == PostgresLexer.IDENTIFIER
-                    && tokens.get(index).getStartIndex() == tokens.get(index - 1).getStopIndex() + 1);
+                    && tokens.get(index).getStartIndex()
+                        == tokens.get(index - 1).getStopIndex() + 1);
   }
 }

@@ -10,7 +10,6 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
@@ -32,8 +31,7 @@ public final class SqlParser {
     return parseStatements(sql, true);
   }
 
-  private static List<ParsedStatement> parseStatements(
-      String sql, boolean isNewText) {
+  private static List<ParsedStatement> parseStatements(String sql, boolean isNewText) {
     StatementTokenizer tokenizer = new StatementTokenizer(sql);
     List<ParsedStatement> statements = new ArrayList<>();
     for (List<CommonToken> tokens = tokenizer.readStatement();
@@ -42,9 +40,9 @@ public final class SqlParser {
       PostgresParser.StatementContext context =
           BoundedParser.parse(tokens, PostgresParser::singleStatement).statement();
       if (isNewText) {
-NumberSuffixes.rejectSuffixes(tokens);
-SchemaQualifiers.checkSchemas(context);
-}
+        NumberSuffixes.rejectSuffixes(tokens);
+        SchemaQualifiers.checkSchemas(context);
+      }
       statements.add(
           new ParsedStatement(
               new StatementBuilder().visit(context),

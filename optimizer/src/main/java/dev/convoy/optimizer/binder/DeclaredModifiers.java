@@ -1,7 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.node.Join;
-import java.util.Collections;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
@@ -15,6 +13,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
@@ -24,6 +23,7 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.TypeCoercion;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

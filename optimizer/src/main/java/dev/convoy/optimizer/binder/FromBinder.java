@@ -1,7 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.TypeKind;
-import dev.convoy.plan.expression.Cast;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
@@ -10,6 +8,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -22,6 +21,7 @@ import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -97,10 +97,11 @@ final class FromBinder {
               null,
               derived.alias());
       case FromItem.TableFunction function -> {
-        Source source = createSource(
-              bindFunction(function, lateralScope.createBlock()),
-              function.call().name(),
-              function.alias());
+        Source source =
+            createSource(
+                bindFunction(function, lateralScope.createBlock()),
+                function.call().name(),
+                function.alias());
         if (source.namespace().fields().size() == 1) {
           context.scalarFields.addAll(source.namespace().fields());
         }

@@ -5,6 +5,7 @@ import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -161,10 +162,18 @@ final class SelectBinder {
       block.setCalls.addToPlan(builder, null);
     }
     addLimit(List.copyOf(order), count, offset, query.withTies());
+    for (int index = 0; usage == QueryBinder.Usage.COMPUTED && index < itemCount; index++) {
+      if (Expressions.hasSideEffect(values.get(index))) {
+        forceEvaluation(computeValue(values, index));
+      }
+    }
     // The remaining items are evaluated above the limit, so that their subqueries run only for the
     // rows returned.
     List<Expression> results =
-        IntStream.range(0, itemCount).mapToObj(index -> items.restoreCast(index, builder.prepareExpression(values.get(index)))).toList();
+        IntStream.range(0, itemCount)
+            .mapToObj(
+                index -> items.restoreCast(index, builder.prepareExpression(values.get(index))))
+            .toList();
     return new Relation(builder.getPlan(), items.getNames(), results, List.copyOf(order));
   }
 
@@ -202,6 +211,14 @@ final class SelectBinder {
     Column column = builder.computeColumn(values.get(index));
     values.set(index, column);
     return column;
+  }
+
+  /** Adds a filter that is always true and reads {@code item}, so that it is not pruned. */
+  private void forceEvaluation(Column item) {
+    Expression text = context.factory.createCall("concat", List.of(item));
+    builder.addFilter(
+        context.factory.createComparison(
+            ComparisonOperator.GREATER_OR_EQUAL, text, new Constant(SqlType.TEXT, "")));
   }
 
   private void addDistinctOn(List<Column> keys, List<SortKey> order) {

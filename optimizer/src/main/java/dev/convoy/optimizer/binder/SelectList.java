@@ -1,12 +1,12 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.parser.syntax.TypeName;
-import dev.convoy.plan.expression.Cast;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -108,7 +108,8 @@ final class SelectList {
 
   /**
    * Returns {@code value}, the result of the item {@code index}, under that item's cast to a type
-   * with modifiers. Binding omits a cast to the derived type, but {@link DeclaredModifiers} needs it.
+   * with modifiers. Binding omits a cast to the derived type, but {@link DeclaredModifiers} needs
+   * it.
    */
   Expression restoreCast(int index, Expression value) {
     return terms.get(index) instanceof Term.TypeCast(_, TypeName type)
@@ -186,7 +187,8 @@ final class SelectList {
   private Column addKey(@Nullable Term term, Expression value, PlanBuilder input) {
     // The value of a call such as current_date cannot be told from a literal.
     boolean isMatchedBySyntax =
-        (value instanceof Constant && isComputed(term)) || scope.context().deferredValues.containsDeferredValue(value)
+        (value instanceof Constant && isComputed(term))
+            || scope.context().deferredValues.containsDeferredValue(value)
             || scope.block().groupingSetCalls.isReadBy(List.of(value));
     return scope.block().grouping.addKey(isMatchedBySyntax ? term : null, value, input);
   }
@@ -252,7 +254,8 @@ final class SelectList {
         }
         yield first;
       }
-      case Term.CollatedName(Term.Name name) when findOwnColumn(name) == null -> findItem(clause, name);
+      case Term.CollatedName(Term.Name name) when findOwnColumn(name) == null ->
+          findItem(clause, name);
       default -> -1;
     };
   }

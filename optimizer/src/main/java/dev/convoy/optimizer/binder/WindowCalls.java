@@ -54,7 +54,8 @@ final class WindowCalls {
    */
   private static final Set<String> POSITIONAL_NAMES = Set.of("row_number", "ntile", "lag", "lead");
 
-  private static final Set<String> FRAME_ROW_NAMES = Set.of("first_value", "last_value", "nth_value");
+  private static final Set<String> FRAME_ROW_NAMES =
+      Set.of("first_value", "last_value", "nth_value");
 
   private static final WindowFrame WHOLE_PARTITION =
       new WindowFrame(
@@ -115,7 +116,9 @@ final class WindowCalls {
         });
   }
 
-  /** Without ORDER BY all rows of a partition are peers, which the supplied order must not change. */
+  /**
+   * Without ORDER BY all rows of a partition are peers, which the supplied order must not change.
+   */
   private static Invocation supplyOrder(Invocation call, List<SortKey> inputOrder) {
     if (inputOrder.isEmpty() || !call.specification().order().isEmpty()) {
       return call;
@@ -129,7 +132,9 @@ final class WindowCalls {
             && frame.exclusion() != WindowFrame.Exclusion.GROUP
             && frame.exclusion() != WindowFrame.Exclusion.TIES
             && (readsFrameInOrder || !WindowBinder.isWindowFunction(call.name()));
-    if (readsFrameInOrder && frame.unit() == WindowFrame.Unit.RANGE && frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS) {
+    if (readsFrameInOrder
+        && frame.unit() == WindowFrame.Unit.RANGE
+        && frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS) {
       frame = WHOLE_PARTITION;
     } else if (!ignoresPeers && !POSITIONAL_NAMES.contains(call.name())) {
       return call;

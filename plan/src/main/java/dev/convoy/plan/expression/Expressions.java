@@ -1,6 +1,7 @@
 package dev.convoy.plan.expression;
 
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.function.NodeActions;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,6 +84,13 @@ public final class Expressions {
   public static boolean isVolatile(Expression expression) {
     return containsMatch(
         expression, node -> node instanceof Call call && call.function().isVolatile());
+  }
+
+  public static boolean hasSideEffect(Expression expression) {
+    return containsMatch(
+        expression,
+        node ->
+            node instanceof Call call && call.function().name().equals(NodeActions.FUNCTION_NAME));
   }
 
   /**

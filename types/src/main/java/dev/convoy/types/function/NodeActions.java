@@ -9,6 +9,8 @@ import java.util.List;
  * them.
  */
 public final class NodeActions {
+  public static final String FUNCTION_NAME = "convoy_call";
+
   /**
    * Runs an action for the session that {@code sessionKey} identifies, and returns whether it found
    * its target.
@@ -32,10 +34,11 @@ public final class NodeActions {
   static void register(FunctionTable table) {
     table
         .define(
-            "convoy_call",
+            FUNCTION_NAME,
             SqlType.BOOLEAN,
             List.of(SqlType.TEXT, SqlType.TEXT, SqlType.INTEGER),
             call -> handler.runAction(call.getText(0), call.getText(1), (int) call.getLong(2)))
-        .markVolatile();
+        .markVolatile()
+        .markFailing();
   }
 }

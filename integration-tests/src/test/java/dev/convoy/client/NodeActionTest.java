@@ -1,0 +1,42 @@
+package dev.convoy.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A function with a side effect is called for exactly the rows that reach it. */
+@Timeout(120)
+final class NodeActionTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(%s) FILTER (WHERE is_chosen) FROM %s",
+        "SELECT count(%s) FILTER (WHERE is_chosen) OVER () FROM %s",
+        "SELECT CASE WHEN is_chosen THEN %s END FROM %s",
+        "SELECT is_chosen AND %s FROM %s",
+        "SELECT count(*) FROM (SELECT %s FROM %s WHERE is_chosen) calls",
+        "WITH calls AS (SELECT %s FROM %s WHERE is_chosen) SELECT count(*) FROM calls"
+      })
+  void terminatesOnlyChosenSession(String template) throws SQLException, InterruptedException {
+    try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy");
+        SqlClient chosen = TestCluster.getShared().connectAs(1, "convoy");
+        SqlClient other = TestCluster.getShared().connectAs(1, "convoy")) {
+      String chosenId = chosen.queryValue("SELECT pg_backend_pid()");
+      String sessions =
+          "(SELECT id, id = %s FROM unnest(ARRAY[%s, %s]) id) ids (id, is_chosen)"
+              .formatted(chosenId, other.queryValue("SELECT pg_backend_pid()"), chosenId);
+      client.queryRows(template.formatted("pg_terminate_backend(id)", sessions));
+      while (!client
+          .queryRows("SELECT 1 FROM pg_stat_activity WHERE pid = " + chosenId)
+          .isEmpty()) {
+        Thread.sleep(20);
+      }
+      assertThat(other.queryValue("SELECT 1")).isEqualTo("1");
+    }
+  }
+}
