@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.io.Appended;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's log. Applying a command again has no further effect. */
@@ -102,6 +103,12 @@ public sealed interface ShardCommand {
    * Deletes the rows of a table, dropped at {@code version}, once the horizon reaches that version.
    */
   record DropTable(long tableId, long version) implements ShardCommand {}
+
+  /**
+   * Adapts the drops to the catalog after a loss that was accepted at {@code lossVersion}: cancels
+   * the earlier drops of {@code tableIds}, and drops the other tables.
+   */
+  record ReconcileTables(Set<Long> tableIds, long lossVersion) implements ShardCommand {}
 
   /**
    * Forgets a table in which the leader found no row at {@code resolvedVersion}, unless it has a

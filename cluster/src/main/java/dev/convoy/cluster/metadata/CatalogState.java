@@ -75,6 +75,11 @@ final class CatalogState {
     lastTableId += count;
   }
 
+  /** Returns the ids of all tables and indexes. */
+  Set<Long> getTableIds() {
+    return tables.keySet();
+  }
+
   long allocateTableId() {
     return ++lastTableId;
   }

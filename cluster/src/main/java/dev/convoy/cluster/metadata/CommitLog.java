@@ -7,8 +7,10 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The latest version, and for each shard the commits that it has not yet resolved. */
@@ -40,7 +42,7 @@ final class CommitLog {
 
     long resolvedVersion;
 
-    /** The last commit or drop. A horizon beyond it frees nothing more. */
+    /** The last commit, drop or loss. A horizon beyond it frees nothing more. */
     long changedVersion;
 
     long horizon;
@@ -117,7 +119,10 @@ final class CommitLog {
   /** Makes the shards continue from whatever their remaining replicas hold. */
   void acceptLoss(List<Integer> shardIds) {
     version++;
-    shardIds.forEach(shardId -> shards.get(shardId).lossVersion = version);
+    for (int shardId : shardIds) {
+      shards.get(shardId).lossVersion = version;
+      shards.get(shardId).changedVersion = version;
+    }
   }
 
   void recordProgress(MetadataCommand.RecordProgress progress, long index) {
@@ -178,10 +183,16 @@ final class CommitLog {
    * Returns the entry that ends the pending loss of a shard.
    *
    * @param survivors the commits whose prepares have all survived; absent if the log is intact
+   * @param tableIds the tables and indexes of the catalog, whose drops may be among lost entries
    */
-  ShardEntry createLossEntry(int shardId, Optional<List<Outcome>> survivors) {
+  ShardEntry createLossEntry(int shardId, Optional<List<Outcome>> survivors, Set<Long> tableIds) {
     Shard shard = shards.get(shardId);
-    List<ShardCommand> commands = List.copyOf(listUnloggedDrops(shard));
+    List<ShardCommand.DropTable> unloggedDrops = listUnloggedDrops(shard);
+    Set<Long> knownIds = new HashSet<>(tableIds);
+    // A table that was dropped again must get the version of the second drop.
+    unloggedDrops.forEach(drop -> knownIds.add(drop.tableId()));
+    List<ShardCommand> commands = new ArrayList<>(unloggedDrops);
+    commands.addFirst(new ShardCommand.ReconcileTables(knownIds, shard.lossVersion));
     // With a base of 0, the shard's own resolved version decides which of the outcomes it lacks.
     Resolution resolution =
         new Resolution(0, version, survivors.orElseGet(() -> List.copyOf(shard.outcomes)));

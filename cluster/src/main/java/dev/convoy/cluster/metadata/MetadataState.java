@@ -398,7 +398,9 @@ public final class MetadataState implements ReplicatedState {
   synchronized Optional<ShardEntry> findDueEntry(
       int shardId, long overdueVersion, boolean isHorizonDue) {
     return commitLog.isLossPending(shardId)
-        ? Optional.of(commitLog.createLossEntry(shardId, archive.findSurvivors(shardId)))
+        ? Optional.of(
+            commitLog.createLossEntry(
+                shardId, archive.findSurvivors(shardId), catalog.getTableIds()))
         : commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue);
   }
 

@@ -116,6 +116,10 @@ public final class ShardState implements ReplicatedState {
    */
   private boolean resolve(ShardEntry entry) {
     if (entry.isLossAccepted()) {
+      // It needs the resolved version and the horizon from before this entry.
+      entry.commands().stream()
+          .filter(ShardCommand.ReconcileTables.class::isInstance)
+          .forEach(store::apply);
       store.forgetRejections();
     }
 

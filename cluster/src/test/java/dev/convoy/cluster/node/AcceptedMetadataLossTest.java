@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,6 +40,32 @@ final class AcceptedMetadataLossTest {
   @AfterEach
   void closeCluster() {
     cluster.close();
+  }
+
+  @Test
+  void keepsATableWhoseDropWasLost() throws IOException {
+    // This snapshot holds the horizon below the drop.
+    try (Snapshot _ = cluster.getNode(2).acquireSnapshot()) {
+      try (Transaction transaction = accounts.begin(2)) {
+        transaction.dropTable(accounts.table());
+        transaction.commit();
+      }
+      // The entry that resolves this commit follows or carries the drop.
+      Accounts.create(cluster, "others").commitInsert(2, 0, 1);
+      waitUntil(
+          "the commit is resolved", () -> cluster.sumMetric("convoy_unresolved_outcomes") == 0);
+      loseMetadata();
+    }
+    Snapshot released = cluster.getNode(2).acquireSnapshot();
+    released.close();
+    accounts.commitInsert(2, 10, 20);
+    waitUntil(
+        "the horizon has passed the loss",
+        () ->
+            catchThrowable(() -> accounts.read(released)) instanceof SqlException e
+                && e.getState() == SqlState.SNAPSHOT_TOO_OLD);
+
+    assertThat(accounts.read(2)).hasSize(20);
   }
 
   @Test

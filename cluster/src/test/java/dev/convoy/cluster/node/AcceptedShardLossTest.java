@@ -82,6 +82,42 @@ final class AcceptedShardLossTest {
     }
   }
 
+  @Test
+  void deletesATableWhoseDropTheSurvivorMissed() {
+    try (TestCluster cluster = startCluster()) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      Accounts dropped = Accounts.create(cluster, "dropped");
+      dropped.commitInsert(1, 0, 100_000);
+      waitUntilResolved(cluster);
+      stopCurrentSurvivor(cluster);
+      try (Transaction transaction = dropped.begin(1)) {
+        transaction.dropTable(dropped.table());
+        transaction.commit();
+      }
+      // The entry that resolves this commit follows or carries the drop.
+      accounts.commitInsert(1, 0, 1);
+      waitUntilResolved(cluster);
+      abandonMajority(cluster);
+      cluster.acceptDataLoss(1);
+
+      assertKeysBelow(accounts, 0);
+      waitUntil("the table is deleted", () -> cluster.sumMetric("convoy_stored_bytes") == 0);
+    }
+  }
+
+  private static void waitUntilResolved(TestCluster cluster) {
+    waitUntil(
+        "the commits are resolved", () -> cluster.sumMetric("convoy_unresolved_outcomes") == 0);
+  }
+
+  private static void stopCurrentSurvivor(TestCluster cluster) {
+    // A restart makes the replica copy and sync what it lacks.
+    cluster.stop(4);
+    cluster.start(4);
+    cluster.waitUntilUp();
+    cluster.stop(4);
+  }
+
   /** Node 4 has all prepares of the keys 0 to 9, and one of the two of another commit. */
   private Accounts loseMajorityWithUnresolvedCommits(TestCluster cluster) {
     Accounts accounts = Accounts.create(cluster, "accounts");
@@ -91,11 +127,7 @@ final class AcceptedShardLossTest {
       complete.flush();
       accounts.insert(partial, 20, 30, _ -> 1);
       partial.flush();
-      // A restart makes the replica copy and sync what it lacks.
-      cluster.stop(4);
-      cluster.start(4);
-      cluster.waitUntilUp();
-      cluster.stop(4);
+      stopCurrentSurvivor(cluster);
       accounts.insert(partial, 30, 40, _ -> 1);
       partial.flush();
       blockedEntries = _ -> true;
@@ -115,7 +147,8 @@ final class AcceptedShardLossTest {
 
   private static void assertKeysBelow(Accounts accounts, long endKey) {
     waitUntil("the shard is readable", () -> catchThrowable(() -> accounts.read(1)) == null);
-    assertThat(accounts.read(1)).containsOnlyKeys(LongStream.range(0, endKey).boxed().toList());
+    assertThat(accounts.read(1).keySet())
+        .containsExactlyInAnyOrderElementsOf(LongStream.range(0, endKey).boxed().toList());
   }
 
   private TestCluster startCluster() {

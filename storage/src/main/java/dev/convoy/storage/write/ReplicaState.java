@@ -88,6 +88,8 @@ public final class ReplicaState {
         dropVersions.putIfAbsent(drop.tableId(), drop.version());
         removeDroppedTables();
       }
+      case ShardCommand.ReconcileTables(var tableIds, long lossVersion) ->
+          reconcileTables(tableIds, lossVersion);
       case ShardCommand.RemoveEmptyTable removal -> applyRemoval(removal);
       case ShardCommand.Compact compact -> applyCompact(compact);
     }
@@ -286,6 +288,21 @@ public final class ReplicaState {
             + " committed at version "
             + outcome.version()
             + ", but this replica has no prepare of it");
+  }
+
+  private void reconcileTables(Set<Long> tableIds, long lossVersion) {
+    dropVersions
+        .entrySet()
+        .removeIf(drop -> tableIds.contains(drop.getKey()) && drop.getValue() <= lossVersion);
+    // From that version on, a table may belong to a transaction that can still commit its creation.
+    if (resolvedVersion < lossVersion) {
+      tables.forEach(
+          (tableId, table) -> {
+            if (!tableIds.contains(tableId) && !table.hasPendingRows()) {
+              dropVersions.putIfAbsent(tableId, lossVersion);
+            }
+          });
+    }
   }
 
   private void removeDroppedTables() {
