@@ -2,6 +2,7 @@ package dev.convoy.cli.transfer;
 
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
+import dev.convoy.parser.NumberSuffixes;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
@@ -93,11 +94,15 @@ final class DefinitionUpgrade {
     return statements;
   }
 
-  /** See {@link SqlParser#replaceInvalidSchemas}. */
+  /** See {@link SqlParser#replaceInvalidSchemas} and {@link NumberSuffixes#separateSuffixes}. */
   static String upgradeSchemas(String sql) {
     List<String> statements = splitStatements(sql);
     try {
-      List<String> upgraded = statements.stream().map(SqlParser::replaceInvalidSchemas).toList();
+      List<String> upgraded =
+          statements.stream()
+              .map(SqlParser::replaceInvalidSchemas)
+              .map(NumberSuffixes::separateSuffixes)
+              .toList();
       return upgraded.equals(statements) ? sql : String.join("\n;", upgraded);
     } catch (SqlException _) {
       // The restore reports this definition when the server refuses it.
