@@ -22,4 +22,7 @@ plan does make the comparison a residual, and may compare all pairs (`unreached_
 **bounds-3.** The first version also hid the only equality. An independent tester (a model) showed that an unrelated error then made the strict plan compare all pairs of both tables, where 1ab9eb4e took
 0.1 s. That equality now stays a key (`StrictPlanKeyTest`).
 
-**What remains.** The operand of such a key (`known-issues/K17_only_key_above_stored_query.slt`), and an error after the first row; see [K16](K16_errors_of_stored_queries.md).
+**The operand of such a key.** A last strict plan, which runs only if the others have failed, also copies stored `WITH` queries and nested subqueries into the test, up to 100 plan nodes.
+
+**What remains.** The only key inside a recursion (`known-issues/K17_only_key_in_recursion.slt`), or above a larger plan. Volatile rows are still not copied, since the copy could be
+empty when they are not; the three such queries that were tried are answered. An error after the first row remains too; see [K16](K16_errors_of_stored_queries.md).

@@ -1,16 +1,16 @@
-# A range average with two `<>` and an inner condition with arithmetic compares all pairs
+# A range average with two `<>` and an inner condition with arithmetic compared all pairs
 
 Found by an independent tester (a model).
 
-**Symptom.** With `p.id <> s.id AND p.carrier <> s.carrier AND p.weight * 2 > 9`, a 30-day average exceeds 5 s at 300,000 rows. 1ab9eb4e takes under
+**Symptom.** With `p.id <> s.id AND p.carrier <> s.carrier AND p.weight * 2 > 9`, a 30-day average exceeded 5 s at 300,000 rows. 1ab9eb4e takes under
 0.5 s.
 
-**Cause.** By reading: the fix of connectors-2 adds a `min` of the deferred error. It is not invertible, so each `<>` becomes a range instead of a
-subtraction.
+**Cause.** The fix of connectors-2 added a `min` of the deferred error. It is not invertible, so each `<>` needed a range of its own, and a range join has
+at most two.
 
-**Fix.** Open. Counting the errors instead should work, and has not been tried. The fix of connectors-2 stays, because its query is simpler and more
-common.
+**Fix.** If only sums have a bounded plan, `ErrorDeferral` counts the errors. A count has no message, so a second subquery takes the `min` over the key alone.
 
-**Test.** `known-issues/spools-8_two_exclusions_with_inner_condition.slt`.
+**Test.** `DocumentedBoundsTest` and `unreached_errors.slt`.
 
-**Cost.** None.
+**Cost.** One more scan: on 900,000 rows and three cores, 1.7 s against 1.5 s with `p.weight > 4`. If the rows of one key fail with different errors, the
+reported one may be that of a row outside the range. Whether the statement fails is exact.

@@ -3,6 +3,10 @@ package dev.convoy.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
@@ -33,6 +37,7 @@ class DocumentedBoundsTest {
         "p.cost > 2 * p.carrier_id",
         "p.cost / nullif(p.carrier_id, 0) > 2",
         "abs(p.carrier_id) > 2",
+        "p.status::integer > 2",
         "extract(epoch FROM p.delivered_at - p.shipped_at) / 3600 > 24"
       })
   void aggregatesByRangeJoinBesideFailingInnerCondition(String condition) {
@@ -46,6 +51,40 @@ class DocumentedBoundsTest {
                 .formatted(condition));
     assertThat(TestPlanner.listNodes(plan))
         .anyMatch(node -> node instanceof RangeGroupJoin || node instanceof RangeSelfJoin);
+  }
+
+  @Test
+  void subtractsTwoExclusionsBesideFailingInnerCondition() {
+    OptimizedPlan plan =
+        planner.planQuery(
+            """
+            SELECT (SELECT avg(p.cost) FROM shipments p
+                    WHERE p.lane_id = s.lane_id AND p.shipped_at < s.shipped_at AND p.cost * 2 > 9
+                      AND p.customer_id <> s.customer_id AND p.carrier_id <> s.carrier_id AND p.carrier_id * 2 > 9)
+            FROM shipments s""");
+    assertThat(TestPlanner.listNodes(plan))
+        .anyMatch(RangeGroupJoin.class::isInstance)
+        .filteredOn(HashJoin.class::isInstance)
+        .flatMap(node -> Expressions.getConjuncts(((HashJoin) node).residual()))
+        .noneMatch(
+            conjunct ->
+                conjunct instanceof Comparison comparison
+                    && comparison.operator() == ComparisonOperator.NOT_EQUAL);
+  }
+
+  @Test
+  void groupsFailingArgumentByItsKeyBesideOuterCondition() {
+    OptimizedPlan plan =
+        planner.planQuery(
+            """
+            SELECT (SELECT avg(p.cost / p.carrier_id) FROM shipments p
+                    WHERE p.lane_id = s.lane_id AND p.carrier_id * 2 > 9 AND s.customer_id > 20)
+            FROM shipments s""");
+    assertThat(TestPlanner.listNodes(plan))
+        .filteredOn(Aggregate.class::isInstance)
+        .flatMap(node -> ((Aggregate) node).keys())
+        .isNotEmpty()
+        .noneMatch(key -> key.name().equals("customer_id"));
   }
 
   @Test

@@ -21,7 +21,8 @@ public final class SqlException extends RuntimeException {
   }
 
   public SqlException(SqlState state, String message, @Nullable Throwable cause) {
-    super(abbreviateMessage(message), cause);
+    // A plan may catch a data error for each row, and the stack trace would be most of its cost.
+    super(abbreviateMessage(message), cause, true, !state.getCode().startsWith("22"));
     this.state = state;
   }
 

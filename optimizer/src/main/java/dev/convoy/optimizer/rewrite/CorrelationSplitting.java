@@ -83,6 +83,14 @@ final class CorrelationSplitting {
         .orElse(apply);
   }
 
+  /** Returns whether {@code lifted} splits into supported terms for sums, but not for extremes. */
+  boolean supportsOnlySums(CorrelationLifter.Lifted lifted) {
+    Term whole = new Term(false, lifted.conjuncts());
+    Set<Column> innerColumns = context.properties.getOutputColumns(lifted.plan());
+    return expand(whole, innerColumns, true, new ArrayList<>())
+        && !expand(whole, innerColumns, false, new ArrayList<>());
+  }
+
   /** Returns whether a projection can fail, which the additional rows of a term must not reach. */
   private static boolean hasFailingProjection(Aggregate aggregate) {
     return Plans.containsMatch(

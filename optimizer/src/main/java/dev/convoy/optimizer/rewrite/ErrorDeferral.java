@@ -5,6 +5,8 @@ import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -14,14 +16,17 @@ import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +36,9 @@ import java.util.stream.IntStream;
  * inner row alone.
  */
 final class ErrorDeferral {
+  /** {@code error} reads the outer rows in {@code plan}, and is NULL if no inner row has failed. */
+  private record AggregatedErrors(PlanNode plan, Expression error) {}
+
   private final RewriteContext context;
 
   ErrorDeferral(RewriteContext context) {
@@ -42,9 +50,10 @@ final class ErrorDeferral {
     if (!(moveConditionsToValues(aggregate.input()) instanceof Project project)
         || !PlanProperties.canNodeFail(project)
         || context.properties.isVolatile(project)
-        || !needsRangeJoin(project.input())) {
+        || !needsDeferral(project.input())) {
       return apply;
     }
+    Set<Column> arguments = NodeExpressions.getReadColumns(aggregate);
     List<Assignment> assignments = new ArrayList<>();
     List<Expression> errors = new ArrayList<>();
     for (Assignment item : project.assignments()) {
@@ -57,9 +66,11 @@ final class ErrorDeferral {
               ? new Assignment(item.column(), DeferredErrors.createTry(item.expression()))
               : item);
       if (canFail) {
+        // A value that is computed anyway shows which rows can have failed.
+        Expression guard =
+            arguments.contains(item.column()) ? new IsNull(item.column()) : Constant.TRUE;
         errors.add(
-            Predicates.createGuarded(
-                new IsNull(item.column()), DeferredErrors.createErrorOf(item.expression())));
+            Predicates.createGuarded(guard, DeferredErrors.createErrorOf(item.expression())));
       }
     }
     Project values =
@@ -68,22 +79,16 @@ final class ErrorDeferral {
             project.input(),
             project.input().getOutputColumns());
     Projection input = context.createProjection(values);
-    AggregateCall error =
-        context.createAggregate("min", input.addColumn("error", new Coalesce(errors)));
+    Column error = input.addColumn("error", new Coalesce(errors));
     List<AggregateCall> calls =
         aggregate.aggregates().stream()
             .map(call -> PartialAggregates.copyCall(call, context))
             .toList();
-    PlanNode deferred =
-        apply.withInputs(
-            List.of(
-                apply.left(),
-                Plans.createAggregate(
-                    input.build(), List.of(), ImmutableLists.concatenate(calls, List.of(error)))));
+    AggregatedErrors deferred = aggregateErrors(apply, input.build(), calls, error);
     Expression raise =
-        Predicates.createGuarded(apply.guard(), DeferredErrors.createRaise(error.output()));
+        Predicates.createGuarded(apply.guard(), DeferredErrors.createRaise(deferred.error()));
     return Plans.appendColumns(
-        deferred,
+        deferred.plan(),
         IntStream.range(0, calls.size())
             .mapToObj(
                 index -> {
@@ -96,6 +101,42 @@ final class ErrorDeferral {
   }
 
   /**
+   * Makes {@code apply} return {@code calls} and an {@code error} of {@code rows}. If only sums
+   * have a bounded plan, the errors are counted, and the message is that of any row of the key.
+   */
+  private AggregatedErrors aggregateErrors(
+      Apply apply, PlanNode rows, List<AggregateCall> calls, Column error) {
+    CorrelationLifter.Lifted lifted =
+        CorrelationLifter.liftCorrelation(rows, context)
+            .filter(_ -> calls.stream().allMatch(PartialAggregates::isInvertible))
+            .filter(new CorrelationSplitting(context)::supportsOnlySums)
+            .orElse(null);
+    AggregateCall summary = context.createAggregate(lifted == null ? "min" : "count", error);
+    PlanNode plan =
+        apply.withInputs(
+            List.of(
+                apply.left(),
+                Plans.createAggregate(
+                    rows, List.of(), ImmutableLists.concatenate(calls, List.of(summary)))));
+    if (lifted == null) {
+      return new AggregatedErrors(plan, summary.output());
+    }
+    List<Comparison> keys =
+        classifyConjuncts(lifted).equalities().stream().filter(Predicates::isPure).toList();
+    AggregateCall message = context.createAggregate("min", error);
+    PlanCopier.Copy messages =
+        PlanCopier.copy(
+            Plans.createAggregate(
+                Plans.createFilter(lifted.plan(), keys), List.of(), List.of(message)),
+            context.ids);
+    return new AggregatedErrors(
+        new Apply(JoinKind.LEFT, plan, messages.plan(), Constant.TRUE, null, apply.guard()),
+        Predicates.createGuarded(
+            new Comparison(ComparisonOperator.GREATER, summary.output(), Predicates.ZERO),
+            messages.getColumn(message.output())));
+  }
+
+  /**
    * Makes the failing conditions on the inner row pass the rows for which they fail, and repeats
    * them as a value, which raises their error.
    */
@@ -105,24 +146,18 @@ final class ErrorDeferral {
       return input;
     }
     List<Expression> conjuncts = new ArrayList<>();
-    Expression condition = Constant.TRUE;
+    List<Expression> conditions = new ArrayList<>();
     for (Expression conjunct : Expressions.getConjuncts(filter.predicate())) {
-      // Parsing text may fail for most rows, and catching that many errors is slow.
-      if (ExpressionFailures.canFail(conjunct)
-          && context.isComputable(conjunct, filter)
-          && Expressions.getColumns(conjunct).stream()
-              .noneMatch(column -> TypeCoercion.isString(column.type()))) {
-        condition = Predicates.createGuarded(condition, conjunct);
-      } else {
-        conjuncts.add(conjunct);
-      }
+      boolean isDeferred =
+          ExpressionFailures.canFail(conjunct) && context.isComputable(conjunct, filter);
+      (isDeferred ? conditions : conjuncts).add(conjunct);
     }
-    // The condition may protect another conjunct that can fail.
-    if (condition.equals(Constant.TRUE)
-        || !conjuncts.stream().allMatch(ExpressionFailures::canOnlyOverflow)) {
+    // A condition may protect another conjunct that can fail.
+    if (conditions.isEmpty() || !conjuncts.stream().allMatch(ExpressionFailures::canOnlyOverflow)) {
       return input;
     }
-    conjuncts.addFirst(Predicates.createTrueOrFailing(condition));
+    conjuncts.addAll(0, conditions.stream().map(Predicates::createTrueOrFailing).toList());
+    Expression condition = conditions.stream().reduce(Constant.TRUE, Predicates::createGuarded);
     List<Assignment> values =
         input instanceof Project project
             ? project.assignments()
@@ -138,14 +173,23 @@ final class ErrorDeferral {
                     context.ids.createColumn("condition", SqlType.BOOLEAN), condition))));
   }
 
-  /** With equalities alone, the join with the domain removes the unread rows in linear time. */
-  private boolean needsRangeJoin(PlanNode input) {
+  /**
+   * With equalities alone, the join with the domain removes the unread rows in linear time, unless
+   * a condition on the outer row adds columns to the domain.
+   */
+  private boolean needsDeferral(PlanNode input) {
     return CorrelationLifter.liftCorrelation(input, context)
+        .map(this::classifyConjuncts)
         .filter(
-            lifted ->
-                !Correlation.classify(
-                        lifted.conjuncts(), context.properties.getOutputColumns(lifted.plan()))
-                    .hasOnlyEqualities())
+            correlation ->
+                !correlation.hasOnlyEqualities()
+                    || !Predicates.getColumns(correlation.equalities())
+                        .containsAll(Predicates.getColumns(correlation.outerConjuncts())))
         .isPresent();
+  }
+
+  private Correlation classifyConjuncts(CorrelationLifter.Lifted lifted) {
+    return Correlation.classify(
+        lifted.conjuncts(), context.properties.getOutputColumns(lifted.plan()));
   }
 }

@@ -21,6 +21,8 @@ import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,15 @@ import java.util.function.Predicate;
  * key, and the outer rows for which it fails are tested with EXISTS beforehand.
  */
 final class OuterOperandErrors {
+  /** Bounds the copies of subqueries that contain subqueries, which double with each level. */
+  private static final int MAX_COPIED_NODE_COUNT = 100;
+
   private final RewriteContext context;
+  private final boolean copiesComplexRows;
+
+  /** The WITH queries of the subquery that enclose the current node, innermost first. */
+  private final Deque<With> enclosingSpools = new ArrayDeque<>();
+
   private final Set<Column> outerColumns;
   private final Predicate<Expression> isSuspect;
   private final Set<Integer> innerSpoolIds = new HashSet<>();
@@ -46,7 +56,9 @@ final class OuterOperandErrors {
       RewriteContext context,
       Apply apply,
       Set<Column> outerColumns,
-      Predicate<Expression> isSuspect) {
+      Predicate<Expression> isSuspect,
+      boolean copiesComplexRows) {
+    this.copiesComplexRows = copiesComplexRows;
     left = apply.left();
     guard = apply.guard();
     this.isSuspect = isSuspect;
@@ -54,15 +66,24 @@ final class OuterOperandErrors {
     this.outerColumns = outerColumns;
   }
 
-  /** {@code isSuspect} selects the expressions that can raise the error that has occurred. */
+  /**
+   * Defers the errors of {@code node}, if it is a subquery.
+   *
+   * @param isSuspect selects the expressions that can raise the error that has occurred
+   * @param copiesComplexRows whether a test may repeat stored WITH queries and nested subqueries
+   */
   static PlanNode deferErrors(
-      PlanNode node, Predicate<Expression> isSuspect, RewriteContext context) {
+      PlanNode node,
+      Predicate<Expression> isSuspect,
+      boolean copiesComplexRows,
+      RewriteContext context) {
     if (!(node instanceof Apply apply)) {
       return node;
     }
     Set<Column> outerColumns = new HashSet<>(context.properties.getFreeColumns(apply));
     outerColumns.addAll(apply.left().getOutputColumns());
-    OuterOperandErrors errors = new OuterOperandErrors(context, apply, outerColumns, isSuspect);
+    OuterOperandErrors errors =
+        new OuterOperandErrors(context, apply, outerColumns, isSuspect, copiesComplexRows);
     PlanNode right = errors.catchErrors(apply.right(), List.of());
     Mark mark = apply.mark();
     if (mark != null && errors.canCopy(right)) {
@@ -128,10 +149,15 @@ final class OuterOperandErrors {
    *     first, so those rows reach no operand.
    */
   private PlanNode catchErrors(PlanNode node, List<Expression> enclosing) {
-    if (node instanceof With with) {
-      innerSpoolIds.add(with.spoolId());
-    }
     return switch (node) {
+      case With with -> {
+        innerSpoolIds.add(with.spoolId());
+        PlanNode producer = catchErrors(with.producer(), List.of());
+        enclosingSpools.push(new With(with.spoolId(), producer, with.body()));
+        PlanNode body = catchErrors(with.body(), List.of());
+        enclosingSpools.pop();
+        yield new With(with.spoolId(), producer, body);
+      }
       case RecursiveUnion _ -> node;
       case Apply nested ->
           Plans.replaceFirstInput(
@@ -195,6 +221,10 @@ final class OuterOperandErrors {
 
   /** Copies of subqueries that contain subqueries would grow exponentially with the depth. */
   private boolean canCopy(PlanNode rows) {
+    if (copiesComplexRows) {
+      PlanNode copied = addProducers(rows);
+      return !context.properties.isVolatile(copied) && countNodes(copied) <= MAX_COPIED_NODE_COUNT;
+    }
     return !context.properties.isVolatile(rows)
         && !Plans.containsMatch(
             rows,
@@ -202,6 +232,20 @@ final class OuterOperandErrors {
                 (node instanceof SpoolScan scan && innerSpoolIds.contains(scan.spoolId()))
                     || (node instanceof Apply apply
                         && Plans.containsMatch(apply.right(), Apply.class::isInstance)));
+  }
+
+  private PlanNode addProducers(PlanNode rows) {
+    PlanNode plan = rows;
+    for (With with : enclosingSpools) {
+      if (Plans.countScans(plan, with.spoolId()) > 0) {
+        plan = new With(with.spoolId(), with.producer(), plan);
+      }
+    }
+    return plan;
+  }
+
+  private static int countNodes(PlanNode plan) {
+    return 1 + plan.getInputs().stream().mapToInt(OuterOperandErrors::countNodes).sum();
   }
 
   private static List<Expression> listPureConjuncts(Expression predicate) {
@@ -239,7 +283,7 @@ final class OuterOperandErrors {
             new Apply(
                 JoinKind.MARK,
                 checked.build(),
-                PlanCopier.copy(rows, context.ids).plan(),
+                PlanCopier.copy(addProducers(rows), context.ids).plan(),
                 Constant.TRUE,
                 new Mark(isReached, Constant.TRUE),
                 Predicates.createIsNotNull(error)));

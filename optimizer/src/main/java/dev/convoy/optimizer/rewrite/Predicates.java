@@ -54,8 +54,8 @@ final class Predicates {
     return ExpressionFailures.canFail(condition)
         ? new Coalesce(
             List.of(
-                DeferredErrors.createTry(condition),
-                createIsNotNull(DeferredErrors.createErrorOf(condition))))
+                DeferredErrors.createTry(new Coalesce(List.of(condition, Constant.FALSE))),
+                Constant.TRUE))
         : condition;
   }
 

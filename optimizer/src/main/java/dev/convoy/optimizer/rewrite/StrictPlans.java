@@ -106,7 +106,7 @@ public final class StrictPlans {
     shared =
         Plans.rewriteBottomUp(
             FailingSpools.copyRepeatablePlans(shared, context),
-            node -> OuterOperandErrors.deferErrors(node, errors::canBeRaisedBy, context));
+            node -> OuterOperandErrors.deferErrors(node, errors::canBeRaisedBy, false, context));
     shared =
         Plans.rewriteBottomUp(
             shared,
@@ -118,7 +118,12 @@ public final class StrictPlans {
         RepeatedAggregates.separateFailingAggregates(
             FailingSpools.copyNonVolatilePlans(shared, context), context);
     PlanNode unread = FailingSpools.raiseInReaders(copied, failure, context);
-    return Stream.of(boundPlan, shared, copied, unread).distinct().skip(1).toList();
+    // The outer operands that are still speculated are those of only keys.
+    PlanNode checked =
+        Plans.rewriteBottomUp(
+            copied,
+            node -> OuterOperandErrors.deferErrors(node, errors::canBeRaisedBy, true, context));
+    return Stream.of(boundPlan, shared, copied, unread, checked).distinct().skip(1).toList();
   }
 
   /**
