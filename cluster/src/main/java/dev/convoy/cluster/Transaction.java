@@ -59,6 +59,12 @@ public interface Transaction extends AutoCloseable {
    */
   void recordCopy(long tableId);
 
+  /**
+   * Records that the current statement returns rows of {@code tableId} to the client. A later
+   * insert into another table makes that a {@linkplain #recordCopy copy}.
+   */
+  void recordRead(long tableId);
+
   /** Waits until all writes are prepared. Not needed before {@link #commit}. */
   void flush();
 

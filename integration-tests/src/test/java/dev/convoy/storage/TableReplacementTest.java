@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Of a write and the replacement of its table by a copy, at most one commits. */
 @Timeout(300)
@@ -18,6 +23,7 @@ final class TableReplacementTest {
   private static final String COPY = "CREATE TABLE replaced_copy AS TABLE replaced;";
   private static final String RENAME_OLD = "ALTER TABLE replaced RENAME TO replaced_old;";
   private static final String RENAME_COPY = "ALTER TABLE replaced_copy RENAME TO replaced;";
+  private static final String CREATE = "CREATE TABLE replaced (id integer);";
   private static final String INSERT = "INSERT INTO replaced VALUES (2);";
 
   private SqlClient replacer;
@@ -76,6 +82,46 @@ final class TableReplacementTest {
     replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
     writer.assertFails("40001", nextStatement);
     assertThat(replacer.queryRows("TABLE replaced_old")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE replaced;" + RENAME_OLD + CREATE,
+        RENAME_OLD + "TABLE replaced_old;" + CREATE + "DROP TABLE replaced_old",
+        "SELECT id FROM replaced JOIN replaced AS other USING (id); TRUNCATE replaced",
+        "DECLARE source CURSOR FOR TABLE replaced; FETCH ALL source; CLOSE source; TRUNCATE replaced",
+        "SAVEPOINT start; TABLE replaced; ROLLBACK TO start; TRUNCATE replaced",
+        "DELETE FROM replaced RETURNING id; DROP TABLE replaced;" + CREATE
+      })
+  void failsAReplacementByRowsThatPassedThroughTheClient(String statements) throws SQLException {
+    replacer.execute("BEGIN;" + statements);
+    writer.execute(INSERT);
+    replacer.execute("INSERT INTO replaced VALUES (1)");
+    replacer.assertFails("40001", "COMMIT");
+
+    replacer.execute("BEGIN;" + statements + "; INSERT INTO replaced VALUES (1), (2); COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void failsAReplacementByCopyToAndCopyFrom() throws SQLException, IOException {
+    CopyManager copies = replacer.connection().unwrap(PGConnection.class).getCopyAPI();
+    StringWriter rows = new StringWriter();
+    replacer.execute("BEGIN");
+    copies.copyOut("COPY replaced TO STDOUT", rows);
+    writer.execute(INSERT);
+    replacer.execute("TRUNCATE replaced");
+    copies.copyIn("COPY replaced FROM STDIN", new StringReader(rows.toString()));
+    replacer.assertFails("40001", "COMMIT");
+  }
+
+  @Test
+  void commitsATruncateIfNoWriteFollowsTheRead() throws SQLException {
+    replacer.execute("BEGIN; CREATE TABLE replaced_copy AS SELECT 1 AS id; TABLE replaced");
+    writer.execute(INSERT);
+    replacer.execute("TRUNCATE replaced; COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).isEmpty();
   }
 
   @Test

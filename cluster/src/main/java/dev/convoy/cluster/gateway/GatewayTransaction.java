@@ -171,6 +171,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
+      tableRequirements.recordInsert(table.tableId());
       getWriter(table).insertRows(rows, table.shardKey(), true);
     }
   }
@@ -178,6 +179,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void reinsertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
+      tableRequirements.recordInsert(table.tableId());
       getWriter(table).insertRows(rows, table.shardKey(), false);
     }
   }
@@ -221,6 +223,11 @@ final class GatewayTransaction implements Transaction {
         .schema()
         .findTable(tableId)
         .ifPresent(table -> tableRequirements.recordCopy(table, getView().version()));
+  }
+
+  @Override
+  public void recordRead(long tableId) {
+    tableRequirements.recordRead(tableId, getView().version());
   }
 
   private IndexedTableWriter getWriter(TableDescriptor table) {
@@ -590,7 +597,7 @@ final class GatewayTransaction implements Transaction {
       requireNoAcceptedLoss();
       // After reconciliation, the schema changes may no longer apply to the last snapshot.
       List<CommitRequest.RequiredTable> requiredTables =
-          tableRequirements.listRequirements(getSchema());
+          tableRequirements.listRequirements(getView().catalog().schema(), getSchema());
       var _ = reconcileIndexes(gateway.getLatestSchema());
       while (true) {
         try {

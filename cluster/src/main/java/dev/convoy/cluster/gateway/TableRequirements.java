@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -15,6 +16,28 @@ import java.util.stream.Stream;
 final class TableRequirements {
   private final Map<Long, RequiredTable> writtenTables = new ConcurrentHashMap<>();
   private final Map<Long, RequiredTable> copiedTables = new ConcurrentHashMap<>();
+
+  /** The version at which the client first read each table, by id. No rollback undoes a read. */
+  private final Map<Long, Long> readVersions;
+
+  /** The entries of {@link #readVersions} after which another table got rows. */
+  private final Map<Long, Long> copiedReadVersions = new ConcurrentHashMap<>();
+
+  TableRequirements() {
+    this(new ConcurrentHashMap<>());
+  }
+
+  private TableRequirements(Map<Long, Long> readVersions) {
+    this.readVersions = readVersions;
+  }
+
+  void recordRead(long tableId, long snapshotVersion) {
+    readVersions.putIfAbsent(tableId, snapshotVersion);
+  }
+
+  void recordInsert(long tableId) {
+    copiedReadVersions.putAll(Maps.filterKeys(readVersions, sourceId -> sourceId != tableId));
+  }
 
   void recordWrite(TableDescriptor table) {
     writtenTables.putIfAbsent(table.tableId(), RequiredTable.of(table, Long.MAX_VALUE));
@@ -34,16 +57,25 @@ final class TableRequirements {
   }
 
   /** {@code changedSchema} includes the transaction's own changes. */
-  List<RequiredTable> listRequirements(Schema changedSchema) {
+  List<RequiredTable> listRequirements(Schema committedSchema, Schema changedSchema) {
+    Stream<RequiredTable> clientCopies =
+        copiedReadVersions.entrySet().stream()
+            .flatMap(
+                read ->
+                    committedSchema
+                        .findTable(read.getKey())
+                        .map(table -> RequiredTable.of(table, read.getValue()))
+                        .stream());
     return Stream.concat(
             writtenTables.values().stream(),
-            copiedTables.values().stream()
+            Stream.concat(copiedTables.values().stream(), clientCopies)
                 .filter(table -> isDroppedOrReplaced(table, changedSchema)))
         .toList();
   }
 
   TableRequirements createCopy() {
-    TableRequirements copy = new TableRequirements();
+    TableRequirements copy = new TableRequirements(readVersions);
+    copy.copiedReadVersions.putAll(copiedReadVersions);
     copy.writtenTables.putAll(writtenTables);
     copy.copiedTables.putAll(copiedTables);
     return copy;

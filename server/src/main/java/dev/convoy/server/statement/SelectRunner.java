@@ -64,6 +64,7 @@ public final class SelectRunner {
         .reportReads(
             new PrivilegeChecker(
                 context.authorizer(), context.getCatalog(), statement, context.trace()));
+    plan.get().reportReads((schema, name, _) -> context.recordRead(schema, name));
     return runner.runSelect(plan.get(), query);
   }
 

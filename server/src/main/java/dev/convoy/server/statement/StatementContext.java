@@ -2,8 +2,11 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.Schema;
 import dev.convoy.optimizer.binder.Binder;
+import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.Constant;
@@ -17,7 +20,9 @@ import dev.convoy.server.system.SystemContext;
 import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.time.EvaluationContext;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** The environment of one attempt of a statement. */
@@ -53,15 +58,40 @@ public record StatementContext(
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
     long startNanos = System.nanoTime();
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
+    Set<Schema.Name> readNames = new HashSet<>();
+    ReadListener listener =
+        (schema, name, enclosingView) -> {
+          checker.handleRead(schema, name, enclosingView);
+          readNames.add(new Schema.Name(schema, name));
+        };
     BoundStatement bound =
         callInSlices(
             () ->
                 new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings))
-                    .bind(statement, parameters, checker));
+                    .bind(statement, parameters, listener));
     checker.checkChanges(bound);
+    boolean returnsRows = bound instanceof BoundQuery || bound instanceof BoundStatement.CopyTo;
+    if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
+      returnsRows = true;
+      if (write.deletesRows()) {
+        transaction.recordRead(write.table().tableId());
+      }
+    }
+    if (returnsRows) {
+      readNames.forEach(name -> recordRead(name.schema(), name.name()));
+    }
+
     trace.setParameters(parameters);
     trace.addNanos(Phase.PLANNING, System.nanoTime() - startNanos);
     return bound;
+  }
+
+  /** Tells the transaction that the client gets rows of a relation, if that is a stored table. */
+  void recordRead(String schema, String name) {
+    snapshot
+        .getCatalog()
+        .findTable(schema, name)
+        .ifPresent(table -> transaction.recordRead(table.tableId()));
   }
 
   /**
