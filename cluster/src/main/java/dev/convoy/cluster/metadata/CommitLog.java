@@ -117,11 +117,13 @@ final class CommitLog {
   }
 
   /** Makes the shards continue from whatever their remaining replicas hold. */
-  void acceptLoss(List<Integer> shardIds) {
+  void acceptLoss(List<Integer> shardIds, long index) {
     version++;
     for (int shardId : shardIds) {
-      shards.get(shardId).lossVersion = version;
-      shards.get(shardId).changedVersion = version;
+      Shard shard = shards.get(shardId);
+      shard.lossVersion = version;
+      shard.changedVersion = version;
+      shard.changeIndex = index;
     }
   }
 
@@ -146,13 +148,14 @@ final class CommitLog {
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       Shard shard = shards.get(shardId);
       if (shard.changeIndex > knownIndex) {
+        // Only the loss entry resolves the versions through a loss, so reads and writes need it.
+        long baseVersion = Math.max(shard.resolvedVersion, shard.lossVersion);
         List<Outcome> outcomes =
             shard.outcomes.reversed().stream()
-                .takeWhile(outcome -> outcome.version() > knownVersion)
+                .takeWhile(outcome -> outcome.version() > Math.max(knownVersion, baseVersion))
                 .toList();
         updates.add(
-            new ViewUpdate.ShardUpdate(
-                shardId, shard.position, shard.resolvedVersion, outcomes.reversed()));
+            new ViewUpdate.ShardUpdate(shardId, shard.position, baseVersion, outcomes.reversed()));
       }
     }
     return updates;

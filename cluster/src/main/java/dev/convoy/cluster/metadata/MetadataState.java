@@ -259,7 +259,7 @@ public final class MetadataState implements ReplicatedState {
   private void acceptLoss(List<Integer> shardIds) {
     // A repeated command may follow RecordSurvivingLog, which a running replica never sends again.
     archive.acceptLoss(shardIds.stream().filter(id -> !commitLog.isLossPending(id)).toList());
-    commitLog.acceptLoss(shardIds);
+    commitLog.acceptLoss(shardIds, index);
     commitChanges(catalog.planRepairs(shardIds));
   }
 
@@ -283,7 +283,8 @@ public final class MetadataState implements ReplicatedState {
       commitLog.acceptLoss(
           current.listHostedGroupIds(nodeId).stream()
               .filter(groupId -> groupId != Topology.METADATA_GROUP_ID)
-              .toList());
+              .toList(),
+          index);
     } else {
       RepairPlanner.requireReplacements(current, nodeId);
     }

@@ -2,11 +2,13 @@ package dev.convoy.cluster.shard;
 
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.io.RecordCodec;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Keeps outcomes and prepares out of a shard's log between a loss and the entry that accepts it.
@@ -23,26 +25,44 @@ final class PendingLossCheck {
     this.floorReader = floorReader;
   }
 
-  boolean isVerified(int shardId, long era) {
-    return era <= verifiedEras.getOrDefault(shardId, 0L);
+  /** Runs {@code proposal}, or fails with 57P03 if {@code request} must wait for the loss entry. */
+  CompletableFuture<ShardReply> proposeEntry(
+      ShardProtocol.Append request, long era, Supplier<CompletableFuture<ShardReply>> proposal) {
+    int shardId = request.shardId();
+    if (era > verifiedEras.getOrDefault(shardId, 0L) && !isExempt(request)) {
+      return requireNoPendingLoss(shardId, era)
+          .thenRun(() -> verifiedEras.merge(shardId, era, Math::max))
+          .thenCompose(_ -> proposal.get());
+    }
+    // After a loss of metadata, the shard keeps its era, and refuses the entries of later views.
+    return proposal
+        .get()
+        .thenCompose(
+            reply ->
+                reply instanceof ShardReply.Incomplete
+                    ? requireNoPendingLoss(shardId, era).thenApply(_ -> reply)
+                    : CompletableFuture.completedFuture(reply));
   }
 
-  /** Fails with 57P03 if a leader in {@code era} must not yet propose {@code encodedEntry}. */
-  CompletableFuture<Void> verifyEntry(int shardId, long era, byte[] encodedEntry) {
-    ShardEntry entry = RecordCodec.decode(encodedEntry, ShardEntry.class);
-    if (entry.isLossAccepted()
-        || (entry.resolution().equals(Resolution.NONE) && entry.commands().isEmpty())) {
-      return CompletableFuture.allOf();
-    }
+  private static boolean isExempt(ShardProtocol.Append request) {
+    ShardEntry entry = RecordCodec.decode(request.entry(), ShardEntry.class);
+    return entry.isLossAccepted()
+        || (entry.resolution().equals(Resolution.NONE) && entry.commands().isEmpty());
+  }
+
+  private CompletableFuture<Void> requireNoPendingLoss(int shardId, long era) {
     return floorReader
         .apply(shardId)
         .thenAccept(
             floor -> {
               if (floor.acceptedEra() > era) {
-                throw Futures.createUnavailable(
-                    "shard " + shardId + " has not yet logged the accepted loss of data");
+                throw createPendingFailure(shardId);
               }
-              verifiedEras.merge(shardId, era, Math::max);
             });
+  }
+
+  static SqlException createPendingFailure(int shardId) {
+    return Futures.createUnavailable(
+        "a replica of shard " + shardId + " has not yet applied the accepted loss of data");
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
@@ -37,6 +38,8 @@ public final class ShardService {
   private static final long WINDOW_BYTES = 8 << 20;
 
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LOSS_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(1);
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
@@ -109,7 +112,21 @@ public final class ShardService {
     RunningReplica<ShardState> replica = getRunning(shardId);
     return replica
         .awaitApplied(token.position())
+        .thenCompose(_ -> awaitBaseVersion(shardId, replica.getState().getStore(), token))
         .thenApply(_ -> replica.getState().createReader(token));
+  }
+
+  /** While a loss is pending, the token's position does not cover the entry of its base version. */
+  private static CompletableFuture<Void> awaitBaseVersion(
+      int shardId, ReplicaStore store, ReadToken token) {
+    BooleanSupplier isBehind = () -> store.getResolvedVersion() < token.resolution().baseVersion();
+    return Futures.pollWhile(isBehind, LOSS_POLL_INTERVAL, LOSS_TIMEOUT)
+        .thenRun(
+            () -> {
+              if (isBehind.getAsBoolean()) {
+                throw PendingLossCheck.createPendingFailure(shardId);
+              }
+            });
   }
 
   /** Call after the replicas have stopped. The nodes of a warm-up share the pool of their host. */
@@ -251,12 +268,10 @@ public final class ShardService {
       requireDiskSpace(request.shardId(), leader);
     }
     writeMemory.checkEntry(leader.getState().getStore(), request.entry());
-    long era = Eras.getEra(leader.getLeaderTerm());
-    return pendingLossCheck.isVerified(request.shardId(), era)
-        ? leader.propose(request.entry(), ShardReply.class)
-        : pendingLossCheck
-            .verifyEntry(request.shardId(), era, request.entry())
-            .thenCompose(_ -> leader.propose(request.entry(), ShardReply.class));
+    return pendingLossCheck.proposeEntry(
+        request,
+        Eras.getEra(leader.getLeaderTerm()),
+        () -> leader.propose(request.entry(), ShardReply.class));
   }
 
   /** A full minority of followers may fall behind; a full majority would stop the shard. */

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -92,6 +94,24 @@ final class AcceptedMetadataLossTest {
       assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::commit);
     }
     assertThat(accounts.read(2)).hasSize(11);
+  }
+
+  /** Before the loss entry, a replica may lack commits that the commit log no longer names. */
+  @Test
+  void readsOnlyFromAReplicaThatHasTheLossEntry() throws IOException {
+    AppendFilter appends = new AppendFilter();
+    appends.blockEntries(ShardEntry::isLossAccepted);
+    cluster.decorateTransports(appends::decorateTransport);
+    loseMetadata();
+    try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
+      assertFailsWith(
+          SqlState.CANNOT_CONNECT_NOW,
+          () -> Futures.await(cluster.getNode(2).openShard(0, snapshot.getReadToken(0))));
+      appends.blockEntries(_ -> false);
+
+      waitUntil("the shard is readable", () -> catchThrowable(() -> accounts.read(2)) == null);
+      assertThat(accounts.read(snapshot)).hasSize(10);
+    }
   }
 
   /** The catalog version is the key of cached plans. */

@@ -5,20 +5,13 @@ import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.shard.ShardEntry;
-import dev.convoy.transport.Endpoint;
-import dev.convoy.transport.Transport;
-import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.RecordCodec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import org.assertj.core.extractor.Extractors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,11 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class AcceptedShardLossTest {
   @TempDir Path directory;
 
-  /** Node 1 cannot send the matching entries. */
-  private volatile Predicate<ShardEntry> blockedEntries = _ -> false;
-
-  /** Completes when the shard's leader has answered an entry of node 1 that has commands. */
-  private volatile CompletableFuture<Void> prepareReply = new CompletableFuture<>();
+  private final AppendFilter appends = new AppendFilter();
 
   @Test
   void refusesTheCommitOfALostPrepareOnceTheLossIsReported() {
@@ -57,7 +46,7 @@ final class AcceptedShardLossTest {
   void discardsAnUnresolvedCommitOfWhichAPrefixSurvives() {
     try (TestCluster cluster = startCluster()) {
       Accounts accounts = loseMajorityWithUnresolvedCommits(cluster);
-      blockedEntries = _ -> false;
+      appends.blockEntries(_ -> false);
       cluster.acceptDataLoss(1);
 
       assertKeysBelow(accounts, 10);
@@ -68,14 +57,13 @@ final class AcceptedShardLossTest {
   void discardsThatCommitIfAGatewaySendsItBeforeTheLossEntry() {
     try (TestCluster cluster = startCluster()) {
       Accounts accounts = loseMajorityWithUnresolvedCommits(cluster);
-      blockedEntries = ShardEntry::isLossAccepted;
+      appends.blockEntries(ShardEntry::isLossAccepted);
       cluster.acceptDataLoss(1);
-      prepareReply = new CompletableFuture<>();
       CompletableFuture<Long> insert =
           CompletableFuture.supplyAsync(
               () -> accounts.commitInsert(1, 10, 11), Thread::startVirtualThread);
-      waitUntil("the shard has answered the prepare", prepareReply::isDone);
-      blockedEntries = _ -> false;
+      waitUntil("the shard has answered the prepare", () -> appends.hasReplyFrom(4));
+      appends.blockEntries(_ -> false);
       insert.join();
 
       assertKeysBelow(accounts, 11);
@@ -130,7 +118,7 @@ final class AcceptedShardLossTest {
       stopCurrentSurvivor(cluster);
       accounts.insert(partial, 30, 40, _ -> 1);
       partial.flush();
-      blockedEntries = _ -> true;
+      appends.blockEntries(_ -> true);
       complete.commit();
       partial.commit();
     }
@@ -155,31 +143,9 @@ final class AcceptedShardLossTest {
     TestCluster cluster =
         new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles);
     cluster.stop(1);
-    cluster.decorateTransports(this::decorateTransport);
+    cluster.decorateTransports(appends::decorateTransport);
     cluster.start(1);
     cluster.waitUntilUp();
     return cluster;
-  }
-
-  private Transport decorateTransport(Transport transport) {
-    return Reflection.newProxy(
-        Transport.class,
-        (_, method, arguments) -> {
-          if (!method.getName().equals("call")
-              || !((Endpoint<?, ?>) arguments[1]).name().equals("shard.append")) {
-            return method.invoke(transport, arguments);
-          }
-          ShardEntry entry =
-              RecordCodec.decode(
-                  (byte[]) Extractors.byName("entry").apply(arguments[2]), ShardEntry.class);
-          if (blockedEntries.test(entry)) {
-            return CompletableFuture.failedFuture(
-                new SqlException(SqlState.INTERNAL_ERROR, "the test blocks this entry"));
-          }
-          CompletableFuture<?> reply = (CompletableFuture<?>) method.invoke(transport, arguments);
-          return entry.commands().isEmpty() || !arguments[0].equals(4)
-              ? reply
-              : reply.whenComplete((_, _) -> prepareReply.complete(null));
-        });
   }
 }
