@@ -7,6 +7,7 @@ import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.RecoveryDecision;
@@ -42,11 +43,15 @@ final class RecoveryCommands {
   private final PeerDirectory peers;
   private final MetadataClient metadata;
 
+  /** The metadata era of the last confirmation that this process has received, or 0. */
+  private volatile long confirmedEra;
+
   /** Asks a node which of {@code suspectIds} it reaches, and what its replicas wait for. */
   private record Inspection(List<Integer> suspectIds) {}
 
   /** {@code waits} is by group id. */
-  private record Report(Set<Integer> reachedIds, Map<Integer, RecoveryDecision.Wait> waits) {
+  private record Report(
+      Set<Integer> reachedIds, Map<Integer, RecoveryDecision.Wait> waits, long confirmedEra) {
     boolean isMetadataDiskSuspect() {
       RecoveryDecision.Wait wait = waits.get(Topology.METADATA_GROUP_ID);
       return wait != null && wait.isDiskSuspect();
@@ -79,7 +84,8 @@ final class RecoveryCommands {
         (_, inspection) ->
             peers
                 .greetNodes(inspection.suspectIds())
-                .thenApply(reachedIds -> new Report(reachedIds, replicas.describeWaits())));
+                .thenApply(
+                    reachedIds -> new Report(reachedIds, replicas.describeWaits(), confirmedEra)));
     transport.registerHandler(
         ANNOUNCE,
         (senderId, announcement) ->
@@ -89,6 +95,7 @@ final class RecoveryCommands {
                   LOG.warn("An operator on node {} has {}", senderId, announcement.decision());
                   directory.saveEvidence(witness);
                   if (announcement.confirmation() != Confirmation.NONE) {
+                    confirmedEra = witness.getKnowledge().metadataFloor().era();
                     replicas.confirmDisk(announcement.confirmation() == Confirmation.FORCED);
                   }
                   return new Acknowledgement();
@@ -172,7 +179,9 @@ final class RecoveryCommands {
               .formatted(suspectIds, missingIds, risk));
     }
     // Also without isForced: an image of a volume looks like the original.
-    witness.startMetadataEra();
+    if (!isRepeatedConfirmation(reports)) {
+      witness.startMetadataEra();
+    }
     if (isForced) {
       announce(
           "forced the metadata group to continue without the nodes " + missingIds,
@@ -181,6 +190,16 @@ final class RecoveryCommands {
       announce("confirmed that no running node was restored from a backup", Confirmation.PLAIN);
     }
     return "If a running node was restored from a backup or a volume snapshot, " + risk + ".";
+  }
+
+  /**
+   * Returns whether all reachable processes have received the confirmation that began the latest
+   * era, and none has seen a commit in it. A retry loop must not use up the eras.
+   */
+  private boolean isRepeatedConfirmation(Map<Integer, Report> reports) {
+    CommitFloor floor = witness.getKnowledge().metadataFloor();
+    return floor.position().getEra() < floor.era()
+        && reports.values().stream().allMatch(report -> report.confirmedEra() == floor.era());
   }
 
   /** Returns the names of the groups that had lost data. */

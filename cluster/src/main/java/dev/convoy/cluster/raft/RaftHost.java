@@ -91,6 +91,17 @@ public final class RaftHost implements AutoCloseable {
                   return release;
                 }));
     transport.registerHandler(
+        RaftProtocol.READ_FILE,
+        (_, request) -> runAsync(() -> getReplica(request.groupId()).readFile(request)));
+    transport.registerHandler(
+        RaftProtocol.VERIFY_LOG,
+        (_, request) ->
+            runAsync(
+                () -> {
+                  getReplica(request.groupId()).verifyLog(request.minPosition());
+                  return request;
+                }));
+    transport.registerHandler(
         RaftProtocol.FETCH,
         (senderId, fetch) -> {
           recordCatchUpRequest(senderId);

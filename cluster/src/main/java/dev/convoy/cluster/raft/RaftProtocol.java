@@ -8,6 +8,7 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between the replicas of a group. */
 final class RaftProtocol {
@@ -22,6 +23,10 @@ final class RaftProtocol {
   static final Endpoint<ReleaseSnapshot, ReleaseSnapshot> RELEASE_SNAPSHOT =
       new Endpoint<>(
           "raft.releaseSnapshot", TrafficClass.BULK, ReleaseSnapshot.class, ReleaseSnapshot.class);
+  static final Endpoint<ReadFile, FileChunk> READ_FILE =
+      new Endpoint<>("raft.readFile", TrafficClass.BULK, ReadFile.class, FileChunk.class);
+  static final Endpoint<VerifyLog, VerifyLog> VERIFY_LOG =
+      new Endpoint<>("raft.verifyLog", TrafficClass.BULK, VerifyLog.class, VerifyLog.class);
   static final Endpoint<GetTerm, Term> GET_TERM =
       new Endpoint<>("raft.getTerm", TrafficClass.CONTROL, GetTerm.class, Term.class);
 
@@ -98,6 +103,17 @@ final class RaftProtocol {
 
   /** The sender has copied the snapshot that it was offered. */
   record ReleaseSnapshot(int groupId) {}
+
+  /** Asks for a range of a snapshot file, if that has {@code checksum}. */
+  record ReadFile(int groupId, String name, String checksum, long offset) {}
+
+  /** {@code bytes} is null if the source has no such intact file. Only the last chunk is short. */
+  record FileChunk(byte @Nullable [] bytes) {
+    static final int MAX_BYTES = 1 << 20;
+  }
+
+  /** Fails unless the receiver's log is readable and reaches {@code minPosition}. */
+  record VerifyLog(int groupId, LogPosition minPosition) {}
 
   sealed interface FetchReply {}
 

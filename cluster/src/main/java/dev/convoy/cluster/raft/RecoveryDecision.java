@@ -12,12 +12,14 @@ public sealed interface RecoveryDecision {
    * @param retiredIds the nodes without which the group may form a quorum
    * @param isLogSuspect whether the local log may belong to another history with the same
    *     positions, and must be discarded before the copy
+   * @param minSourcePosition a peer must have reached it before a damaged replica discards its log
    */
   record Start(
       Map<Integer, ReplicaStatus> replies,
       long termFloor,
       Set<Integer> retiredIds,
-      boolean isLogSuspect)
+      boolean isLogSuspect,
+      LogPosition minSourcePosition)
       implements RecoveryDecision {}
 
   /**

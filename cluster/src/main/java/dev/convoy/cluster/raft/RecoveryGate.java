@@ -1,6 +1,7 @@
 package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.util.Comparator;
@@ -18,9 +19,16 @@ final class RecoveryGate {
   private final RaftHost host;
   private final int groupId;
   private final ReplicaDisk disk;
+  private final SnapshotRepair repair;
   private final BooleanSupplier isCancelled;
 
-  RecoveryGate(RaftHost host, int groupId, ReplicaDisk disk, BooleanSupplier isCancelled) {
+  RecoveryGate(
+      RaftHost host,
+      int groupId,
+      ReplicaDisk disk,
+      SnapshotRepair repair,
+      BooleanSupplier isCancelled) {
+    this.repair = repair;
     this.isCancelled = isCancelled;
     this.host = host;
     this.groupId = groupId;
@@ -30,44 +38,75 @@ final class RecoveryGate {
   /**
    * Makes one attempt. Throws an exception that names the cause if the replica must not start yet.
    *
-   * @param corruptFiles snapshot files that failed their checksum; cleared once they are discarded
+   * @param corruptFiles snapshot files that failed their checksum; cleared once they are replaced
+   *     or discarded
    */
   void catchUp(RecoveryDecision.Start start, List<String> corruptFiles) throws IOException {
     Map<Integer, ReplicaStatus> replies = new HashMap<>(start.replies());
+    if (!corruptFiles.isEmpty() && !start.isLogSuspect()) {
+      repair.repairFiles(disk.getSnapshots(), corruptFiles, listPeersWithFiles(replies));
+    }
     if (!corruptFiles.isEmpty()) {
-      LogPosition localPosition = disk.getLastPosition();
-      replies
-          .values()
-          .removeIf(
-              reply ->
-                  reply.phase() == Phase.DAMAGED && reply.lastPosition().isBefore(localPosition));
-      if (replies.values().stream()
-          .noneMatch(
-              reply ->
-                  reply.phase() != Phase.DAMAGED
-                      && !reply.lastPosition().isBefore(localPosition))) {
-        throw new IOException(
-            "the files " + corruptFiles + " are corrupt, and no intact replica is as current");
-      }
-      disk.discardData(corruptFiles);
-      corruptFiles.clear();
+      discardDamagedData(replies, start.minSourcePosition(), corruptFiles);
     } else if (start.isLogSuspect()) {
       disk.discardData(List.of());
     }
     disk.getVotes()
         .forbidVotesThrough(
             Math.max(start.termFloor(), disk.getLastPosition().term()), host.getLocalNodeId());
-    Optional<Map.Entry<Integer, ReplicaStatus>> source =
-        replies.entrySet().stream()
-            .max(
-                Map.Entry.comparingByValue(
-                    Comparator.comparing(ReplicaStatus::lastPosition)
-                        .thenComparing(reply -> reply.phase() != Phase.DAMAGED)));
+    Optional<Map.Entry<Integer, ReplicaStatus>> source = findSource(replies);
     if (source.isPresent()) {
       fetchLog(source.get().getKey(), source.get().getValue().lastPosition());
     }
     // The source may have received entries of a later term since the poll.
     disk.getVotes().forbidVotesThrough(disk.getLastPosition().term(), host.getLocalNodeId());
+  }
+
+  private static List<Integer> listPeersWithFiles(Map<Integer, ReplicaStatus> replies) {
+    return replies.entrySet().stream()
+        .filter(reply -> reply.getValue().phase() != Phase.ABSENT)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Discards the local data once the most current intact peer has shown that it can replace them.
+   */
+  private void discardDamagedData(
+      Map<Integer, ReplicaStatus> replies, LogPosition minPosition, List<String> corruptFiles)
+      throws IOException {
+    LogPosition localPosition = disk.getLastPosition();
+    replies
+        .values()
+        .removeIf(
+            reply ->
+                reply.phase() == Phase.DAMAGED && !localPosition.isBefore(reply.lastPosition()));
+    Map.Entry<Integer, ReplicaStatus> source =
+        findSource(Maps.filterValues(replies, reply -> reply.phase() != Phase.DAMAGED))
+            .filter(reply -> !reply.getValue().lastPosition().isBefore(minPosition))
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "the files "
+                            + corruptFiles
+                            + " are corrupt, and no intact replica is as current; start the nodes that are down"));
+    Futures.await(
+        host.callSource(
+            source.getKey(),
+            groupId,
+            RaftProtocol.VERIFY_LOG,
+            new RaftProtocol.VerifyLog(groupId, source.getValue().lastPosition())));
+    disk.discardData(corruptFiles);
+    corruptFiles.clear();
+  }
+
+  private static Optional<Map.Entry<Integer, ReplicaStatus>> findSource(
+      Map<Integer, ReplicaStatus> replies) {
+    return replies.entrySet().stream()
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparing(ReplicaStatus::lastPosition)
+                    .thenComparing(reply -> reply.phase() != Phase.DAMAGED)));
   }
 
   private void fetchLog(int sourceId, LogPosition entryFloor) throws IOException {

@@ -143,7 +143,8 @@ public final class RecoveryProtocol {
 
   private boolean isProven(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
     boolean isComplete = survey.listMissingIds().isEmpty();
-    if (survey.isJoining() || hasForgottenNothing(local, survey, floor)) {
+    if (survey.isJoining()
+        || (hasForgottenNothing(local, survey, floor) && !needsFenceForRepair(local, survey))) {
       return true;
     }
     if (isMetadataGroup()) {
@@ -157,6 +158,14 @@ public final class RecoveryProtocol {
             && (isNewGroup(survey, floor) || !survey.hasRestartedMajority()));
   }
 
+  /** A damaged replica that is ahead of its peers may have to forget the end of its log. */
+  private boolean needsFenceForRepair(ReplicaStatus local, GroupSurvey survey) {
+    return !isMetadataGroup()
+        && local.phase() == ReplicaStatus.Phase.DAMAGED
+        && survey.getReplies().values().stream()
+            .allMatch(reply -> reply.lastPosition().isBefore(local.lastPosition()));
+  }
+
   private boolean hasForgottenNothing(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
     // A confirmation follows a new era, which may have arrived since the floor was read.
     if (isDiskConfirmed
@@ -165,17 +174,17 @@ public final class RecoveryProtocol {
         && (isConfirmationForced || !isDiskSuspect(survey))) {
       return true;
     }
-    if (shutdown == null
-        || local.term() < shutdown.term()
-        || !local.lastPosition().equals(shutdown.lastPosition())) {
+    if (shutdown == null || local.term() < shutdown.term()) {
       return false;
     }
     if (shutdown.incarnation() == membership.getIncarnation()) {
-      return true;
+      // A failed write may have left further entries.
+      return !local.lastPosition().isBefore(shutdown.lastPosition());
     }
     // A later process could have started the replica without polling a witness only behind a fence,
     // or on an operator's word. A copy may also have been restored together with its witnesses.
     return origin == DiskOrigin.ORIGINAL
+        && local.lastPosition().equals(shutdown.lastPosition())
         && floor.era() <= Eras.getEra(shutdown.term())
         && survey.isAnsweringQuorum(shutdown.witnessIds())
         && shutdown.witnessIds().stream()
@@ -259,11 +268,19 @@ public final class RecoveryProtocol {
     boolean mayReduce =
         survey.listMissingIds().isEmpty()
             && (isMetadataGroup() || survey.getRetiredIds().equals(fencedRetiredIds));
+    // Behind a fence, no entry beyond the floor becomes a commit. If every majority has a running
+    // replica, the most current of those has all committed entries.
+    boolean mayDropEntries =
+        survey.getRetiredIds().equals(fencedRetiredIds)
+            || (survey.listMissingIds().isEmpty() && survey.coversEveryMajority(0));
     return new Start(
         survey.getReplies(),
         termFloor,
         mayReduce ? survey.getRetiredIds() : Set.of(),
-        isLogSuspect);
+        isLogSuspect,
+        mayDropEntries && floor.position().isBefore(local.lastPosition())
+            ? floor.position()
+            : local.lastPosition());
   }
 
   private String describeRemedies(GroupSurvey survey) {

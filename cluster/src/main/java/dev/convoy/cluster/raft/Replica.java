@@ -66,7 +66,7 @@ public final class Replica<S extends ReplicatedState> {
   /** When each peer last polled this replica. */
   private final Map<Integer, Long> pollNanos = new ConcurrentHashMap<>();
 
-  /** The final state of the last session, if it ended only because the group had a later era. */
+  /** The state in which this process last stopped the replica, if that may prove the next start. */
   private @Nullable CleanShutdown intactState;
 
   /** The witnesses of a clean shutdown; null before one begins. */
@@ -215,6 +215,44 @@ public final class Replica<S extends ReplicatedState> {
     return exporter.fetchAfter(peerId, previous, current.getLog(), current.disk().getSnapshots());
   }
 
+  RaftProtocol.FileChunk readFile(RaftProtocol.ReadFile request) {
+    SnapshotDirectory snapshots = getSession().disk().getSnapshots();
+    if (corruptFiles.contains(request.name())) {
+      return new RaftProtocol.FileChunk(null);
+    }
+    try {
+      if (request.offset() == 0 && snapshots.isFileCorrupt(factory, request.name())) {
+        reportCorruption();
+        throw new IOException("it is corrupt");
+      }
+      return new RaftProtocol.FileChunk(snapshots.readChunk(request));
+    } catch (IOException e) {
+      throw createSendFailure(request.name(), e);
+    }
+  }
+
+  /** An unreadable entry also restarts this replica, which then fetches it from a peer. */
+  void verifyLog(LogPosition minPosition) {
+    Session<S> current = getSession();
+    if (current.getLog().getLastPosition().isBefore(minPosition)) {
+      throw createUnavailable();
+    }
+    RaftLog log = current.disk().getLog();
+    for (long index = log.getLastLogIndex(); index >= log.getFirstLogIndex(); index--) {
+      if (log.getEntry(index) == null) {
+        throw new SqlException(
+            SqlState.IO_ERROR, "cannot read entry " + index + " of " + directory);
+      }
+    }
+  }
+
+  private SqlException createSendFailure(String fileName, IOException cause) {
+    return new SqlException(
+        SqlState.IO_ERROR,
+        "cannot send " + fileName + " of " + directory + ": " + cause.getMessage(),
+        cause);
+  }
+
   void recordCatchUpRequest(int peerId) {
     exporter.recordCatchUpRequest(peerId);
   }
@@ -235,10 +273,7 @@ public final class Replica<S extends ReplicatedState> {
         throw new IOException("it is corrupt");
       }
     } catch (IOException e) {
-      throw new SqlException(
-          SqlState.IO_ERROR,
-          "cannot send " + request.getFilename() + " of " + directory + ": " + e.getMessage(),
-          e);
+      throw createSendFailure(request.getFilename(), e);
     }
   }
 
@@ -310,13 +345,18 @@ public final class Replica<S extends ReplicatedState> {
           intactState != null
               ? intactState
               : disk.claimCleanShutdown(host.getMembership().getIncarnation());
-      intactState = null;
+      if (intactState != null) {
+        // The last write of the term may have failed.
+        disk.getVotes().forbidVotesThrough(intactState.term(), host.getLocalNodeId());
+      }
       RecoveryProtocol recovery =
           new RecoveryProtocol(
               groupId, host.getMembership(), shutdown, DiskOrigin.readFrom(directory));
       session = new Session<>(disk, recovery, null);
+      SnapshotRepair repair =
+          new SnapshotRepair(host, groupId, factory, directory.resolve("repair"));
       RecoveryDecision.Start start =
-          passGate(recovery, new RecoveryGate(host, groupId, disk, this::isClosed));
+          passGate(recovery, new RecoveryGate(host, groupId, disk, repair, this::isClosed));
       if (start != null) {
         disk.deleteCleanShutdown();
         DiskOrigin.markOriginal(directory);
@@ -401,14 +441,32 @@ public final class Replica<S extends ReplicatedState> {
       }
     } finally {
       session = null;
+      intactState = null;
       running.stop();
+      intactState = describeIntactState(running, disk);
     }
     List<Integer> chosenIds = witnessIds;
     if (isClosed() && chosenIds != null) {
       disk.saveCleanShutdown(describeShutdown(running, chosenIds));
-    } else if (running.hasMissedEra()) {
-      intactState = describeShutdown(running, List.of());
     }
+  }
+
+  /**
+   * A failed metadata replica has promised only what it has synced. A shard needs no such proof,
+   * because it can be fenced.
+   */
+  private @Nullable CleanShutdown describeIntactState(RunningReplica<S> stopped, ReplicaDisk disk)
+      throws IOException {
+    if (stopped.hasMissedEra()) {
+      return describeShutdown(stopped, List.of());
+    }
+    if (groupId >= 0 || isClosed() || stopped.hasRequestedRestart()) {
+      return null;
+    }
+    long incarnation = host.getMembership().getIncarnation();
+    return disk.findSyncedPosition()
+        .map(position -> new CleanShutdown(incarnation, stopped.getTerm(), position, List.of()))
+        .orElse(null);
   }
 
   private CleanShutdown describeShutdown(RunningReplica<S> stopped, List<Integer> peerIds) {

@@ -84,6 +84,20 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     return snapshotConfiguration.getId().getIndex();
   }
 
+  /**
+   * Returns the end of what is synced, also after JRaft has run and a write has failed. It is
+   * absent if the snapshot's manifest is corrupt.
+   */
+  Optional<LogPosition> findSyncedPosition() throws IOException {
+    long lastIndex = log.getLastLogIndex();
+    // An empty log has term 0.
+    LogPosition logEnd = new LogPosition(log.getTerm(lastIndex), lastIndex);
+    return snapshots
+        .readManifest()
+        .map(ConfigurationEntry::getId)
+        .map(id -> logEnd.max(new LogPosition(id.getTerm(), id.getIndex())));
+  }
+
   void saveCleanShutdown(CleanShutdown shutdown) throws IOException {
     DurableFiles.writeFile(shutdownFile, RecordCodec.encode(shutdown));
   }

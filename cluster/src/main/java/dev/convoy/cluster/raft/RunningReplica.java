@@ -396,6 +396,11 @@ public final class RunningReplica<S extends ReplicatedState> {
     return reply;
   }
 
+  /** Returns whether the replica has asked to pass the recovery gate again, without a failure. */
+  boolean hasRequestedRestart() {
+    return isRestarting.get();
+  }
+
   /** Returns whether the replica restarts only to rebuild its state from a later era's log. */
   boolean hasMissedEra() {
     return hasMissedEra;

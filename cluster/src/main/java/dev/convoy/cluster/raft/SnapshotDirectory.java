@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -167,15 +168,36 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
     return getCurrentDirectory().resolve(name).toFile().length();
   }
 
-  /** Reads the file, if the current snapshot has one of that name. A save may run meanwhile. */
-  boolean isFileCorrupt(ReplicatedState.Factory<?> factory, String name) throws IOException {
+  /** Returns null if the current snapshot has no file of that name. */
+  @Nullable String findChecksum(String name) throws IOException {
     long index = getLastSnapshotIndex();
     Checksums checksums = cachedChecksums;
     if (checksums.snapshotIndex() != index) {
       checksums = new Checksums(index, readChecksums());
       cachedChecksums = checksums;
     }
-    String checksum = checksums.byName().get(name);
+    return checksums.byName().get(name);
+  }
+
+  /** Returns null if the current snapshot lacks the file. A save may run meanwhile. */
+  byte @Nullable [] readChunk(RaftProtocol.ReadFile request) throws IOException {
+    Path current = getCurrentDirectory();
+    if (!request.checksum().equals(findChecksum(request.name()))) {
+      return null;
+    }
+    if (!current.equals(getCurrentDirectory())) {
+      return readChunk(request);
+    }
+    try (InputStream input = Files.newInputStream(current.resolve(request.name()))) {
+      input.skipNBytes(request.offset());
+      return input.readNBytes(RaftProtocol.FileChunk.MAX_BYTES);
+    }
+  }
+
+  /** Reads the file, if the current snapshot has one of that name. A save may run meanwhile. */
+  boolean isFileCorrupt(ReplicatedState.Factory<?> factory, String name) throws IOException {
+    long index = getLastSnapshotIndex();
+    String checksum = findChecksum(name);
     return checksum != null
         && !isFileIntact(factory, name, checksum)
         && (index == getLastSnapshotIndex() || isFileCorrupt(factory, name));
@@ -230,7 +252,7 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
     }
   }
 
-  private Path getCurrentDirectory() {
+  Path getCurrentDirectory() {
     return directory.resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + getLastSnapshotIndex());
   }
 }

@@ -51,7 +51,7 @@ final class ReleasedGate {
                 .hasQuorum(id -> statuses.containsKey(id) && statuses.get(id).isRunning());
     long termFloor = statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
     return isComplete || isJoining
-        ? new RecoveryDecision.Start(statuses, termFloor, Set.of(), false)
+        ? new RecoveryDecision.Start(statuses, termFloor, Set.of(), false, LogPosition.START)
         : new RecoveryDecision.Wait(RecoveryDecision.Severity.UNPROVEN, "waiting for a member");
   }
 }

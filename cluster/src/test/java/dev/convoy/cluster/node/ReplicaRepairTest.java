@@ -1,0 +1,193 @@
+package dev.convoy.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.node.FileCorruptionTest.Damage;
+import dev.convoy.cluster.raft.RecoveryProtocol;
+import dev.convoy.cluster.raft.UncommittedEntries;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recovers replicas from disk faults while no reachable peer is both intact and current. */
+final class ReplicaRepairTest {
+  private static final String MANIFEST = "replicas/shard-0/snapshot/snapshot_.*/manifest";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void dropsUncommittedEntriesToRepairTheSnapshot(int replicaCount) throws IOException {
+    try (TestCluster cluster = startCluster(replicaCount)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      if (replicaCount == 3) {
+        cluster.stopCleanly(4);
+      }
+      long rowCount = accounts.insertUntilLogsAreTruncated(2, 0);
+      cluster.stop(2);
+      UncommittedEntries.appendEntry(cluster.getDirectory(2).resolve("replicas/shard-0"));
+      corruptSnapshot(cluster);
+      cluster.start(2);
+      cluster.waitUntilUp();
+      accounts.commitInsert(1, rowCount, rowCount + 10);
+      assertThat(accounts.read(2).size()).isEqualTo(rowCount + 10);
+    }
+  }
+
+  @Test
+  void keepsCommittedEntriesThatNoIntactPeerHas() throws InterruptedException {
+    try (TestCluster cluster = startCluster(3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stopCleanly(3);
+      long rowCount = accounts.insertUntilLogsAreTruncated(2, 0);
+      cluster.stop(2, 4);
+      corruptSnapshot(cluster);
+      cluster.start(2, 3);
+      Thread.sleep(RecoveryProtocol.GRACE_PERIOD.multipliedBy(2));
+      assertThat(cluster.listFiles(2, MANIFEST)).isNotEmpty();
+      cluster.start(4);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(2).size()).isEqualTo(rowCount);
+    }
+  }
+
+  @Test
+  void keepsItsLogUntilTheSourceHasAReadableOne() throws IOException {
+    try (TestCluster cluster = startCluster(2)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      long rowCount = accounts.insertUntilLogsAreTruncated(2, 0);
+      // Repeats until the last commits follow the snapshot of node 2.
+      while (true) {
+        List<Path> manifests = cluster.listFiles(2, MANIFEST);
+        for (int count = 0; count < 5; count++, rowCount++) {
+          accounts.commitInsert(1, rowCount, rowCount + 1);
+        }
+        cluster.stop(2);
+        if (manifests.containsAll(cluster.listFiles(2, MANIFEST))) {
+          break;
+        }
+        cluster.start(2);
+        cluster.waitUntilUp();
+      }
+      corruptSnapshot(cluster);
+      corruptRecentRecord(cluster.listFiles(3, "replicas/shard-0/log/.*").getLast());
+      cluster.start(2);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(2).size()).isEqualTo(rowCount);
+    }
+  }
+
+  @Test
+  void exchangesFilesBetweenTwoDamagedReplicas() throws IOException {
+    try (TestCluster cluster = startCluster(2)) {
+      Accounts first = Accounts.create(cluster, "first");
+      Accounts second = Accounts.create(cluster, "second");
+      first.commitInsert(1, 0, 20_000);
+      second.commitInsert(1, 0, 20_000);
+      Accounts filler = Accounts.create(cluster, "filler");
+      String segments = "replicas/shard-0/snapshot/snapshot_.*/.*[.]segment";
+      for (long id = 0; cluster.listFiles(2, segments).size() < 2; id += 10) {
+        filler.commitInsert(1, id, id + 10);
+      }
+      cluster.stop(2, 3);
+      Path copy = cluster.getDirectory(3).resolve("replicas/shard-0");
+      FileUtils.deleteDirectory(copy.toFile());
+      FileUtils.copyDirectory(
+          cluster.getDirectory(2).resolve("replicas/shard-0").toFile(), copy.toFile());
+      Damage.FLIPPED_BIT.applyTo(cluster.listFiles(2, segments).getFirst());
+      Damage.DELETION.applyTo(cluster.listFiles(3, segments).getLast());
+      cluster.start(2, 3);
+      cluster.waitUntilUp();
+      assertThat(first.read(2).size()).isEqualTo(20_000);
+      assertThat(second.read(3).size()).isEqualTo(20_000);
+    }
+  }
+
+  @Test
+  void resumesAfterAFailedMetadataWriteWhileAMemberIsDown() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stopCleanly(3);
+      // The open files stay writable, and the next truncation of the log fails.
+      Path log = cluster.getDirectory(2).resolve("replicas/metadata/log");
+      Path movedLog = Files.move(log, directory.resolve("moved-log"));
+      Files.createFile(log);
+      long rowCount = 0;
+      while (cluster.getNode(2).getState() == NodeState.UP) {
+        long id = rowCount++;
+        var _ = catchThrowable(() -> accounts.commitInsert(1, id, id + 1));
+      }
+      Files.move(
+          Files.createSymbolicLink(directory.resolve("link"), movedLog),
+          log,
+          StandardCopyOption.ATOMIC_MOVE);
+      cluster.waitUntilUp();
+      accounts.commitInsert(2, rowCount, rowCount + 1);
+      assertThat(accounts.read(1)).containsKey(rowCount);
+    }
+  }
+
+  @Test
+  void startsOneEraForRepeatedConfirmations() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      cluster.stop(1, 2, 3);
+      cluster.start(1);
+      for (int count = 0; count < 3; count++) {
+        TestCluster.waitUntil(
+            "the disks are confirmed",
+            () -> catchThrowable(() -> cluster.getNode(1).confirmDisks(false)) == null);
+      }
+      cluster.start(2, 3);
+      cluster.waitUntilUp();
+      MetadataClient metadata = cluster.createMetadataClient();
+      metadata.getStatus().join();
+      assertThat(metadata.getEra()).isEqualTo(1);
+    }
+  }
+
+  /** Flips a bit in one of the last entries, unless a snapshot has just replaced them. */
+  private static void corruptRecentRecord(Path logFile) throws IOException {
+    try (FileChannel channel = FileChannel.open(logFile, StandardOpenOption.WRITE)) {
+      byte[] bytes = Files.readAllBytes(logFile);
+      int length = bytes.length;
+      while (length > 0 && bytes[length - 1] == 0) {
+        length--;
+      }
+      int offset = length - 400;
+      if (offset >= 0) {
+        channel.write(ByteBuffer.wrap(new byte[] {(byte) (bytes[offset] ^ 1)}), offset);
+      }
+    } catch (NoSuchFileException _) {
+      // The snapshot has the entries.
+    }
+  }
+
+  private static void corruptSnapshot(TestCluster cluster) {
+    assertThat(cluster.listFiles(2, MANIFEST)).isNotEmpty().allSatisfy(Damage.FLIPPED_BIT::applyTo);
+  }
+
+  private TestCluster startCluster(int replicaCount) {
+    return new TestCluster(
+        directory,
+        1 + replicaCount,
+        1,
+        replicaCount,
+        ClusterConfig.DEFAULT_REPLACEMENT_DELAY,
+        TestCluster::listSeparateRoles);
+  }
+}
