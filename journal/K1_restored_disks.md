@@ -19,6 +19,9 @@ directory is ignored. Dropping the rule for a stopped majority was the alternati
 - A majority stopped cleanly, and whole volumes are later rolled back to images of that moment, while the other members are down. So is one member that has since started
   on `confirm-disks` without its witness. Service stops when one returns with later commits.
 
+The inode check could notice the first case if the restore was a file copy. But a cluster that was moved, or restored on purpose, has the same copied files, so each of those would need
+`accept-data-loss`, and no commit would come back. Only a counter outside all restored volumes could tell, and Convoy depends on no other service.
+
 **Test.** `RestoredDisksTest` (backups from the moment at which two other nodes stop; copies of a cleanly stopped majority), and a sequence in `RecoverySimulationTest`.
 `RecoveryScenarioTest.servesAfterRestartsWhileANodeIsDead` now requires the wait, and then the same rows after `confirm-disks`.
 
