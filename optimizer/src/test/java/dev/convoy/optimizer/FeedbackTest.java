@@ -1,16 +1,25 @@
 package dev.convoy.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.optimizer.planner.Optimizer;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.ExchangeObservation;
+import dev.convoy.plan.node.PhysicalPlan;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
@@ -92,6 +101,43 @@ class FeedbackTest {
                         List.of(new Constant(SqlType.BIGINT, value)), limit.keyRowCount()))));
 
     assertThat(describePlan(optimizer.findPlan())).contains(expectedText);
+  }
+
+  @Test
+  void tracesAKeyThatIsRenamedAndRenamedBack() {
+    Column key = new Column(1, "key", SqlType.BIGINT);
+    Column copy = new Column(2, "copy", SqlType.BIGINT);
+    PlanNode renamed =
+        new Project(new Values(List.of(key), List.of()), List.of(new Assignment(copy, key)));
+    PlanNode groups =
+        new Aggregate(
+            new Project(renamed, List.of(new Assignment(key, copy))),
+            List.of(key),
+            List.of(),
+            true);
+    Optimizer optimizer = createOptimizer("SELECT count(*) FROM shipments");
+    OptimizedPlan template = optimizer.findPlan();
+    Exchange exchange =
+        (Exchange)
+            TestPlanner.listNodes(template).stream()
+                .filter(Exchange.class::isInstance)
+                .findFirst()
+                .orElseThrow();
+    OptimizedPlan plan =
+        new OptimizedPlan(
+            new PhysicalPlan(exchange.withInputs(List.of(groups)), null),
+            Collections.nCopies(5, template.estimates().getFirst()),
+            0,
+            List.of(),
+            template.counters());
+
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                optimizer.correctEstimates(
+                    plan,
+                    new ExchangeObservation(exchange.exchangeId(), 2, true, List.of()),
+                    new ExchangeLimit(exchange.exchangeId(), 1, 1)));
   }
 
   private Optimizer createOptimizer(String sql) {

@@ -24,6 +24,7 @@ import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.With;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -93,10 +94,18 @@ public final class ErrorAttribution {
 
   /** Returns the table columns whose values {@code column} holds unchanged. */
   private Stream<EstimateCorrections.TableColumn> findTableColumns(Column column) {
+    return findTableColumns(column, new HashSet<>());
+  }
+
+  /** The sources can form a cycle: a union can reuse the column ids of a spool below it. */
+  private Stream<EstimateCorrections.TableColumn> findTableColumns(
+      Column column, Set<Column> visited) {
     EstimateCorrections.TableColumn stored = tableColumns.get(column);
     return stored != null
         ? Stream.of(stored)
-        : sourceColumns.getOrDefault(column, Set.of()).stream().flatMap(this::findTableColumns);
+        : sourceColumns.getOrDefault(column, Set.of()).stream()
+            .filter(visited::add)
+            .flatMap(source -> findTableColumns(source, visited));
   }
 
   /**
