@@ -18,5 +18,9 @@ only a subquery that can fail itself.
 **Cost.** The item is computed twice. Of 4,200 generated plans, four had an estimated cost of 4 to 13 times the earlier one; the one that was read had
 the same joins, and differed in the estimate of the guarded column's distinct values.
 
-**What remains.** An item stays in place if it contains a subquery (`known-issues/spools-3_guarded_subquery_item.slt`), or if a filter or `CASE` reads it
-above an outer join that it cannot pass. A subquery that reads an item of the outer row guards it only by the conditions outside that subquery.
+**Join conditions.** `CASE WHEN s.weight > 0 THEN s.rate END > p.tare` failed too, as did a comparison with an uncorrelated subquery. Moving the item into a join
+condition would restrict the join order and the keys of queries without an error. So only a last strict plan does that (`ConditionItems`). Of the generated joins that PostgreSQL
+answers, 42% failed before and 8% do now. A real error in such a query costs one more run.
+
+**What remains.** That plan cannot run after the first row. An item stays in place if it contains a subquery (`known-issues/spools-3_guarded_subquery_item.slt`). It does not
+reach a join condition from a lateral subquery, `DISTINCT` or `UNION`, nor pass an outer join unless it is NULL for a row of NULLs. A subquery that reads an item of the outer row guards it only by the conditions outside that subquery.

@@ -34,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -263,13 +264,18 @@ final class GuardedItems {
 
   /** Records the reads of {@code expression}, which is evaluated for every row. */
   private void recordReads(Expression expression) {
+    Expressions.collectColumns(expression, conditionalReads);
+    visitUnconditionalReads(expression, unconditionalReads::add);
+  }
+
+  /** Passes each column that every evaluation of {@code expression} reads to {@code visitor}. */
+  static void visitUnconditionalReads(Expression expression, Consumer<Column> visitor) {
     switch (expression) {
-      case Column column -> unconditionalReads.add(column);
-      case Case _, Coalesce _, And _, Or _ -> {
-        Expressions.collectColumns(expression, conditionalReads);
-        recordReads(expression.getOperands().getFirst());
-      }
-      default -> expression.getOperands().forEach(this::recordReads);
+      case Column column -> visitor.accept(column);
+      case Case _, Coalesce _, And _, Or _ ->
+          visitUnconditionalReads(expression.getOperands().getFirst(), visitor);
+      default ->
+          expression.getOperands().forEach(operand -> visitUnconditionalReads(operand, visitor));
     }
   }
 

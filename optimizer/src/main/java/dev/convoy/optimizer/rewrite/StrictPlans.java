@@ -45,6 +45,7 @@ import java.util.stream.Stream;
  *   <li>an infinite time or an extreme bigint in a difference that is compared with a constant;
  *   <li>a shifted, truncated or converted time outside the range of its type;
  *   <li>the overflow of the distance to a row that a search for the nearest one excludes;
+ *   <li>any error of a select-list item that a join condition reads under a guard;
  *   <li>any error of a WITH query that only subqueries read, or of {@link RepeatedAggregates}.
  * </ul>
  *
@@ -99,21 +100,7 @@ public final class StrictPlans {
     }
     RewriteContext context = new RewriteContext(ids, evaluation);
     ErrorClass errors = ErrorClass.of(failure);
-    PlanNode shared = boundPlan;
-    if (errors.includes(ErrorClass.TIME_RANGE)) {
-      shared = Plans.rewriteBottomUp(shared, StrictPlans::markTimeArithmetic);
-    }
-    shared =
-        Plans.rewriteBottomUp(
-            FailingSpools.copyRepeatablePlans(shared, context),
-            node -> OuterOperandErrors.deferErrors(node, errors::canBeRaisedBy, false, context));
-    shared =
-        Plans.rewriteBottomUp(
-            shared,
-            node -> OuterOperandErrors.hideComparisons(node, errors::canBeRaisedBy, context));
-    if (errors.includes(ErrorClass.OVERFLOW)) {
-      shared = Plans.rewriteBottomUp(shared, new StrictPlans(context)::exposeOverflows);
-    }
+    PlanNode shared = removeSpeculations(boundPlan, errors, context);
     PlanNode copied =
         RepeatedAggregates.separateFailingAggregates(
             FailingSpools.copyNonVolatilePlans(shared, context), context);
@@ -123,7 +110,34 @@ public final class StrictPlans {
         Plans.rewriteBottomUp(
             copied,
             node -> OuterOperandErrors.deferErrors(node, errors::canBeRaisedBy, true, context));
-    return Stream.of(boundPlan, shared, copied, unread, checked).distinct().skip(1).toList();
+    PlanNode inlined = ConditionItems.inlineItems(boundPlan);
+    PlanNode guarded =
+        Plans.isSameNode(inlined, boundPlan)
+            ? boundPlan
+            : removeSpeculations(inlined, errors, context);
+    return Stream.of(boundPlan, shared, copied, unread, checked, guarded)
+        .distinct()
+        .skip(1)
+        .toList();
+  }
+
+  private static PlanNode removeSpeculations(
+      PlanNode boundPlan, ErrorClass errors, RewriteContext context) {
+    PlanNode plan = boundPlan;
+    if (errors.includes(ErrorClass.TIME_RANGE)) {
+      plan = Plans.rewriteBottomUp(plan, StrictPlans::markTimeArithmetic);
+    }
+    plan =
+        Plans.rewriteBottomUp(
+            FailingSpools.copyRepeatablePlans(plan, context),
+            node -> OuterOperandErrors.deferErrors(node, errors::canBeRaisedBy, false, context));
+    plan =
+        Plans.rewriteBottomUp(
+            plan, node -> OuterOperandErrors.hideComparisons(node, errors::canBeRaisedBy, context));
+    if (errors.includes(ErrorClass.OVERFLOW)) {
+      plan = Plans.rewriteBottomUp(plan, new StrictPlans(context)::exposeOverflows);
+    }
+    return plan;
   }
 
   /**
