@@ -57,8 +57,8 @@ final class DefinitionRestorer {
 
   private void createObjects(Client client, RestoreProgress progress, int firstIndex)
       throws SQLException {
-    String defaultGrantees = readDefaultGrantees(client, progress.tableName() + "_probe");
-    revokeGrants(client, progress.tableName(), defaultGrantees);
+    DefaultPrivileges defaults = readDefaultPrivileges(client, progress.tableName() + "_probe");
+    resetPrivileges(client, progress.tableName(), defaults);
     long byteCount = 0;
     for (int index = firstIndex; index < definitions.size(); index++) {
       long definitionBytes = estimateLoggedBytes(definitions.get(index));
@@ -68,14 +68,14 @@ final class DefinitionRestorer {
         omissions.clear();
         byteCount = 0;
       }
-      createObject(client, definitions.get(index), defaultGrantees);
+      createObject(client, definitions.get(index), defaults);
       byteCount += definitionBytes;
     }
     progress.recordDefinitions(client, definitions.size(), omissions);
   }
 
   private void createObject(
-      Client client, BackupManifest.Definition definition, String defaultGrantees)
+      Client client, BackupManifest.Definition definition, DefaultPrivileges defaults)
       throws SQLException {
     if (tableNames.isEmpty()
         ? definition.isDefaultSettings()
@@ -102,9 +102,9 @@ final class DefinitionRestorer {
       client.execute(String.join("; ", listStatements(definition)));
     } else if (definition.kind().equals("table")) {
       createTable(client, definition);
-      revokeGrants(client, relation.group(1), defaultGrantees);
+      resetPrivileges(client, relation.group(1), defaults);
     } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
-      revokeGrants(client, relation.group(1), defaultGrantees);
+      resetPrivileges(client, relation.group(1), defaults);
     }
   }
 
@@ -139,12 +139,23 @@ final class DefinitionRestorer {
     }
   }
 
-  /** Returns the roles to which the cluster's default privileges grant each new relation. */
-  private static String readDefaultGrantees(Client client, String unusedName) throws SQLException {
+  /** How the cluster's default privileges change the list of each new relation. */
+  private record DefaultPrivileges(String grantees, boolean isOwnerRestricted) {}
+
+  private static DefaultPrivileges readDefaultPrivileges(Client client, String unusedName)
+      throws SQLException {
     client.execute("SAVEPOINT before_probe; CREATE VIEW " + unusedName + " AS SELECT 1");
     String grantees = readGrantees(client, unusedName);
+    boolean isOwnerRestricted =
+        !client
+            .queryRows(
+                """
+ SELECT 1 FROM convoy.privileges WHERE object_kind = 'relation' AND grantee_name = owner_name AND object_name = %s
+   AND NOT privileges @> '{INSERT,SELECT,UPDATE,DELETE,TRUNCATE,REFERENCES,TRIGGER}'"""
+                    .formatted(SchemaFormatter.quoteLiteral(unusedName)))
+            .isEmpty();
     client.execute("ROLLBACK TO before_probe; RELEASE before_probe");
-    return grantees;
+    return new DefaultPrivileges(grantees, isOwnerRestricted);
   }
 
   private static String readGrantees(Client client, String table) throws SQLException {
@@ -159,10 +170,13 @@ final class DefinitionRestorer {
         .collect(Collectors.joining(", "));
   }
 
-  private static void revokeGrants(Client client, String quotedName, String grantees)
+  private static void resetPrivileges(Client client, String quotedName, DefaultPrivileges defaults)
       throws SQLException {
-    if (!grantees.isEmpty()) {
-      client.execute("REVOKE ALL ON public." + quotedName + " FROM " + grantees);
+    if (defaults.isOwnerRestricted()) {
+      client.execute("GRANT ALL ON public." + quotedName + " TO CURRENT_USER");
+    }
+    if (!defaults.grantees().isEmpty()) {
+      client.execute("REVOKE ALL ON public." + quotedName + " FROM " + defaults.grantees());
     }
   }
 

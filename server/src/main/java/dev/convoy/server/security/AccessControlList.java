@@ -1,38 +1,79 @@
 package dev.convoy.server.security;
 
+import com.google.common.collect.Sets;
+import dev.convoy.types.io.Appended;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The owner of an object, who has every privilege on it, and the privileges of other roles by name.
- * Stored.
+ * The owner of an object, and the privileges that have been granted on it, by role name. Stored.
+ *
+ * @param revokedOwnerPrivileges the only privileges that the owner lacks; null if there are none
  */
-public record AccessControlList(String ownerName, Map<String, Set<Privilege>> grants) {
+public record AccessControlList(
+    String ownerName,
+    Map<String, Set<Privilege>> grants,
+    @Appended @Nullable Set<Privilege> revokedOwnerPrivileges) {
   /** The owner of an object whose role no longer exists. No role has this name. */
   public static final String DROPPED_OWNER_NAME = "";
+
+  public AccessControlList {
+    if (revokedOwnerPrivileges != null) {
+      revokedOwnerPrivileges =
+          revokedOwnerPrivileges.isEmpty() ? null : EnumSet.copyOf(revokedOwnerPrivileges);
+    }
+  }
+
+  private static AccessControlList create(String ownerName, Map<String, Set<Privilege>> grants) {
+    return new AccessControlList(ownerName, grants, null);
+  }
 
   /** Returns the list of an object for which none is stored. */
   public static AccessControlList createDefault(Securable object) {
     String administrator = Role.ADMINISTRATOR.name();
     return switch (object.kind()) {
-      case RELATION -> new AccessControlList(administrator, Map.of());
-      case FUTURE_RELATIONS -> new AccessControlList(object.name(), Map.of());
-      case SCHEMA ->
-          new AccessControlList(administrator, Map.of(Role.PUBLIC_NAME, Set.of(Privilege.USAGE)));
+      case RELATION -> create(administrator, Map.of());
+      case FUTURE_RELATIONS -> create(object.name(), Map.of());
+      case SCHEMA -> create(administrator, Map.of(Role.PUBLIC_NAME, Set.of(Privilege.USAGE)));
       case DATABASE ->
-          new AccessControlList(
+          create(
               administrator,
               Map.of(Role.PUBLIC_NAME, EnumSet.of(Privilege.TEMPORARY, Privilege.CONNECT)));
     };
   }
 
-  public AccessControlList withOwner(String newOwnerName) {
-    return new AccessControlList(newOwnerName, grants);
+  /** Returns the privileges that have been revoked from the owner. */
+  public Set<Privilege> getRevokedPrivileges() {
+    return Objects.requireNonNullElse(revokedOwnerPrivileges, Set.of());
   }
 
+  /** Moves the owner's privileges to {@code newOwnerName}, who also keeps its own. */
+  public AccessControlList withOwner(String newOwnerName) {
+    return newOwnerName.equals(ownerName)
+        ? this
+        : new AccessControlList(
+            newOwnerName,
+            withoutGrantee(ownerName).grants,
+            Sets.difference(getRevokedPrivileges(), grants.getOrDefault(newOwnerName, Set.of())));
+  }
+
+  /** Applies a GRANT or REVOKE, also to the privileges that the owner has without a grant. */
   public AccessControlList withChange(
+      String granteeName, Set<Privilege> privileges, boolean isRevoke) {
+    Set<Privilege> revoked = getRevokedPrivileges();
+    if (granteeName.equals(ownerName)) {
+      revoked = isRevoke ? Sets.union(revoked, privileges) : Sets.difference(revoked, privileges);
+    }
+    return new AccessControlList(
+        ownerName, withChangedGrant(granteeName, privileges, isRevoke).grants, revoked);
+  }
+
+  /** As {@link #withChange}, but leaves {@code revokedOwnerPrivileges} as they are. */
+  public AccessControlList withChangedGrant(
       String granteeName, Set<Privilege> privileges, boolean isRevoke) {
     Set<Privilege> granted = EnumSet.noneOf(Privilege.class);
     granted.addAll(grants.getOrDefault(granteeName, Set.of()));
@@ -43,18 +84,16 @@ public record AccessControlList(String ownerName, Map<String, Set<Privilege>> gr
     }
     Map<String, Set<Privilege>> changed = new TreeMap<>(grants);
     changed.compute(granteeName, (_, _) -> granted.isEmpty() ? null : granted);
-    return new AccessControlList(ownerName, changed);
+    return new AccessControlList(ownerName, changed, revokedOwnerPrivileges);
   }
 
   public AccessControlList withoutGrantee(String granteeName) {
-    return withChange(granteeName, EnumSet.allOf(Privilege.class), true);
+    return withChangedGrant(granteeName, EnumSet.allOf(Privilege.class), true);
   }
 
-  /**
-   * Returns whether one of {@code roleNames} is the owner or has been granted {@code privilege}.
-   */
+  /** Returns whether one of {@code roleNames} has {@code privilege}. */
   public boolean allowsAccess(Set<String> roleNames, Privilege privilege) {
-    return roleNames.contains(ownerName)
+    return (roleNames.contains(ownerName) && !getRevokedPrivileges().contains(privilege))
         || roleNames.stream()
             .anyMatch(name -> grants.getOrDefault(name, Set.of()).contains(privilege));
   }

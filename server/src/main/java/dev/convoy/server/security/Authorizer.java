@@ -104,14 +104,23 @@ public final class Authorizer {
     checkNotDropped(object);
   }
 
+  /** Returns whether the role may act as the owner of {@code object}, whatever its privileges. */
+  public boolean isOwner(Securable object) {
+    return ownsAll(object.kind())
+        || getLists(object).stream().allMatch(list -> isMemberOf(list.ownerName()));
+  }
+
+  private boolean ownsAll(Securable.Kind kind) {
+    return role.isSuperuser()
+        || (kind == Securable.Kind.RELATION && isMemberOf(PredefinedRole.OWNER.getRoleName()));
+  }
+
   /** As {@link #checkPrivilege}, for acting as the owner of {@code object}. */
   public void checkOwner(Securable object) {
-    if (role.isSuperuser()
-        || (object.kind() == Securable.Kind.RELATION
-            && isMemberOf(PredefinedRole.OWNER.getRoleName()))) {
+    if (ownsAll(object.kind())) {
       return;
     }
-    if (!getLists(object).stream().allMatch(list -> isMemberOf(list.ownerName()))) {
+    if (!isOwner(object)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of " + describeObject(object));
     }

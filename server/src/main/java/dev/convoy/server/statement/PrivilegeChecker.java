@@ -66,8 +66,7 @@ record PrivilegeChecker(
       }
       case BoundStatement.Truncate truncate ->
           truncate.tables().forEach(table -> checkTable(table, Privilege.TRUNCATE));
-      case BoundStatement.Analyze analyze ->
-          analyze.tables().forEach(table -> checkTable(table, Privilege.INSERT));
+      case BoundStatement.Analyze analyze -> analyze.tables().forEach(this::checkAnalyze);
       case BoundStatement.CreateTable create when !OwnershipWriter.isPermanent(create.table()) ->
           authorizer.checkPrivilege(Securable.DATABASE, Privilege.TEMPORARY);
       case BoundStatement.CreateView create
@@ -85,6 +84,16 @@ record PrivilegeChecker(
                       drop.indexes().stream().anyMatch(index -> index.tableId() == table.tableId()))
               .forEach(this::checkOwner);
       case BoundStatement.Drop drop -> checkDrop(drop);
+    }
+  }
+
+  private void checkAnalyze(TableDescriptor table) {
+    if (OwnershipWriter.isPermanent(table)
+        && authorizer.isOwner(Securable.ofRelation(table.name()))) {
+      authorizer.checkPrivilege(Securable.SCHEMA, Privilege.USAGE);
+      checkOwner(table);
+    } else {
+      checkTable(table, Privilege.INSERT);
     }
   }
 

@@ -43,11 +43,21 @@ record PrivilegeWriter(
       }
       AccessControlList list = catalog.getList(object);
       for (String granteeName : granteeNames) {
-        list = list.withChange(granteeName, privileges, grant.isRevoke());
+        list =
+            revokesOnlyGrants(grant)
+                ? list.withChangedGrant(granteeName, privileges, true)
+                : list.withChange(granteeName, privileges, grant.isRevoke());
       }
       store.putList(object, list);
     }
     scopes.getConflictingOwnerNames().forEach(store::requireNoNewReference);
+  }
+
+  /** As in PostgreSQL, the default privileges of a schema cannot take away those of an owner. */
+  private static boolean revokesOnlyGrants(Statement.Grant grant) {
+    return grant.isRevoke()
+        && grant.target() instanceof GrantTarget.FutureRelations(_, List<String> schemas)
+        && !schemas.isEmpty();
   }
 
   void alterOwner(Statement.AlterOwner alter) {

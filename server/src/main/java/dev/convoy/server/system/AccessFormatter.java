@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Formats roles, owners, privileges and default settings as SQL. */
@@ -121,6 +122,10 @@ record AccessFormatter(AccessCatalog catalog) {
         .toList();
   }
 
+  private static String joinPrivileges(Set<Privilege> privileges) {
+    return privileges.stream().sorted().map(Privilege::name).collect(Collectors.joining(", "));
+  }
+
   private List<String> formatList(Securable object) {
     AccessControlList list = catalog.getList(object);
     AccessControlList initial = AccessControlList.createDefault(object);
@@ -132,7 +137,7 @@ record AccessFormatter(AccessCatalog catalog) {
     if (!list.ownerName().equals(initial.ownerName()) && catalog.isGrantee(list.ownerName())) {
       statements.add("ALTER TABLE " + name + " OWNER TO " + quoteName(list.ownerName()));
     }
-    if (list.grants().equals(initial.grants()) || !catalog.isGrantee(list.ownerName())) {
+    if (!catalog.isGrantee(list.ownerName())) {
       return statements;
     }
     String prefix =
@@ -145,6 +150,18 @@ record AccessFormatter(AccessCatalog catalog) {
           case FUTURE_RELATIONS -> "TABLES";
           case SCHEMA, DATABASE -> object.kind() + " " + name;
         };
+    if (!list.getRevokedPrivileges().isEmpty()) {
+      statements.add(
+          "%sREVOKE %s ON %s FROM %s"
+              .formatted(
+                  prefix,
+                  joinPrivileges(list.getRevokedPrivileges()),
+                  target,
+                  quoteName(list.ownerName())));
+    }
+    if (list.grants().equals(initial.grants())) {
+      return statements;
+    }
     if (!initial.grants().isEmpty()) {
       statements.add("REVOKE ALL ON " + target + " FROM PUBLIC");
     }
@@ -154,14 +171,7 @@ record AccessFormatter(AccessCatalog catalog) {
               if (catalog.isGrantee(grantee)) {
                 statements.add(
                     "%sGRANT %s ON %s TO %s"
-                        .formatted(
-                            prefix,
-                            privileges.stream()
-                                .sorted()
-                                .map(Privilege::name)
-                                .collect(Collectors.joining(", ")),
-                            target,
-                            quoteName(grantee)));
+                        .formatted(prefix, joinPrivileges(privileges), target, quoteName(grantee)));
               }
             });
     return statements;

@@ -6,6 +6,7 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 
+import com.google.common.collect.Sets;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.AccessControlList;
@@ -97,9 +98,7 @@ final class AccessTables {
                     .orElse(Role.ADMINISTRATOR.name()));
   }
 
-  /**
-   * Returns the getter of {@code pg_class.relacl}, which is NULL if only the owner has privileges.
-   */
+  /** Returns the getter of {@code pg_class.relacl}, which is NULL for the initial privileges. */
   static Function<CatalogRelation, @Nullable Object> createListGetter(SystemContext context) {
     AccessCatalog catalog = context.getAccessCatalog();
     return relation ->
@@ -107,14 +106,19 @@ final class AccessTables {
             .findSecurable()
             .filter(
                 object ->
-                    !relation.kind().equals("i") && !catalog.getList(object).grants().isEmpty())
+                    !relation.kind().equals("i")
+                        && (!catalog.getList(object).grants().isEmpty()
+                            || !catalog.getList(object).getRevokedPrivileges().isEmpty()))
             .map(
                 object ->
-                    listExplicitGrants(catalog, object).map(AccessTables::formatItem).toList())
+                    listExplicitGrants(catalog, object)
+                        .filter(grant -> !grant.privileges().isEmpty())
+                        .map(AccessTables::formatItem)
+                        .toList())
             .orElse(null);
   }
 
-  /** Returns the test of whether the session has any privilege on a relation. */
+  /** Returns the test of whether the session owns a relation or has any privilege on it. */
   static Function<CatalogRelation, @Nullable Object> createAccessibilityGetter(
       SystemContext context) {
     return relation ->
@@ -122,9 +126,10 @@ final class AccessTables {
             .findSecurable()
             .map(
                 object ->
-                    object.kind().getPrivileges().stream()
-                        .anyMatch(
-                            privilege -> context.authorizer().hasPrivilege(object, privilege)))
+                    context.authorizer().isOwner(object)
+                        || object.kind().getPrivileges().stream()
+                            .anyMatch(
+                                privilege -> context.authorizer().hasPrivilege(object, privilege)))
             .orElse(true);
   }
 
@@ -190,7 +195,10 @@ final class AccessTables {
   private static Stream<Grant> listExplicitGrants(AccessCatalog catalog, Securable object) {
     AccessControlList list = catalog.getList(object);
     Map<String, Set<Privilege>> privileges =
-        new LinkedHashMap<>(Map.of(list.ownerName(), object.kind().getPrivileges()));
+        new LinkedHashMap<>(
+            Map.of(
+                list.ownerName(),
+                Sets.difference(object.kind().getPrivileges(), list.getRevokedPrivileges())));
     list.grants().forEach(privileges::putIfAbsent);
     return privileges.entrySet().stream()
         .map(entry -> new Grant(object, list.ownerName(), entry.getKey(), entry.getValue()));
