@@ -9,9 +9,12 @@ import java.util.Set;
 public final class ErrorRedaction {
   private static final String END_OF_CONSTRAINT_NAME = "_pkey\"";
 
-  /** The prefixes of the SQLSTATEs whose messages describe nodes and resources, and never rows. */
+  /**
+   * The prefixes of the SQLSTATEs whose messages describe nodes and resources, and never rows.
+   * 53200 is not one: its byte count can depend on a value.
+   */
   private static final Set<String> OPERATIONAL_PREFIXES =
-      Set.of("08", "40", "53", "54001", "57", "58", "72", "XX001");
+      Set.of("08", "40", "53000", "53100", "53300", "53C00", "54001", "57", "58", "72", "XX001");
 
   private ErrorRedaction() {}
 
