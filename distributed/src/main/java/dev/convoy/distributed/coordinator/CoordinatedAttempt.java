@@ -44,6 +44,7 @@ final class CoordinatedAttempt implements BatchSource {
   private final ReplicaSelector selector;
   private final PlanSupervisor supervisor;
   private final StragglerDetector detector;
+  private final ReadAheadTimer readAheadTimer = new ReadAheadTimer();
   private final AttemptStart.Program program;
   private final NodeAttempt local;
   private final TaskContext task;
@@ -192,6 +193,14 @@ final class CoordinatedAttempt implements BatchSource {
         && (!isComplete || ++endedTickCount >= SchedulingConfig.STOP_DELAY_TICKS)) {
       stopNodes();
     }
+    if (readAheadTimer.isStarted()
+        && readAheadTimer.recordTick(detector.hasRunningNode(), local.countRootChunks())) {
+      readAheadTimer.restart(0);
+      cancel(
+          new SqlException(
+              SqlState.QUERY_CANCELED,
+              "canceling statement due to statement timeout: the cursor's query has computed for longer without returning rows"));
+    }
     StragglerDetector.Stragglers stragglers = detector.findStragglers(this::listUnreportedNodes);
     synchronized (this) {
       if (stragglerListener != null && stragglerListener.test(stragglers)) {
@@ -207,6 +216,10 @@ final class CoordinatedAttempt implements BatchSource {
   /** Completes, with the reports by node, when every node has reported or is lost. */
   CompletableFuture<Map<Integer, NodeReport>> getReports() {
     return reports;
+  }
+
+  ReadAheadTimer getReadAheadTimer() {
+    return readAheadTimer;
   }
 
   long getAttemptId() {

@@ -114,6 +114,22 @@ public final class QueryExecution implements BatchSource {
     }
   }
 
+  /** Returns the size of the withheld rows that have not been read yet. */
+  public long getWithheldBytes() {
+    return withheld.getByteCount();
+  }
+
+  /**
+   * Makes the query fail with 57014 once its workers have computed for {@code timeoutMillis}
+   * without delivering rows; 0 for no limit.
+   */
+  public void setReadAheadTimeout(long timeoutMillis) {
+    CoordinatedAttempt current = attempt;
+    if (current != null) {
+      current.getReadAheadTimer().restart(timeoutMillis);
+    }
+  }
+
   /** Makes the current or next read raise {@code reason}. */
   public void cancel(SqlException reason) {
     waiter.getQuery().cancel(reason);

@@ -51,6 +51,11 @@ final class StragglerDetector {
     states.put(nodeId, state);
   }
 
+  /** Returns whether a node was computing in the latest round. */
+  synchronized boolean hasRunningNode() {
+    return states.containsValue(AttemptStatus.State.RUNNING);
+  }
+
   /** Call it once per tick. {@code pendingNodeIds} returns the nodes that have not reported. */
   synchronized Stragglers findStragglers(Supplier<List<Integer>> pendingNodeIds) {
     tickCount++;

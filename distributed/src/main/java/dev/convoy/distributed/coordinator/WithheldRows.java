@@ -49,6 +49,10 @@ final class WithheldRows implements BatchSource {
     return batch;
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   /** Discards the rows. Those of another attempt may be added afterwards. */
   @Override
   public void close() {

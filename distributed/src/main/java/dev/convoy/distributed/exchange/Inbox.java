@@ -16,6 +16,7 @@ final class Inbox {
   private final Gate arrival = new Gate();
   private final boolean isLimited;
   private int openStreamCount;
+  private long arrivedChunkCount;
   private boolean isClosed;
 
   /** {@code isLimited} says that the reader may need no more than the first rows. */
@@ -34,7 +35,12 @@ final class Inbox {
     }
   }
 
+  synchronized long getArrivedChunkCount() {
+    return arrivedChunkCount;
+  }
+
   private synchronized boolean tryEnqueue(Chunk chunk) {
+    arrivedChunkCount++;
     return !isClosed && chunks.add(chunk);
   }
 

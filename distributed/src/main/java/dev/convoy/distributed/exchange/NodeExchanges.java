@@ -214,6 +214,15 @@ public final class NodeExchanges {
         .forEach(Inbox::discardChunks);
   }
 
+  /** Returns the number of chunks that all exchanges have delivered to one local worker. */
+  public long countArrivedChunks(int receiverIndex) {
+    return inboxes.entrySet().stream()
+        .filter(entry -> entry.getKey().receiverIndex() == receiverIndex)
+        .flatMap(entry -> entry.getValue().stream())
+        .mapToLong(Inbox::getArrivedChunkCount)
+        .sum();
+  }
+
   /** Drops everything that is not yet read, which resumes all paused senders. */
   public void discardAll() {
     inboxes.values().forEach(list -> list.forEach(Inbox::discardChunks));

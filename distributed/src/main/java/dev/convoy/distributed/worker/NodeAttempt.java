@@ -142,6 +142,11 @@ public final class NodeAttempt {
         .createFragment(state.program().root(), task);
   }
 
+  /** Returns the number of chunks that have arrived for the root fragment. */
+  public long countRootChunks() {
+    return state.exchanges().countArrivedChunks(state.program().layout().getCoordinatorIndex());
+  }
+
   AttemptStatus.State getState() {
     if (!state.shards().areAllOpen()) {
       return AttemptStatus.State.BEHIND;

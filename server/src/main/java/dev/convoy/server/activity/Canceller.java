@@ -26,6 +26,7 @@ public final class Canceller {
   private long commandNumber;
   private boolean isRunning;
   private long preparationNanos;
+  private volatile long commandTimeoutMillis;
   private @Nullable ScheduledFuture<?> timeout;
   private @Nullable QueryExecution execution;
   private @Nullable Transaction transaction;
@@ -37,6 +38,7 @@ public final class Canceller {
    */
   public synchronized void startCommand(long timeoutMillis) {
     long number = ++commandNumber;
+    commandTimeoutMillis = timeoutMillis;
     isRunning = true;
     if (timeoutMillis > 0) {
       timeout =
@@ -143,14 +145,20 @@ public final class Canceller {
     }
   }
 
-  /** Reads from {@code source}, such that a cancellation interrupts the read. */
+  /**
+   * Reads from {@code source}, such that a cancellation interrupts the read. The command's timeout
+   * also bounds what its workers compute until the next read.
+   */
   public @Nullable Batch readBatch(QueryExecution source) {
     synchronized (this) {
       execution = source;
     }
     try {
       checkCancellation();
-      return source.readBatch();
+      source.setReadAheadTimeout(0);
+      Batch batch = source.readBatch();
+      source.setReadAheadTimeout(commandTimeoutMillis);
+      return batch;
     } finally {
       synchronized (this) {
         execution = null;
