@@ -52,6 +52,12 @@ public interface Cluster extends AutoCloseable {
   ClusterStatus getKnownMembers();
 
   /**
+   * Returns whether this node has seen that {@code nodeId} was removed or abandoned, without
+   * blocking.
+   */
+  boolean isRetired(int nodeId);
+
+  /**
    * Starts moving all replicas off {@code nodeId}; the node leaves {@link #getStatus} afterwards.
    */
   void removeNode(int nodeId);

@@ -35,6 +35,9 @@ final class RemovedNodeQueryTest {
             .hasMessageContaining("node 2 was removed from the cluster")
             .isInstanceOfSatisfying(
                 SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P01"));
+        assertThatThrownBy(() -> cluster.connect(2).close())
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P03"));
       }
     }
   }

@@ -405,6 +405,11 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
+  public boolean isRetired(int nodeId) {
+    return topology.getTopology().retiredNodeIds().contains(nodeId);
+  }
+
+  @Override
   public ClusterStatus getKnownMembers() {
     Topology known = topology.getTopology();
     return new ClusterStatus(

@@ -125,6 +125,12 @@ final class ClientConnection {
     if (minorVersion > 0 || !parameters.getProtocolOptions().isEmpty()) {
       writer.writeProtocolNegotiation(parameters.getProtocolOptions());
     }
+    if (node.cluster().isRetired(node.nodeId())) {
+      // Only this SQLSTATE makes libpq try its next host.
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "node " + node.nodeId() + " was removed from the cluster: connect to another node");
+    }
     AccessCatalog catalog = AccessCatalog.readLatest(node.cluster());
     Role role = authenticate(catalog, parameters.getUserName(), reader, writer);
     parameters.checkDatabase();
