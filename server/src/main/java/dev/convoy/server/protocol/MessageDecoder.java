@@ -4,6 +4,8 @@ import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.session.Session;
 import dev.convoy.server.settings.Setting;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import java.util.function.Supplier;
 
 /** Decodes the fields of large messages with a CPU permit, and within the statement's timeout. */
@@ -12,9 +14,18 @@ record MessageDecoder(Session session, SessionScheduler scheduler) {
 
   /** Calls {@code decoding}, which reads a field of {@code message}. */
   <T> T decodeField(Message message, Supplier<T> decoding) {
-    if (message.getByteCount() < MIN_LARGE_BYTES) {
-      return decoding.get();
-    }
+    return message.getByteCount() < MIN_LARGE_BYTES ? decoding.get() : decodeInCommand(decoding);
+  }
+
+  /** As {@link #decodeField}, for a value of {@code type}. A short numeric can expand to 54 kB. */
+  <T> T decodeValue(Message message, SqlType type, Supplier<T> decoding) {
+    SqlType elementType = type.elementType();
+    return elementType != null && elementType.kind() == TypeKind.NUMERIC
+        ? decodeInCommand(decoding)
+        : decodeField(message, decoding);
+  }
+
+  private <T> T decodeInCommand(Supplier<T> decoding) {
     Canceller canceller = session.getActivity().getCanceller();
     return canceller.callInCommand(
         session.getSettings().getMilliseconds(Setting.STATEMENT_TIMEOUT),

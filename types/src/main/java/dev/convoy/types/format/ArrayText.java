@@ -1,11 +1,9 @@
 package dev.convoy.types.format;
 
-import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -13,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The text form of one-dimensional arrays. */
 final class ArrayText {
-  private static final int ELEMENTS_PER_CHECKPOINT = 4096;
   private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[\\s{},\"\\\\]");
 
   private ArrayText() {}
@@ -35,9 +32,9 @@ final class ArrayText {
       throw createSyntaxError(text);
     }
     String body = input.substring(1, input.length() - 1);
-    List<@Nullable Object> elements = new ArrayList<>();
+    ParsedElements elements = new ParsedElements();
     if (body.chars().allMatch(ArrayText::isSpace)) {
-      return elements;
+      return elements.toList();
     }
     StringBuilder element = new StringBuilder();
     int significantLength = 0;
@@ -70,9 +67,6 @@ final class ArrayText {
             !isLiteral && value.equalsIgnoreCase("NULL")
                 ? null
                 : TextFormat.parse(elementType, value, context));
-        if (elements.size() % ELEMENTS_PER_CHECKPOINT == 0) {
-          Cancellation.checkCancellation();
-        }
         element.setLength(0);
         significantLength = 0;
         isLiteral = false;
@@ -86,7 +80,7 @@ final class ArrayText {
     if (isInQuotes) {
       throw createSyntaxError(text);
     }
-    return elements;
+    return elements.toList();
   }
 
   static String format(SqlType elementType, List<?> elements, EvaluationContext context) {

@@ -16,7 +16,6 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -234,9 +233,9 @@ public final class BinaryFormat {
               + elementType
               + ")");
     }
-    List<@Nullable Object> elements = new ArrayList<>();
+    ParsedElements elements = new ParsedElements();
     if (dimensionCount == 0) {
-      return elements;
+      return elements.toList();
     }
     int elementCount = input.getInt();
     if (dimensionCount != 1 || input.getInt() != 1) {
@@ -248,7 +247,7 @@ public final class BinaryFormat {
       checkField(length >= -1, "element length", length, "array");
       elements.add(length < 0 ? null : parse(elementType, readBytes(input, length)));
     }
-    return elements;
+    return elements.toList();
   }
 
   private static void checkField(boolean isValid, String fieldName, int value, String typeName) {
