@@ -146,8 +146,16 @@ public interface Transaction extends AutoCloseable {
    */
   Schema readLatestSchema();
 
-  /** Flushes the earlier writes and returns a savepoint id. Savepoints need no release. */
-  int createSavepoint();
+  /** A state to which its transaction can return, until that rolls back to an earlier one. */
+  interface Savepoint {
+    /** Returns the heap that this object retains. */
+    long estimateBytes();
+  }
+
+  /**
+   * Flushes the earlier writes. The transaction does not retain the result, which needs no release.
+   */
+  Savepoint createSavepoint();
 
   /**
    * Returns whether the last 40001 broke a deadlock over locks of earlier statements. Repeating
@@ -165,7 +173,7 @@ public interface Transaction extends AutoCloseable {
   long getLockWaitNanos();
 
   /** Discards everything after the savepoint, which stays valid. */
-  void rollbackToSavepoint(int savepointId);
+  void rollbackToSavepoint(Savepoint savepoint);
 
   /**
    * Returns the commit version, or nothing if the transaction changed nothing. Throws 08007 if the

@@ -82,7 +82,8 @@ final class OwnerPrivilegeTest {
   }
 
   private static void runTransfer(String command, TestCluster cluster, String backup) {
-    TestCluster.runConvoy(command, "--hosts=127.0.0.1:" + cluster.getSqlPort(1), backup)
+    TestCluster.runConvoy(
+            command, "--hosts=127.0.0.1:" + cluster.getSqlPort(1), "--directory=" + backup)
         .getCheckedOutput();
   }
 }

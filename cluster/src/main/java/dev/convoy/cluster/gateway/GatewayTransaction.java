@@ -65,7 +65,6 @@ final class GatewayTransaction implements Transaction {
   private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
   private final SchemaOverlay latestOverlay = new SchemaOverlay();
   private final Set<Long> reservedTableIds = new HashSet<>();
-  private final List<Savepoint> savepoints = new ArrayList<>();
   private TableRequirements tableRequirements = new TableRequirements();
   private @Nullable ClusterView view;
 
@@ -86,11 +85,21 @@ final class GatewayTransaction implements Transaction {
   private volatile boolean isCatalogLimitRaised;
   private boolean isClosed;
 
-  private record Savepoint(
+  private record SavedState(
       int statementNumber,
       int schemaChangeCount,
       Map<Long, CommitRequest.TableChange> tableChanges,
-      TableRequirements tableRequirements) {}
+      TableRequirements tableRequirements)
+      implements Savepoint {
+    private static final long FIXED_BYTES = 256;
+    private static final long BYTES_PER_ENTRY = 64;
+
+    @Override
+    public long estimateBytes() {
+      return FIXED_BYTES
+          + BYTES_PER_ENTRY * (tableChanges.size() + tableRequirements.countEntries());
+    }
+  }
 
   GatewayTransaction(
       Gateway gateway,
@@ -539,15 +548,13 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public int createSavepoint() {
+  public Savepoint createSavepoint() {
     flush();
-    savepoints.add(
-        new Savepoint(
-            ++statementNumber,
-            schemaChanges.size(),
-            Map.copyOf(tableChanges),
-            tableRequirements.createCopy()));
-    return savepoints.size() - 1;
+    return new SavedState(
+        ++statementNumber,
+        schemaChanges.size(),
+        Map.copyOf(tableChanges),
+        tableRequirements.createCopy());
   }
 
   @Override
@@ -568,16 +575,15 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void rollbackToSavepoint(int savepointId) {
+  public void rollbackToSavepoint(Savepoint target) {
     requireOpen();
-    Savepoint savepoint = savepoints.get(savepointId);
+    SavedState savepoint = (SavedState) target;
     discardBuffers();
     Participants current = participants;
     if (current != null) {
       current.rollBack(savepoint.statementNumber(), statementNumber);
     }
     statementNumber++;
-    savepoints.subList(savepointId + 1, savepoints.size()).clear();
     retainSchemaChanges(savepoint.schemaChangeCount());
     tableChanges.clear();
     tableChanges.putAll(savepoint.tableChanges());

@@ -73,6 +73,11 @@ final class TableRequirements {
         .toList();
   }
 
+  /** Returns the number of entries that {@link #createCopy} copies. */
+  int countEntries() {
+    return writtenTables.size() + copiedTables.size() + copiedReadVersions.size();
+  }
+
   TableRequirements createCopy() {
     TableRequirements copy = new TableRequirements(readVersions);
     copy.copiedReadVersions.putAll(copiedReadVersions);

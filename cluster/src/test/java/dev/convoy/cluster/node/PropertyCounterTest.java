@@ -19,9 +19,9 @@ final class PropertyCounterTest {
           Transaction second = accounts.begin(1)) {
         first.incrementProperty("count");
         first.incrementProperty("count");
-        int savepointId = second.createSavepoint();
+        Transaction.Savepoint savepoint = second.createSavepoint();
         second.incrementProperty("count");
-        second.rollbackToSavepoint(savepointId);
+        second.rollbackToSavepoint(savepoint);
         second.incrementProperty("count");
         first.commit();
         second.commit();

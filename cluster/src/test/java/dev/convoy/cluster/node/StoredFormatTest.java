@@ -189,7 +189,7 @@ final class StoredFormatTest {
     var _ = checkShipments(cluster, SHIPMENT_COUNT);
     try (Transaction transaction = accounts.begin(1)) {
       accounts.addToBalance(transaction, 0, 5);
-      int savepoint = transaction.createSavepoint();
+      Transaction.Savepoint savepoint = transaction.createSavepoint();
       accounts.delete(transaction, 1);
       transaction.flush();
       transaction.rollbackToSavepoint(savepoint);

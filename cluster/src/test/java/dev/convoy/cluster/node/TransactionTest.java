@@ -89,7 +89,7 @@ final class TransactionTest {
     Accounts accounts = Accounts.create(cluster, "savepoints");
     try (Transaction transaction = accounts.begin(1)) {
       accounts.insert(transaction, 0, 2, _ -> 5);
-      int savepoint = transaction.createSavepoint();
+      Transaction.Savepoint savepoint = transaction.createSavepoint();
       accounts.addToBalance(transaction, 0, 1);
       accounts.insert(transaction, 2, 40, _ -> 5);
       assertThat(accounts.read(transaction)).hasSize(40).containsEntry(0L, 6L);

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -206,8 +207,7 @@ public final class IndexBinder {
       return skipCreation(
           "no index was created: every shard has all rows of \"" + table.name() + "\"");
     }
-    String name =
-        create.name() == null ? chooseName(table, keyNames, create.includedNames()) : create.name();
+    String name = chooseName(create, this::isNameInUse);
     if (isNameInUse(name) && create.ifNotExists()) {
       return skipCreation("relation \"" + name + "\" already exists, skipping");
     }
@@ -243,17 +243,28 @@ public final class IndexBinder {
     return new BoundStatement.Skipped("CREATE INDEX", notice);
   }
 
-  /** Returns the name that PostgreSQL gives to an unnamed index. */
-  private String chooseName(
-      TableDescriptor table, List<String> keyNames, List<String> includedNames) {
+  /**
+   * Returns the name in {@code create}, or else the one that PostgreSQL gives to an unnamed index.
+   */
+  public static String chooseName(Statement.CreateIndex create, Predicate<String> isNameInUse) {
+    if (create.name() != null) {
+      return create.name();
+    }
+    Stream<String> keyNames =
+        create.keys().stream()
+            .map(
+                key ->
+                    key.removeCollation() instanceof Term.Name(List<String> parts)
+                        ? parts.getLast()
+                        : "expr");
     String baseName =
-        table.name()
+        create.table().name()
             + "_"
-            + Stream.concat(keyNames.stream(), includedNames.stream())
+            + Stream.concat(keyNames, create.includedNames().stream())
                 .collect(Collectors.joining("_"))
             + "_idx";
     String name = baseName;
-    for (int number = 1; isNameInUse(name); number++) {
+    for (int number = 1; isNameInUse.test(name); number++) {
       name = baseName + number;
     }
     return name;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class StatementTrace {
   private volatile PlanSummary planSummary = PlanSummary.EMPTY;
   private volatile CompletableFuture<QueryStatistics> statistics =
       CompletableFuture.completedFuture(QueryStatistics.EMPTY);
+  private volatile LongSupplier withheldBytes = () -> 0;
   private volatile boolean readsLastQuery;
   private volatile boolean hidesSourceValues;
   private volatile boolean hidesKeyValues;
@@ -196,6 +198,15 @@ public final class StatementTrace {
     this.statistics = statistics;
   }
 
+  /** Returns the size of the first rows of the running query that the session has not read. */
+  public long getWithheldBytes() {
+    return withheldBytes.getAsLong();
+  }
+
+  public void setWithheldBytes(LongSupplier withheldBytes) {
+    this.withheldBytes = withheldBytes;
+  }
+
   /** Excludes this statement from {@code convoy.last_query}. */
   public void markReadOfLastQuery() {
     readsLastQuery = true;
@@ -284,6 +295,7 @@ public final class StatementTrace {
 
   void finish(Consumer<QueryStatistics> statisticsConsumer) {
     durationNanos = System.nanoTime() - startNanos;
+    withheldBytes = () -> 0;
     var _ = statistics.thenAccept(statisticsConsumer);
   }
 

@@ -74,7 +74,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     scheduler = node.sessionScheduler();
     messageMemory = new MessageMemory(node.sessionMemory().createReservation());
     session = new Session(node, activity, settings, this);
-    watcher = new CommandWatcher(reader, session);
+    watcher = new CommandWatcher(reader, writer, session);
     decoder = new MessageDecoder(session, scheduler);
   }
 
@@ -223,6 +223,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     var _ = tryCommand(session::synchronize);
     session.finishCommand();
     messageMemory.releaseAll();
+    watcher.finishBatch();
     for (Setting setting : Setting.REPORTED) {
       String value = session.getSettings().getValue(setting);
       if (!value.equals(reportedValues.put(setting, value))) {
@@ -252,6 +253,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
           index == statements.size() - 1 ? Successor.SYNC : Successor.UNKNOWN,
           true);
     }
+    // No reservation covers its syntax tree.
+    session.getObjects().closePortal("");
   }
 
   private void parseQuery(Message message) throws IOException {
@@ -333,8 +336,9 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       }
       try {
         parameters.add(
-            decoder.decodeField(
+            decoder.decodeValue(
                 message,
+                query.getParameterType(parameters.size()),
                 () ->
                     ParameterDecoder.decodeValue(
                         query,

@@ -4,6 +4,7 @@ import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.session.Session;
 import dev.convoy.types.SqlException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -12,9 +13,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Does for a long command what the session's thread cannot: it cancels the command if the client
- * has gone, and releases a cancelled command's resources while the client does not read. The
- * monitor hands the socket's input and the session between the two threads.
+ * Does for a long command, or a long batch of commands, what the session's thread cannot: it
+ * cancels the command if the client has gone, and releases a cancelled command's resources while
+ * the client does not read. The monitor hands the socket's input and the session between the two
+ * threads.
  */
 final class CommandWatcher implements AutoCloseable {
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(250);
@@ -40,16 +42,20 @@ final class CommandWatcher implements AutoCloseable {
   }
 
   private final MessageReader reader;
+  private final MessageWriter writer;
   private final Session session;
   private final Canceller canceller;
   private final AtomicBoolean isInspecting = new AtomicBoolean();
   private volatile boolean isRunning;
   private volatile long startNanos;
+  private volatile boolean isClientGone;
+  private boolean isInBatch;
   private boolean isInputInUse;
   private boolean canUseSession;
   private long writeStartNanos;
 
-  CommandWatcher(MessageReader reader, Session session) {
+  CommandWatcher(MessageReader reader, MessageWriter writer, Session session) {
+    this.writer = writer;
     this.reader = reader;
     this.session = session;
     canceller = session.getActivity().getCanceller();
@@ -58,7 +64,13 @@ final class CommandWatcher implements AutoCloseable {
 
   /** Runs {@code command}, which must announce its reads with {@link #setInputInUse}. */
   void watchCommand(SocketAction command) throws IOException {
-    startNanos = System.nanoTime();
+    if (isClientGone) {
+      throw new EOFException("the client has closed its connection");
+    }
+    if (!isInBatch) {
+      isInBatch = true;
+      startNanos = System.nanoTime();
+    }
     isRunning = true;
     try {
       command.run();
@@ -68,6 +80,11 @@ final class CommandWatcher implements AutoCloseable {
         isInputInUse = false;
       }
     }
+  }
+
+  /** Call when the session is ready for a query. */
+  void finishBatch() {
+    isInBatch = false;
   }
 
   synchronized void setInputInUse(boolean isInUse) {
@@ -113,9 +130,27 @@ final class CommandWatcher implements AutoCloseable {
     }
   }
 
+  private void probeClient() {
+    try {
+      writer.sendProbe();
+    } catch (IOException _) {
+      handleDisconnection();
+    }
+  }
+
+  private void handleDisconnection() {
+    isClientGone = true;
+    canceller.cancel(SessionActivity.createDisconnectionFailure());
+  }
+
   private synchronized void inspectCommand() {
-    if (isRunning && !isInputInUse && reader.isClosedByClient()) {
-      canceller.cancel(SessionActivity.createDisconnectionFailure());
+    if (isRunning && !isInputInUse) {
+      switch (reader.peekInputState()) {
+        case OPEN -> {}
+        case CLOSED -> handleDisconnection();
+        // The write blocks if the client does not read.
+        case UNKNOWN -> Thread.startVirtualThread(this::probeClient);
+      }
     }
     if (canUseSession && System.nanoTime() - writeStartNanos > PAUSE_THRESHOLD.toNanos()) {
       try {

@@ -29,6 +29,14 @@ final class MessageReader {
   private int remainingCopyBytes;
   private boolean isAwaitingCopyData;
 
+  /** What follows the pending messages. */
+  enum InputState {
+    OPEN,
+    CLOSED,
+    /** The pending messages fill the buffer. */
+    UNKNOWN
+  }
+
   private static final class InputBuffer extends BufferedInputStream {
     InputBuffer(InputStream source) {
       super(source, BUFFER_BYTES);
@@ -74,22 +82,23 @@ final class MessageReader {
   }
 
   /**
-   * Returns whether the end of the input follows the pending messages. Consumes nothing, and waits
-   * 1 ms.
+   * Looks for the end of the input behind the pending messages. Consumes nothing, and waits 1 ms.
    */
-  boolean isClosedByClient() {
+  InputState peekInputState() {
     try {
       int previousTimeout = socket.getSoTimeout();
       socket.setSoTimeout(1);
       input.mark(BUFFER_BYTES);
       try {
-        return input.readNBytes(BUFFER_BYTES - 1).length < BUFFER_BYTES - 1;
+        return input.readNBytes(BUFFER_BYTES - 1).length < BUFFER_BYTES - 1
+            ? InputState.CLOSED
+            : InputState.UNKNOWN;
       } finally {
         input.reset();
         socket.setSoTimeout(previousTimeout);
       }
     } catch (IOException failure) {
-      return !(failure instanceof SocketTimeoutException);
+      return failure instanceof SocketTimeoutException ? InputState.OPEN : InputState.CLOSED;
     }
   }
 

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ final class MessageWriter {
   private ByteWriter buffer = new ByteWriter();
   private long sentByteCount;
 
+  private final Lock outputLock = new ReentrantLock();
+
   MessageWriter(OutputStream output) {
     this.output = output;
   }
@@ -38,6 +42,22 @@ final class MessageWriter {
     sendBuffer(buffer);
     if (buffer.getBuffer().length > MAX_IDLE_BUFFER_BYTES) {
       buffer = new ByteWriter();
+    }
+  }
+
+  /**
+   * Repeats a ParameterStatus, which the protocol allows at any time, unless messages are being
+   * sent. A closed socket answers with a reset, which fails the next write. Thread-safe.
+   */
+  void sendProbe() throws IOException {
+    if (outputLock.tryLock()) {
+      try {
+        MessageWriter probe = new MessageWriter(output);
+        probe.writeParameterStatus("integer_datetimes", "on");
+        probe.flush();
+      } finally {
+        outputLock.unlock();
+      }
     }
   }
 
@@ -195,8 +215,13 @@ final class MessageWriter {
   }
 
   private void sendBuffer(ByteWriter messages) throws IOException {
-    output.write(messages.getBuffer(), 0, messages.getSize());
-    output.flush();
+    outputLock.lock();
+    try {
+      output.write(messages.getBuffer(), 0, messages.getSize());
+      output.flush();
+    } finally {
+      outputLock.unlock();
+    }
     sentByteCount += messages.getSize();
     messages.clear();
   }

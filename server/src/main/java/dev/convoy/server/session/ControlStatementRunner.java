@@ -21,6 +21,9 @@ record ControlStatementRunner(
     Settings initialSettings,
     ClientChannel client,
     BooleanSupplier isSuperuser) {
+  /** A session retains several copies of its settings, without a reservation. */
+  private static final int MAX_VALUE_LENGTH = 10_000;
+
   StatementResult beginBlock(Statement.Begin begin) {
     if (transactions.getStatus() == TransactionStatus.IN_BLOCK) {
       client.sendNotice(
@@ -68,6 +71,12 @@ record ControlStatementRunner(
   void changeSetting(String name, @Nullable String value, boolean isLocal) {
     Setting setting = Setting.getByName(name);
     if (value != null) {
+      if (value.length() > MAX_VALUE_LENGTH) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the value of parameter \"%s\" has %d characters; the limit is %d"
+                .formatted(setting.getParameterName(), value.length(), MAX_VALUE_LENGTH));
+      }
       initialSettings.checkLimit(setting, value, isSuperuser);
     }
     transactions.changeSetting(

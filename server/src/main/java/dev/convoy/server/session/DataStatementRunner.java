@@ -225,7 +225,9 @@ final class DataStatementRunner {
       List<Constant> parameters,
       StatementContext context,
       Consumer<ResultColumns> resultCheck) {
-    BoundStatement bound = context.bindStatement(statement, parameters);
+    BoundStatement bound =
+        context.bindStatement(
+            transactions.getTemporaryTables().removeTemporaryIndexes(statement), parameters);
     if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
       resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
     }
@@ -251,8 +253,9 @@ final class DataStatementRunner {
       checkNotReadOnly();
     }
     flushBatch(trace);
-    int savepointId =
-        canRetry && !isAutocommit ? transactions.getTransaction().createSavepoint() : 0;
+    Transaction.Savepoint savepoint =
+        canRetry && !isAutocommit ? transactions.getTransaction().createSavepoint() : null;
+    TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = openContext(trace);
       long previousLockWaitNanos = context.transaction().getLockWaitNanos();
@@ -270,10 +273,11 @@ final class DataStatementRunner {
         trace.addNanos(
             Phase.LOCK_WAIT, context.transaction().getLockWaitNanos() - previousLockWaitNanos);
       }
-      if (isAutocommit) {
+      if (savepoint == null) {
         transactions.discardWrites();
       } else {
-        context.transaction().rollbackToSavepoint(savepointId);
+        context.transaction().rollbackToSavepoint(savepoint);
+        transactions.getTemporaryTables().setState(temporaryState);
       }
       long backoffLimit = Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10));
       LockSupport.parkNanos(
@@ -437,7 +441,9 @@ final class DataStatementRunner {
    */
   private StatementResult analyzeTables(BoundStatement.Analyze analyze) {
     if (transactions.hasWrites()) {
-      transactions.addCommitAction(() -> analyzeCommittedTables(analyze.tables()));
+      transactions.addCommitAction(
+          (long) Long.BYTES * analyze.tables().size(),
+          () -> analyzeCommittedTables(analyze.tables()));
     } else {
       activity
           .getCanceller()

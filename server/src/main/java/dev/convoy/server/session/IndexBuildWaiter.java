@@ -21,6 +21,7 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
       return;
     }
     transactions.addCommitAction(
+        0,
         () -> {
           try {
             if (mayBeInCatalog()) {

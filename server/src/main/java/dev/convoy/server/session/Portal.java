@@ -34,7 +34,10 @@ public final class Portal implements AutoCloseable {
   private @Nullable StatementResult result;
   private @Nullable Batch batch;
   private int batchOffset;
+  private boolean isClosed;
   private Runnable pauseListener = () -> {};
+  private @Nullable SessionMemory memory;
+  private long reservedRowBytes;
   private State state = State.READY;
   private @Nullable StatementTrace trace;
 
@@ -75,10 +78,17 @@ public final class Portal implements AutoCloseable {
     }
   }
 
-  void setResult(StatementResult result, StatementTrace trace, Runnable pauseListener) {
+  void setResult(
+      StatementResult result, StatementTrace trace, SessionMemory memory, Runnable pauseListener) {
+    this.memory = memory;
     this.pauseListener = pauseListener;
     this.trace = trace;
     this.result = result;
+  }
+
+  /** Returns whether the statement has rows left, and so may hold a snapshot. */
+  boolean hasOpenRows() {
+    return result instanceof StatementResult.Rows && !isClosed;
   }
 
   /** The statement must have been started. */
@@ -172,6 +182,7 @@ public final class Portal implements AutoCloseable {
         remainingCount -= next == null ? 0 : next.getRowCount();
         if (next != null && remainingCount == 0 && !isLastFetch) {
           pause();
+          reserveRows(requireNonNull(batch).getRetainedBytes() + getTrace().getWithheldBytes());
         }
         return next;
       }
@@ -183,8 +194,17 @@ public final class Portal implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
+    reserveRows(0);
     if (result instanceof StatementResult.Rows rows) {
       rows.source().close();
+    }
+  }
+
+  private void reserveRows(long byteCount) {
+    if (memory != null && byteCount != reservedRowBytes) {
+      memory.resizePausedRows(reservedRowBytes, byteCount);
+      reservedRowBytes = byteCount;
     }
   }
 
@@ -193,6 +213,7 @@ public final class Portal implements AutoCloseable {
       batch = rows.source().readBatch();
       batchOffset = 0;
       if (batch == null) {
+        close();
         return null;
       }
     }

@@ -61,7 +61,11 @@ public final class Session implements AutoCloseable {
     objects = new SessionObjects(activity.getPortalNames(), memory);
     transactions =
         new TransactionState(
-            node.cluster(), settings, objects, new TemporaryTables(activity.getTemporarySchema()));
+            node.cluster(),
+            settings,
+            objects,
+            memory,
+            new TemporaryTables(activity.getTemporarySchema()));
     dataRunner = new DataStatementRunner(node, activity, client, transactions);
     controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
     preparedRunner = new PreparedStatementRunner(this, objects);
@@ -99,7 +103,7 @@ public final class Session implements AutoCloseable {
         getTransactionStatus() == TransactionStatus.IDLE
             ? 0
             : getSettings().getMilliseconds(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
-    return timeout == 0 && (transactions.holdsResources() || objects.hasNamedPortals())
+    return timeout == 0 && (transactions.holdsResources() || objects.hasCursors())
         ? MAX_IDLE_TIME_WITH_RESOURCES.toMillis()
         : timeout;
   }
@@ -199,7 +203,7 @@ public final class Session implements AutoCloseable {
     if (result == null) {
       StatementTrace trace = activity.startTrace(PasswordRedaction.redactStatement(parsed));
       result = runTraced(portal, trace, successor);
-      portal.setResult(result, trace, () -> node.pausedResults().addResult(trace));
+      portal.setResult(result, trace, memory, () -> node.pausedResults().addResult(trace));
       if (result instanceof StatementResult.Rows rows && rows.copyFormatters() == null) {
         portal.checkResultColumns(rows.columns());
       }

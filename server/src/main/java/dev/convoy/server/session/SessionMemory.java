@@ -2,17 +2,19 @@ package dev.convoy.server.session;
 
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reserves the heap of a session's syntax trees and parameters in the node's memory budget. The
- * sizes are estimates.
+ * Reserves the heap of a session's syntax trees, parameters, paused rows and savepoints in the
+ * node's memory budget. The sizes are estimates.
  */
 final class SessionMemory implements AutoCloseable {
   /** What a session may retain without a reservation. */
@@ -26,13 +28,18 @@ final class SessionMemory implements AutoCloseable {
   private final QueryResources pool;
   private final MemoryReservation named;
   private final MemoryReservation unnamed;
+  private final MemoryReservation unnamedPortal;
+  private final MemoryReservation pausedRows;
   private long namedBytes;
+  private long pausedRowBytes;
 
   /** {@code pool} is shared by the node's sessions. The named objects of one may use half of it. */
   SessionMemory(QueryResources pool) {
     this.pool = pool;
     named = pool.createReservation();
     unnamed = pool.createReservation();
+    unnamedPortal = pool.createReservation();
+    pausedRows = pool.createReservation();
   }
 
   static long estimateBytes(PreparedQuery query) {
@@ -43,24 +50,48 @@ final class SessionMemory implements AutoCloseable {
             : 2L * parsed.sql().length() + (long) TREE_BYTES_PER_TOKEN * parsed.tokenCount());
   }
 
-  /** Excludes the rows of a running query, which it reserves itself. */
+  /** Excludes the rows: see {@link #resizePausedRows}. */
   static long estimateBytes(Portal portal) {
-    return estimateBytes(portal.getQuery())
-        + portal.getParameters().stream()
-            .mapToLong(parameter -> estimateValueBytes(parameter.value()))
-            .sum();
+    return estimateBytes(portal.getQuery()) + estimateParameterBytes(portal.getParameters());
   }
 
-  /** Accounts for a named statement or a cursor, or raises 53200. */
+  private static long estimateParameterBytes(List<Constant> parameters) {
+    return parameters.stream().mapToLong(parameter -> estimateValueBytes(parameter.value())).sum();
+  }
+
+  /** Accounts for a named statement, a cursor, a savepoint or a commit action, or raises 53200. */
   void reserveNamed(long byteCount) {
     if (namedBytes + byteCount > pool.getMemoryLimitBytes() / 2
         || !named.tryResize(getExcess(namedBytes + byteCount))) {
-      throw new SqlException(
-          SqlState.OUT_OF_MEMORY,
-          "out of memory: the session's prepared statements and cursors need %d bytes; the node's sessions may use %d, and one of them half of that; use DEALLOCATE or CLOSE"
-              .formatted(namedBytes + byteCount, pool.getMemoryLimitBytes()));
+      throw createLimitFailure(namedBytes + byteCount);
     }
     namedBytes += byteCount;
+  }
+
+  /**
+   * Accounts for the rows that one paused portal retains, or raises 53200. If no other portal of
+   * the session retains rows, only the node's whole budget limits them, so that any row can be
+   * fetched.
+   */
+  void resizePausedRows(long oldByteCount, long newByteCount) {
+    long totalBytes = pausedRowBytes - oldByteCount + newByteCount;
+    long addedBytes = getExcess(totalBytes) - getExcess(pausedRowBytes);
+    if (addedBytes > 0
+        && pausedRowBytes > oldByteCount
+        && (namedBytes + totalBytes > pool.getMemoryLimitBytes() / 2
+            || pool.getReservedBytes() + addedBytes > pool.getMemoryLimitBytes())) {
+      throw createLimitFailure(namedBytes + totalBytes);
+    }
+    // Unlike tryResize, this succeeds while other queries spill.
+    pausedRows.resize(getExcess(totalBytes));
+    pausedRowBytes = totalBytes;
+  }
+
+  private SqlException createLimitFailure(long byteCount) {
+    return new SqlException(
+        SqlState.OUT_OF_MEMORY,
+        "out of memory: the session's savepoints, prepared statements and cursors need %d bytes; the node's sessions may use %d, and one of them half of that; use RELEASE, DEALLOCATE or CLOSE"
+            .formatted(byteCount, pool.getMemoryLimitBytes()));
   }
 
   void releaseNamed(long byteCount) {
@@ -71,6 +102,11 @@ final class SessionMemory implements AutoCloseable {
   /** Accounts for the unnamed statement, which only the node's whole budget limits. */
   void resizeUnnamed(long byteCount) {
     unnamed.resize(getExcess(byteCount));
+  }
+
+  /** As {@link #resizeUnnamed}, for the parameters of the unnamed portal. */
+  void resizeUnnamedPortal(List<Constant> parameters) {
+    unnamedPortal.resize(getExcess(estimateParameterBytes(parameters)));
   }
 
   /** Parses {@code sql}, or raises 53200 if the parser would need too much memory. */
@@ -86,6 +122,8 @@ final class SessionMemory implements AutoCloseable {
   public void close() {
     named.close();
     unnamed.close();
+    unnamedPortal.close();
+    pausedRows.close();
   }
 
   private static long estimateTokenCount(String sql) {
@@ -112,6 +150,7 @@ final class SessionMemory implements AutoCloseable {
     return BOXED_VALUE_BYTES
         + switch (value) {
           case String text -> text.length();
+          case BigDecimal number -> number.unscaledValue().bitLength() / Byte.SIZE;
           case List<?> elements ->
               elements.stream().mapToLong(SessionMemory::estimateValueBytes).sum();
           case null, default -> 0;

@@ -3,6 +3,7 @@ package dev.convoy.server.session;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -13,6 +14,8 @@ public final class SessionObjects {
 
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
+  private final Map<String, Long> portalNumbers = new HashMap<>();
+  private long lastPortalNumber;
 
   private final Set<String> publishedPortalNames;
 
@@ -29,10 +32,11 @@ public final class SessionObjects {
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"" + name + "\" already exists");
     }
-    checkLimit(preparedQueries.size(), MAX_PREPARED_QUERY_COUNT, "prepared statements");
+
     if (name.isEmpty()) {
       memory.resizeUnnamed(SessionMemory.estimateBytes(query));
     } else {
+      checkLimit(preparedQueries.keySet(), MAX_PREPARED_QUERY_COUNT, "prepared statements");
       memory.reserveNamed(name.length() + SessionMemory.estimateBytes(query));
     }
     preparedQueries.put(name, query);
@@ -70,11 +74,14 @@ public final class SessionObjects {
     } else if (portals.containsKey(name)) {
       throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
     }
-    checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
-    if (!name.isEmpty()) {
+    if (name.isEmpty()) {
+      memory.resizeUnnamedPortal(portal.getParameters());
+    } else {
+      checkLimit(portals.keySet(), MAX_PORTAL_COUNT, "portals");
       memory.reserveNamed(name.length() + SessionMemory.estimateBytes(portal));
     }
     portals.put(name, portal);
+    portalNumbers.put(name, ++lastPortalNumber);
     publishedPortalNames.add(name);
   }
 
@@ -91,7 +98,10 @@ public final class SessionObjects {
     publishedPortalNames.remove(name);
     Portal portal = portals.remove(name);
     if (portal != null) {
-      if (!name.isEmpty()) {
+      portalNumbers.remove(name);
+      if (name.isEmpty()) {
+        memory.resizeUnnamedPortal(List.of());
+      } else {
         memory.releaseNamed(name.length() + SessionMemory.estimateBytes(portal));
       }
       portal.close();
@@ -106,23 +116,32 @@ public final class SessionObjects {
     portals.values().forEach(portal -> portal.deactivate(isFailure));
   }
 
-  void closePortalsExcept(Set<Portal> keptPortals) {
-    portals.keySet().stream()
-        .filter(name -> !keptPortals.contains(portals.get(name)))
+  /** Portals are numbered from 1, in the order of their creation. */
+  long getLastPortalNumber() {
+    return lastPortalNumber;
+  }
+
+  void closePortalsAfter(long portalNumber) {
+    portalNumbers.entrySet().stream()
+        .filter(entry -> entry.getValue() > portalNumber)
+        .map(Map.Entry::getKey)
         .toList()
         .forEach(this::closePortal);
   }
 
   void closeAllPortals() {
-    closePortalsExcept(Set.of());
+    closePortalsAfter(0);
   }
 
-  boolean hasNamedPortals() {
-    return portals.size() > (portals.containsKey("") ? 1 : 0);
+  /** Returns whether there is a named portal, or the unnamed one is suspended. */
+  boolean hasCursors() {
+    Portal unnamed = portals.get("");
+    return portals.size() > (unnamed == null || unnamed.hasOpenRows() ? 0 : 1);
   }
 
-  private static void checkLimit(int count, int limit, String description) {
-    if (count >= limit) {
+  /** The unnamed object is exempt, because a client needs it to roll back and to deallocate. */
+  private static void checkLimit(Set<String> names, int limit, String description) {
+    if (names.size() - (names.contains("") ? 1 : 0) >= limit) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session may have at most " + limit + " " + description);

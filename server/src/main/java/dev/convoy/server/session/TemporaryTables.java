@@ -3,12 +3,19 @@ package dev.convoy.server.session;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -16,8 +23,31 @@ import java.util.function.Predicate;
  * of their own.
  */
 final class TemporaryTables {
+  private static final int BYTES_PER_NAME = 16;
+  private static final long MAX_INDEX_BYTES = 1 << 20;
+
+  /**
+   * The part that is rolled back with a transaction.
+   *
+   * @param namesDroppedAtCommit the tables with ON COMMIT DROP
+   * @param tableNamesByIndex the indexes of temporary tables. They are not built, but their names
+   *     hide those of permanent indexes.
+   */
+  record State(Set<String> namesDroppedAtCommit, Map<String, String> tableNamesByIndex) {
+    State {
+      namesDroppedAtCommit = Set.copyOf(namesDroppedAtCommit);
+      tableNamesByIndex = Map.copyOf(tableNamesByIndex);
+    }
+
+    long estimateBytes() {
+      return (long) BYTES_PER_NAME * namesDroppedAtCommit.size()
+          + estimateIndexBytes(tableNamesByIndex);
+    }
+  }
+
   private final String schema;
-  private Set<String> namesDroppedAtCommit = Set.of();
+  private State committedState = new State(Set.of(), Map.of());
+  private State state = committedState;
   private boolean hasCreatedTable;
 
   TemporaryTables(String schema) {
@@ -28,13 +58,31 @@ final class TemporaryTables {
     return hasCreatedTable;
   }
 
-  /** Returns the tables with ON COMMIT DROP, as an immutable set. */
-  Set<String> getNamesDroppedAtCommit() {
-    return namesDroppedAtCommit;
+  State getState() {
+    return state;
   }
 
-  void setNamesDroppedAtCommit(Set<String> names) {
-    namesDroppedAtCommit = Set.copyOf(names);
+  void setState(State state) {
+    this.state = state;
+  }
+
+  void discardChanges() {
+    state = committedState;
+  }
+
+  void finishCommit() {
+    committedState = new State(Set.of(), state.tableNamesByIndex());
+  }
+
+  /**
+   * Removes the indexes of temporary tables from a DROP INDEX. Returns any other {@code statement}
+   * as it is.
+   */
+  Statement.Bindable removeTemporaryIndexes(Statement.Bindable statement) {
+    return statement instanceof Statement.DropIndex drop
+        ? new Statement.DropIndex(
+            drop.names().stream().filter(name -> !isTemporaryIndex(name)).toList(), drop.ifExists())
+        : statement;
   }
 
   /** Call after {@code statement} has run on {@code catalog}. */
@@ -51,13 +99,32 @@ final class TemporaryTables {
     } else if (bound instanceof BoundStatement.AlterTable alter
         && alter.oldTable().schema().equals(schema)) {
       setDroppedAtCommit(
-          alter.newTable().name(), namesDroppedAtCommit.contains(alter.oldTable().name()));
+          alter.newTable().name(), state.namesDroppedAtCommit().contains(alter.oldTable().name()));
+      changeIndexes(
+          indexes ->
+              indexes.replaceAll(
+                  (_, table) ->
+                      table.equals(alter.oldTable().name()) ? alter.newTable().name() : table));
+    } else if (bound instanceof BoundStatement.Drop drop) {
+      drop.tables().stream()
+          .filter(table -> table.schema().equals(schema))
+          .forEach(table -> removeIndexes(table.name()::equals));
+    } else if (statement instanceof Statement.CreateIndex create
+        && mayBeTemporary(create.table())
+        && catalog.findTable(schema, create.table().name()).isPresent()) {
+      addIndex(create);
+    } else if (statement instanceof Statement.DropIndex drop) {
+      changeIndexes(
+          indexes ->
+              drop.names().stream()
+                  .filter(this::isTemporaryIndex)
+                  .forEach(name -> indexes.remove(name.name())));
     }
   }
 
   void prepareCommit(Transaction transaction) {
-    if (!namesDroppedAtCommit.isEmpty()) {
-      dropTables(transaction, namesDroppedAtCommit::contains);
+    if (!state.namesDroppedAtCommit().isEmpty()) {
+      dropTables(transaction, state.namesDroppedAtCommit()::contains);
     }
   }
 
@@ -67,15 +134,57 @@ final class TemporaryTables {
           .filter(table -> table.schema().equals(schema) && nameFilter.test(table.name()))
           .forEach(transaction::dropTable);
     }
+    removeIndexes(nameFilter);
+  }
+
+  private boolean mayBeTemporary(QualifiedName name) {
+    return name.schema() == null
+        || name.schema().equals(QualifiedName.TEMPORARY_SCHEMA)
+        || name.schema().equals(schema);
+  }
+
+  private boolean isTemporaryIndex(QualifiedName name) {
+    return mayBeTemporary(name) && state.tableNamesByIndex().containsKey(name.name());
+  }
+
+  private void addIndex(Statement.CreateIndex create) {
+    changeIndexes(
+        indexes ->
+            indexes.putIfAbsent(
+                IndexBinder.chooseName(create, indexes::containsKey), create.table().name()));
+  }
+
+  private void removeIndexes(Predicate<String> tableFilter) {
+    changeIndexes(indexes -> indexes.values().removeIf(tableFilter));
+  }
+
+  private void changeIndexes(Consumer<Map<String, String>> change) {
+    Map<String, String> indexes = new HashMap<>(state.tableNamesByIndex());
+    change.accept(indexes);
+    if (estimateIndexBytes(indexes) > MAX_INDEX_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the names of the indexes on a session's temporary tables exceed "
+              + MAX_INDEX_BYTES
+              + " bytes");
+    }
+    state = new State(state.namesDroppedAtCommit(), indexes);
+  }
+
+  private static long estimateIndexBytes(Map<String, String> tableNamesByIndex) {
+    return tableNamesByIndex.entrySet().stream()
+        .mapToLong(
+            entry -> 2L * BYTES_PER_NAME + entry.getKey().length() + entry.getValue().length())
+        .sum();
   }
 
   private void setDroppedAtCommit(String name, boolean isDropped) {
-    Set<String> names = new HashSet<>(namesDroppedAtCommit);
+    Set<String> names = new HashSet<>(state.namesDroppedAtCommit());
     if (isDropped) {
       names.add(name);
     } else {
       names.remove(name);
     }
-    setNamesDroppedAtCommit(names);
+    state = new State(names, state.tableNamesByIndex());
   }
 }

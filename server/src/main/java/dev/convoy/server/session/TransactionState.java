@@ -12,25 +12,29 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A session's transaction, its savepoints, and the settings, which are transactional too. */
 final class TransactionState {
   private record Savepoint(
       String name,
-      int savepointId,
+      Transaction.Savepoint writes,
       Settings settings,
       Settings sessionSettings,
-      Set<Portal> portals,
-      Set<String> namesDroppedAtCommit) {}
+      long lastPortalNumber,
+      TemporaryTables.State temporaryState,
+      long byteCount) {}
+
+  private static final int ENTRY_BYTES = 96;
 
   private final Cluster cluster;
   private final SessionObjects objects;
+  private final SessionMemory memory;
   private final TemporaryTables temporaryTables;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Runnable> commitActions = new ArrayList<>();
   private TransactionStatus status = TransactionStatus.IDLE;
+  private long commitActionBytes;
   private boolean isOpen;
   private boolean hasWrites;
   private long startMicroseconds;
@@ -46,7 +50,9 @@ final class TransactionState {
       Cluster cluster,
       Settings initialSettings,
       SessionObjects objects,
+      SessionMemory memory,
       TemporaryTables temporaryTables) {
+    this.memory = memory;
     this.temporaryTables = temporaryTables;
     this.cluster = cluster;
     this.objects = objects;
@@ -177,7 +183,10 @@ final class TransactionState {
     status = TransactionStatus.IN_BLOCK;
   }
 
-  void addCommitAction(Runnable action) {
+  /** {@code action} retains {@code retainedBytes} of the heap. Raises 53200. */
+  void addCommitAction(long retainedBytes, Runnable action) {
+    memory.reserveNamed(ENTRY_BYTES + retainedBytes);
+    commitActionBytes += ENTRY_BYTES + retainedBytes;
     commitActions.add(action);
   }
 
@@ -200,7 +209,9 @@ final class TransactionState {
         return OptionalLong.empty();
       }
       temporaryTables.prepareCommit(transaction);
-      return transaction.commit();
+      OptionalLong version = transaction.commit();
+      temporaryTables.finishCommit();
+      return version;
     } finally {
       discardWrites();
     }
@@ -214,7 +225,7 @@ final class TransactionState {
     transaction = null;
     hasWrites = false;
     grantScopes = new GrantScopes();
-    temporaryTables.setNamesDroppedAtCommit(Set.of());
+    temporaryTables.discardChanges();
   }
 
   void rollBack() {
@@ -252,28 +263,53 @@ final class TransactionState {
 
   void createSavepoint(String name) {
     checkInBlock("SAVEPOINT");
+    Transaction.Savepoint writes = getTransaction().createSavepoint();
+    long byteCount =
+        ENTRY_BYTES + 2L * name.length() + writes.estimateBytes() + estimateUnsharedBytes();
+    memory.reserveNamed(byteCount);
     savepoints.add(
         new Savepoint(
             name,
-            getTransaction().createSavepoint(),
+            writes,
             settings,
             sessionSettings,
-            objects.getOpenPortals(),
-            temporaryTables.getNamesDroppedAtCommit()));
+            objects.getLastPortalNumber(),
+            temporaryTables.getState(),
+            byteCount));
+  }
+
+  /** Returns the size of the session's state that the last savepoint does not retain already. */
+  @SuppressWarnings("ReferenceEquality") // Equal copies take memory too.
+  private long estimateUnsharedBytes() {
+    Savepoint last = savepoints.isEmpty() ? null : savepoints.getLast();
+    TemporaryTables.State temporaryState = temporaryTables.getState();
+    return (last != null && last.settings() == settings ? 0 : settings.estimateBytes())
+        + (last != null && last.sessionSettings() == sessionSettings
+            ? 0
+            : sessionSettings.estimateBytes())
+        + (last != null && last.temporaryState() == temporaryState
+            ? 0
+            : temporaryState.estimateBytes());
+  }
+
+  private void removeSavepointsFrom(int index) {
+    while (savepoints.size() > index) {
+      memory.releaseNamed(savepoints.removeLast().byteCount());
+    }
   }
 
   void releaseSavepoint(String name) {
     checkInBlock("RELEASE SAVEPOINT");
-    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+    removeSavepointsFrom(findSavepoint(name));
   }
 
   void rollBackToSavepoint(String name) {
     checkInBlock("ROLLBACK TO SAVEPOINT");
-    savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
+    removeSavepointsFrom(findSavepoint(name) + 1);
     Savepoint savepoint = savepoints.getLast();
-    objects.closePortalsExcept(savepoint.portals());
-    getTransaction().rollbackToSavepoint(savepoint.savepointId());
-    temporaryTables.setNamesDroppedAtCommit(savepoint.namesDroppedAtCommit());
+    objects.closePortalsAfter(savepoint.lastPortalNumber());
+    getTransaction().rollbackToSavepoint(savepoint.writes());
+    temporaryTables.setState(savepoint.temporaryState());
     settings = savepoint.settings();
     sessionSettings = savepoint.sessionSettings();
     status = TransactionStatus.IN_BLOCK;
@@ -290,8 +326,10 @@ final class TransactionState {
 
   private void endTransaction() {
     discardWrites();
-    savepoints.clear();
+    removeSavepointsFrom(0);
     commitActions.clear();
+    memory.releaseNamed(commitActionBytes);
+    commitActionBytes = 0;
     sessionSettings = committedSettings;
     settings = committedSettings;
     status = TransactionStatus.IDLE;

@@ -124,6 +124,15 @@ public final class Settings {
         : units.parse(value);
   }
 
+  /** Returns the heap that this retains beyond {@link #DEFAULTS}. */
+  public long estimateBytes() {
+    long byteCount = (long) Long.BYTES * values.length;
+    for (int index = 0; index < values.length; index++) {
+      byteCount += values[index].equals(DEFAULTS.values[index]) ? 0 : 2L * values[index].length();
+    }
+    return byteCount;
+  }
+
   public String getValue(Setting setting) {
     return values[setting.ordinal()];
   }

@@ -297,6 +297,7 @@ public final class QueryRunner {
                     .getStatistics()
                     .thenApply(statistics -> statistics.addRoundTrips(planningRequestCount, 1))
                 : execution.getStatistics());
+    context.trace().setWithheldBytes(execution::getWithheldBytes);
     return new QueryRows(
         () -> callHidingValues(() -> readBatch(execution)),
         execution::close,

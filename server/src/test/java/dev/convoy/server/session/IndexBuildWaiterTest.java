@@ -10,21 +10,25 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class IndexBuildWaiterTest implements ClientChannel {
+  @TempDir private Path spillDirectory;
   private static final TableDescriptor STORAGE =
       new TableDescriptor(
           2, "", "by_lane", List.of(), TableDistribution.SHARDED, 0, List.of(), List.of());
@@ -52,7 +56,8 @@ final class IndexBuildWaiterTest implements ClientChannel {
               throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "no majority");
             });
     new IndexBuildWaiter(cluster, canceller, INDEX)
-        .awaitAfterCommit(new TransactionState(cluster, Settings.DEFAULTS, null, null), this);
+        .awaitAfterCommit(
+            new TransactionState(cluster, Settings.DEFAULTS, null, createMemory(), null), this);
     assertThat(notices).singleElement().asString().contains("\"by_lane\" is created");
   }
 
@@ -128,7 +133,8 @@ final class IndexBuildWaiterTest implements ClientChannel {
               return snapshot;
             });
     new IndexBuildWaiter(cluster, new Canceller(), INDEX)
-        .awaitAfterCommit(new TransactionState(cluster, Settings.DEFAULTS, null, null), this);
+        .awaitAfterCommit(
+            new TransactionState(cluster, Settings.DEFAULTS, null, createMemory(), null), this);
   }
 
   @Override
@@ -139,5 +145,9 @@ final class IndexBuildWaiterTest implements ClientChannel {
   @Override
   public InputStream openCopyInput(int columnCount, boolean isBinary) {
     throw new UnsupportedOperationException();
+  }
+
+  private SessionMemory createMemory() {
+    return new SessionMemory(new NodeResources(1, 8 << 20, spillDirectory, 0).openQuery(0));
   }
 }
