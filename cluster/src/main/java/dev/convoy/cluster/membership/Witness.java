@@ -49,6 +49,7 @@ public final class Witness {
   private volatile ClusterKnowledge knowledge;
   private volatile HistoryMark mark;
   private volatile boolean isMarkVerified;
+  private volatile boolean isFirstProcess;
 
   /**
    * What a witness keeps on disk.
@@ -173,6 +174,15 @@ public final class Witness {
   /** Records the number that prefixes this process's row ids, so that no later era reuses it. */
   public void recordRegistration(long number) {
     learn(new ClusterKnowledge(0, Set.of(), ClusterKnowledge.NONE.metadataFloor(), number));
+  }
+
+  /** Records that this process has made the first registration of its node. */
+  public void markFirstProcess() {
+    isFirstProcess = true;
+  }
+
+  boolean isFirstProcess() {
+    return isFirstProcess;
   }
 
   public synchronized void recordStoredPosition(int nodeId, LogPosition position) {

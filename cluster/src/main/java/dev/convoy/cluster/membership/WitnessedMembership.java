@@ -42,6 +42,11 @@ public abstract class WitnessedMembership implements Membership {
   }
 
   @Override
+  public boolean isFirstProcess() {
+    return witness.isFirstProcess();
+  }
+
+  @Override
   public List<Long> listPreviousIncarnations(int peerId) {
     return witness.listPreviousIncarnations(peerId);
   }

@@ -46,6 +46,10 @@ final class EpochTable {
     return epoch;
   }
 
+  boolean hasRegisteredOnce(int nodeId) {
+    return listEpochsOf(nodeId).size() == 1;
+  }
+
   void skipRegistrations(long count) {
     lastRegistrationNumber += count;
   }

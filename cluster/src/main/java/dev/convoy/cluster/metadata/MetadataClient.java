@@ -12,6 +12,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -82,6 +83,9 @@ public final class MetadataClient {
               }
               if (reply instanceof MetadataReply.Registered registered) {
                 witness.recordRegistration(Epochs.getRegistrationNumber(registered.epoch()));
+                if (Objects.equals(registered.isFirst(), true)) {
+                  witness.markFirstProcess();
+                }
               }
               return replyType.cast(reply);
             });

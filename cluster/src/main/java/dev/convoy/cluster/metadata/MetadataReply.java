@@ -3,7 +3,9 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Appended;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The outcome of a {@link MetadataCommand}, or of one transaction of a batch. */
 public sealed interface MetadataReply {
@@ -15,7 +17,9 @@ public sealed interface MetadataReply {
     }
   }
 
-  record Registered(long epoch, Topology topology) implements MetadataReply {}
+  /** {@code isFirst} is true if the node has had no other epoch. */
+  record Registered(long epoch, Topology topology, @Appended @Nullable Boolean isFirst)
+      implements MetadataReply {}
 
   /** One Committed, Rejected or EpochEnded per transaction. */
   record BatchResults(List<MetadataReply> results) implements MetadataReply {}

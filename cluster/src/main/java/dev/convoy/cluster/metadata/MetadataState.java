@@ -234,7 +234,8 @@ public final class MetadataState implements ReplicatedState {
               + " was removed from the cluster; to rejoin it needs a new id and an empty data directory");
     }
     topology = getTopology().withNode(node);
-    return new MetadataReply.Registered(epochs.register(node.nodeId(), nonce), topology);
+    long epoch = epochs.register(node.nodeId(), nonce);
+    return new MetadataReply.Registered(epoch, topology, epochs.hasRegisteredOnce(node.nodeId()));
   }
 
   private MetadataReply commit(CommitRequest request) {

@@ -13,6 +13,9 @@ public interface Membership {
   /** Returns the random id of this process. */
   long getIncarnation();
 
+  /** Returns whether no earlier process of this node can have run a replica of a shard. */
+  boolean isFirstProcess();
+
   /** Returns the last incarnations of this node that {@code peerId} met before the present one. */
   List<Long> listPreviousIncarnations(int peerId);
 

@@ -155,7 +155,8 @@ public final class RecoveryProtocol {
     return survey.getRetiredIds().equals(fencedRetiredIds)
         || (isComplete
             && !survey.hasRetiredVoter()
-            && (isNewGroup(survey, floor) || !survey.hasRestartedMajority()));
+            && ((isNewGroup(survey, floor) && membership.isFirstProcess())
+                || !survey.hasRestartedMajority()));
   }
 
   /** A damaged replica that is ahead of its peers may have to forget the end of its log. */

@@ -182,7 +182,11 @@ final class NodeProcess implements TopologyHolder {
       MetadataCommand registration =
           new MetadataCommand.RegisterGateway(
               world.layout.describeNode(nodeId), world.random.nextLong());
-      epoch = ((MetadataReply.Registered) membership.execute(registration)).epoch();
+      MetadataReply.Registered reply = (MetadataReply.Registered) membership.execute(registration);
+      epoch = reply.epoch();
+      if (reply.isFirst()) {
+        witness.markFirstProcess();
+      }
     }
     isInContact = true;
   }
