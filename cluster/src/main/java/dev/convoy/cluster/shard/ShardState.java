@@ -30,11 +30,16 @@ import java.util.stream.Collectors;
 public final class ShardState implements ReplicatedState {
   private final int shardId;
   private final ReplicaStore store;
+  private final BooleanSupplier hasPeers;
+
+  /** The highest version that a skipped entry would have resolved. Not replicated state. */
+  private volatile long skippedVersion;
 
   /** The pending transactions that have blocked a prepare. A hint, not replicated state. */
   private final Set<TransactionId> contendedTransactions = ConcurrentHashMap.newKeySet();
 
-  private ShardState(int shardId, ReplicaStore store) {
+  private ShardState(int shardId, BooleanSupplier hasPeers, ReplicaStore store) {
+    this.hasPeers = hasPeers;
     this.shardId = shardId;
     this.store = store;
   }
@@ -46,6 +51,7 @@ public final class ShardState implements ReplicatedState {
       public ShardState createState(Path workDirectory, Runnable corruptionListener) {
         return new ShardState(
             shardId,
+            hasPeers,
             new ReplicaStore(
                 workDirectory,
                 compactionExecutor,
@@ -98,6 +104,9 @@ public final class ShardState implements ReplicatedState {
   public ShardReply apply(byte[] command, LogPosition position) {
     ShardEntry entry = RecordCodec.decode(command, ShardEntry.class);
     if (!resolve(entry)) {
+      if (entry.resolution().version() > skippedVersion) {
+        skippedVersion = entry.resolution().version();
+      }
       return new ShardReply.Incomplete();
     }
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
@@ -164,7 +173,9 @@ public final class ShardState implements ReplicatedState {
 
   @Override
   public boolean needsLogReplay() {
-    return store.needsLogReplay();
+    // A replay beside a corrupt file can skip entries that a replay after its repair applies.
+    return store.needsLogReplay()
+        || (store.getResolvedVersion() < skippedVersion && !hasPeers.getAsBoolean());
   }
 
   @Override

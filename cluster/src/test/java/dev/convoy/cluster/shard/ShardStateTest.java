@@ -107,6 +107,22 @@ final class ShardStateTest {
     assertThat(countRows(new Resolution(1, 1, List.of()))).isOne();
   }
 
+  @Test
+  void keepsTheLogOfASingleReplicaThatHasSkippedACommit(@TempDir Path directory) {
+    assertThat(apply(COMMITTED, List.of())).isInstanceOf(ShardReply.Incomplete.class);
+    assertThat(state.needsLogReplay()).isFalse();
+
+    state.close();
+    state =
+        ShardState.createFactory(0, Runnable::run, () -> false, new DiskSpace(directory))
+            .createState(directory, () -> {});
+    assertThat(apply(COMMITTED, List.of())).isInstanceOf(ShardReply.Incomplete.class);
+    assertThat(state.needsLogReplay()).isTrue();
+    prepare();
+    apply(COMMITTED, List.of());
+    assertThat(state.needsLogReplay()).isFalse();
+  }
+
   /** A released build blocked both deletes, and accepted the retry of the second. */
   @Test
   void commitsDeleteThatOnlyTheReplayBlocks() {
