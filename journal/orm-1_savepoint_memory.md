@@ -10,6 +10,7 @@ A savepoint records a portal number instead of the set of open portals, which ha
 
 The same kind, also fixed: the actions that wait for a commit and the unnamed portal's parameters are reserved, a simple query's portal is closed
 after it, and a value in `SET` has at most 10,000 characters.
-Not bounded: schema changes under 4 kB, such as `GRANT`, stay in their transaction's list without a reservation.
+Schema changes under 4 kB had no limit either: one transaction accumulated 24,500 `ALTER ROLE ... SET` of 2.5 kB in 30 s. They may now take an eighth of the heap (54000;
+`SchemaChangeMemoryTest`). Like the limit on definitions, this one is per transaction and reserves nothing, so many such transactions at once can still fill a heap.
 
 Test: `SessionRetentionTest`. Cost: an unreleased savepoint counts about 500 bytes, so a session on a node of 1 GB holds about 100,000 (computed, not measured).

@@ -54,6 +54,7 @@ final class GatewayTransaction implements Transaction {
 
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
+  private long smallChangeBytes;
 
   /**
    * Keys that {@link #schemaChanges} already compares or increments. Repeating that adds nothing.
@@ -436,8 +437,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void requireUnchangedProperty(String key) {
     if (!requiredKeys.contains(key)) {
-      addPrecondition(
-          new SchemaChange.RequireProperty(key, readLatestSchema().properties().get(key)));
+      appendChange(new SchemaChange.RequireProperty(key, readLatestSchema().properties().get(key)));
       requiredKeys.add(key);
     }
   }
@@ -485,12 +485,15 @@ final class GatewayTransaction implements Transaction {
     if (repeatableView != null) {
       var _ = readLatestSchema().applyChanges(List.of(precondition));
     }
-    addPrecondition(precondition);
+    appendChange(precondition);
   }
 
-  private void addPrecondition(SchemaChange precondition) {
+  private void appendChange(SchemaChange change) {
     getParticipants().checkFailure();
-    schemaChanges.add(precondition);
+    long byteCount = smallChangeBytes + CatalogLimit.estimateSmallChangeBytes(change);
+    CatalogLimit.checkSmallChangeBytes(byteCount);
+    smallChangeBytes = byteCount;
+    schemaChanges.add(change);
   }
 
   @Override
@@ -499,8 +502,7 @@ final class GatewayTransaction implements Transaction {
   }
 
   synchronized void changeSchema(SchemaChange change) {
-    getParticipants().checkFailure();
-    schemaChanges.add(change);
+    appendChange(change);
     try {
       if (CatalogLimit.addsDefinitions(change)) {
         var _ =
@@ -511,7 +513,7 @@ final class GatewayTransaction implements Transaction {
       }
       var _ = getSchema();
     } catch (SqlException e) {
-      schemaChanges.removeLast();
+      smallChangeBytes -= CatalogLimit.estimateSmallChangeBytes(schemaChanges.removeLast());
       throw e;
     }
   }
@@ -674,6 +676,8 @@ final class GatewayTransaction implements Transaction {
 
   private void retainSchemaChanges(int count) {
     schemaChanges.subList(count, schemaChanges.size()).clear();
+    smallChangeBytes =
+        schemaChanges.stream().mapToLong(CatalogLimit::estimateSmallChangeBytes).sum();
     snapshotOverlay.discardChanges();
     latestOverlay.discardChanges();
     requiredKeys.clear();

@@ -30,7 +30,32 @@ public final class CatalogLimit {
   /** Smaller properties are always accepted, so that grants work at the limit. */
   private static final int MIN_CHECKED_PROPERTY_BYTES = 4096;
 
+  private static final int BYTES_PER_CHANGE = 128;
+  private static final long MAX_SMALL_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   private CatalogLimit() {}
+
+  /** Returns the heap of {@code change} that {@link #appendCheck} does not count. */
+  public static long estimateSmallChangeBytes(SchemaChange change) {
+    return BYTES_PER_CHANGE
+        + (change instanceof SchemaChange.SetProperty(var key, var value)
+                && measureText(value) < MIN_CHECKED_PROPERTY_BYTES
+            ? measureText(key) + measureText(value)
+            : 0);
+  }
+
+  /**
+   * Throws 54000 if one transaction may not hold {@code byteCount} such bytes. Only a gateway
+   * checks this.
+   */
+  public static void checkSmallChangeBytes(long byteCount) {
+    if (byteCount > MAX_SMALL_CHANGE_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the changes of one transaction to roles, privileges and the schema exceed %d MiB, an eighth of the node's heap: commit more often"
+              .formatted(MAX_SMALL_CHANGE_BYTES >> 20));
+    }
+  }
 
   /**
    * Returns {@code changes}, followed by a check of the limit if they can add definitions.
