@@ -14,3 +14,6 @@ prunes too.
 **Test.** `NodeActionTest`.
 
 **Cost.** None.
+
+**binder-2.** Another tester showed that the kept item was then evaluated for rows that an outer `LIMIT` or subquery excludes, where PostgreSQL spares them. Both now raise `0A000`.
+A join does not spare them, nor does PostgreSQL's, unless it reduces the other input to constants.

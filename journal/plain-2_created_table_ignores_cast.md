@@ -14,3 +14,5 @@ the same.
 **Test.** `declared_modifiers.slt`.
 
 **Cost.** None measured. A table that was created before keeps its column types.
+
+**binder-8.** The first version also recorded the casts of whole items. Under `DISTINCT` or `GROUP BY`, an equal item without the cast then gained a scale.

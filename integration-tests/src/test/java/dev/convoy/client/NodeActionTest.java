@@ -13,6 +13,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 final class NodeActionTest {
   @ParameterizedTest
+  @ValueSource(strings = {"LIMIT 1", "WHERE id = (SELECT -1)"})
+  void refusesRestrictionThatWouldFollowTheCall(String restriction) throws SQLException {
+    try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy")) {
+      client.assertFails(
+          "0A000",
+          "SELECT id FROM (SELECT id, pg_terminate_backend(id) FROM generate_series(-2, -1) id) calls "
+              + restriction);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT count(%s) FILTER (WHERE is_chosen) FROM %s",

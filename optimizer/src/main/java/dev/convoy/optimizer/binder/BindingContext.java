@@ -101,6 +101,12 @@ final class BindingContext {
   /** The right operands' columns for each result column of INTERSECT and EXCEPT. */
   final Map<Column, List<Column>> matchedColumns = new HashMap<>();
 
+  /** The results of explicit casts to a type with modifiers, by identity. */
+  final Set<Expression> castResults = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** How many items of nested queries have had a side effect so far. */
+  int sideEffectCount;
+
   /** How many rows have been turned into text so far. */
   int printedRowCount;
 

@@ -30,6 +30,9 @@ final class Block {
    */
   boolean isInAggregate;
 
+  /** Whether a subquery in FROM has an item with a side effect. */
+  boolean readsSideEffect;
+
   /** Whether the FROM clause can extend a row with NULLs. */
   boolean hasOuterJoin;
 

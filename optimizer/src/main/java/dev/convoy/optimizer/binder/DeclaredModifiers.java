@@ -65,19 +65,28 @@ final class DeclaredModifiers {
               declaredColumns.contains(column) && !column.type().equals(SqlType.CATALOG_CHAR);
 
           case Cast cast -> cast.isExplicit();
-          case Coalesce _ -> operands.stream().allMatch(this::isDeclared);
+          case Coalesce _ -> operands.stream().allMatch(this::isDeclaredOperand);
           case Case _ ->
               IntStream.range(0, operands.size() / 2)
-                      .allMatch(pair -> isDeclared(operands.get(2 * pair + 1)))
-                  && isDeclared(operands.getLast());
+                      .allMatch(pair -> isDeclaredOperand(operands.get(2 * pair + 1)))
+                  && isDeclaredOperand(operands.getLast());
           case Call call ->
               switch (call.function().name()) {
-                case "greatest", "least", "array" -> operands.stream().allMatch(this::isDeclared);
-                case "nullif", "array_element", "array_slice" -> isDeclared(operands.getFirst());
+                case "greatest", "least", "array" ->
+                    operands.stream().allMatch(this::isDeclaredOperand);
+                case "nullif", "array_element", "array_slice" ->
+                    isDeclaredOperand(operands.getFirst());
                 default -> false;
               };
           case Constant _, Comparison _, And _, Or _, Not _, IsNull _, InList _ -> false;
         };
+  }
+
+  /**
+   * A whole item keeps its cast instead, because an equal item without one can share its column.
+   */
+  private boolean isDeclaredOperand(Expression operand) {
+    return context.castResults.contains(operand) || isDeclared(operand);
   }
 
   private void collectColumns(PlanNode node) {

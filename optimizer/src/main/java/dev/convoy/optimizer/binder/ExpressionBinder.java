@@ -56,7 +56,8 @@ final class ExpressionBinder {
     Column key = block.grouping.findKeyBySyntax(term);
     return key != null
         ? key
-        : block.grouping.replaceKey(context.parameters.inferTypes(translateTerm(term)));
+        : new ImplicitKeys(block.grouping, term)
+            .replaceKeys(context.parameters.inferTypes(translateTerm(term)));
   }
 
   List<Expression> bindTerms(List<Term> terms) {
@@ -266,12 +267,14 @@ final class ExpressionBinder {
       return context.factory.createCall("ascii", List.of(value));
     }
     Expression result = context.coerce(value, type, CoercionContext.EXPLICIT);
-    if (result instanceof Constant || !typeName.modifiers().isEmpty()) {
+    if (result instanceof Constant) {
+      context.declaredValues.add(result);
+    } else if (!typeName.modifiers().isEmpty()) {
       // A cast to the derived type is omitted. Other uses of its operand stay undeclared.
       if (result instanceof Column(int id, String name, SqlType columnType)) {
         result = new Column(id, name, columnType);
       }
-      context.declaredValues.add(result);
+      context.castResults.add(result);
     }
     return result;
   }

@@ -161,6 +161,11 @@ final class Grouping {
         computedKeys.get(replaceSubqueries(Expressions.substitute(value, keyExpressions))), value);
   }
 
+  /** Returns whether a key can be NULL in a row in which the columns that it reads are not. */
+  boolean hasOptionalComputedKeys() {
+    return sets.size() > 1 && !computedKeys.isEmpty();
+  }
+
   /** Replaces each subquery of {@code value} that a key contains too by that of the key. */
   private Expression replaceSubqueries(Expression value) {
     if (keysBySyntax.isEmpty() || computedKeys.containsKey(value)) {
@@ -252,7 +257,6 @@ final class Grouping {
     List<AggregateCall> calls = new ArrayList<>();
     aggregates.forEach((output, invocation) -> calls.add(computeCall(builder, output, invocation)));
     if (sets.size() > 1) {
-      GroupingSets.rejectImplicitKeys(sets, computedKeys, readers);
       builder.setPlan(createUnion(builder.getPlan(), calls));
       derivedColumns.forEach(builder::defineColumn);
       return;

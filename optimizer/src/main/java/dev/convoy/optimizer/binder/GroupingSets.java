@@ -2,16 +2,12 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.GroupingItem;
 import dev.convoy.parser.syntax.Term;
-import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,38 +25,6 @@ final class GroupingSets {
       sets = multiplySets(sets, expandItem(item, bindKey));
     }
     return sets;
-  }
-
-  /**
-   * Raises 0A000 if one of {@code readers} contains a computed key that its text does not show, as
-   * {@code n >= 5} in {@code n BETWEEN 5 AND 9} or an implicit cast, and a set has the key without
-   * its columns or the reverse. Whether PostgreSQL reads the key there depends on the operators
-   * that it has for mixed types.
-   */
-  static void rejectImplicitKeys(
-      List<Set<Column>> sets, Map<Expression, Column> computedKeys, List<Expression> readers) {
-    List<Expression> explicitReaders =
-        readers.stream().map(GroupingSets::makeCastsExplicit).toList();
-    computedKeys.forEach(
-        (value, key) -> {
-          Set<Column> columns = Expressions.getColumns(value);
-          Expression explicitValue = makeCastsExplicit(value);
-          if (!columns.isEmpty()
-              && sets.stream().anyMatch(set -> set.contains(key) != set.containsAll(columns))
-              && explicitReaders.stream()
-                  .anyMatch(reader -> Expressions.containsMatch(reader, explicitValue::equals))) {
-            throw SqlException.createUnsupported(
-                "a key of a grouping set that is an implicit part of another expression over \""
-                    + columns.iterator().next().name()
-                    + "\"");
-          }
-        });
-  }
-
-  private static Expression makeCastsExplicit(Expression value) {
-    return Expressions.rewrite(
-        value,
-        part -> part instanceof Cast cast ? new Cast(cast.operand(), cast.type(), true) : part);
   }
 
   private static List<Set<Column>> expandItem(GroupingItem item, Function<Term, Column> bindKey) {

@@ -59,7 +59,9 @@ final class SelectBinder {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
+    int sideEffectCount = scope.context().sideEffectCount;
     FromBinder.Source source = new FromBinder(scope).bindItems(null, select.from());
+    scope.block().readsSideEffect = scope.context().sideEffectCount > sideEffectCount;
     scope.block().inputOrder =
         source.order().isEmpty() ? scope.block().catalogOrder : source.order();
     scope.block().namedWindows = select.windows();
@@ -88,7 +90,14 @@ final class SelectBinder {
     if (context.parameters.isOrderedInference()) {
       return inferParameterTypes(select, query, isPrinted);
     }
-    builder.addFilter(scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where()));
+    Expression where = scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where());
+    // PostgreSQL applies both before the call, which would here be made for the other rows too.
+    if (block.readsSideEffect
+        && (query.limit() != null || context.deferredValues.containsDeferredValue(where))) {
+      throw SqlException.createUnsupported(
+          "LIMIT, or a subquery in WHERE, above a function with a side effect");
+    }
+    builder.addFilter(where);
     if (!select.groupBy().isEmpty() || select.having() != null) {
       block.clause = Clause.GROUP_BY;
       List<Set<Column>> sets =
@@ -215,6 +224,7 @@ final class SelectBinder {
 
   /** Adds a filter that is always true and reads {@code item}, so that it is not pruned. */
   private void forceEvaluation(Column item) {
+    context.sideEffectCount++;
     Expression text = context.factory.createCall("concat", List.of(item));
     builder.addFilter(
         context.factory.createComparison(
