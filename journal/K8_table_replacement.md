@@ -16,6 +16,7 @@ So the second of the two commits fails with 40001. An autocommit write is then r
 **Copies through the client** escaped that check at first: `SELECT` or `COPY TO`, and then `INSERT` or `COPY FROM`. That lost committed rows, against the promise that a copy which replaces its table
 in one transaction lacks no row. The server cannot tell where inserted values come from, so every table whose rows a statement returned counts as copied once another table gets rows.
 A rollback to a savepoint does not undo such a read. The price is a needless 40001 for, say, a `count(*)`, a `TRUNCATE` and a load of unrelated rows beside a concurrent write.
+[binder-1](binder-1_copies_and_table_ids.md) corrects the rule.
 
 **Rejected, without trying.** `LOCK TABLE` would be a new feature. Tracking only copies into the table that takes the name would miss a staging table.
 

@@ -60,10 +60,22 @@ public interface Transaction extends AutoCloseable {
   void recordCopy(long tableId);
 
   /**
-   * Records that the current statement returns rows of {@code tableId} to the client. A later
-   * insert into another table makes that a {@linkplain #recordCopy copy}.
+   * Records that the current statement returns rows of {@code table} to the client. A later
+   * {@linkplain #recordInsert insert} into another table makes that a {@linkplain #recordCopy
+   * copy}, and so does dropping {@code table} and reusing its name.
    */
-  void recordRead(long tableId);
+  void recordRead(TableDescriptor table);
+
+  /**
+   * Records that the current statement inserts into or updates {@code tableId}, even with 0 rows.
+   */
+  void recordInsert(long tableId);
+
+  /**
+   * Records that {@code newTableId} gets all rows of {@code oldTableId}, after {@link
+   * #dropUnchangedTable}. The check of {@linkplain #recordCopy copies} treats the two as one table.
+   */
+  void recordRewrite(long oldTableId, long newTableId);
 
   /** Waits until all writes are prepared. Not needed before {@link #commit}. */
   void flush();

@@ -25,6 +25,10 @@ final class TableReplacementTest {
   private static final String RENAME_COPY = "ALTER TABLE replaced_copy RENAME TO replaced;";
   private static final String CREATE = "CREATE TABLE replaced (id integer);";
   private static final String INSERT = "INSERT INTO replaced VALUES (2);";
+  private static final String CREATE_COPY = "CREATE TABLE replaced_copy (id integer);";
+  private static final String LOAD_COPY = CREATE_COPY + "INSERT INTO replaced_copy VALUES (1);";
+  private static final String SWAP = "DROP TABLE replaced;" + RENAME_COPY;
+  private static final String REWRITE = "ALTER TABLE replaced ALTER id SET NOT NULL;";
 
   private SqlClient replacer;
   private SqlClient writer;
@@ -41,7 +45,7 @@ final class TableReplacementTest {
     replacer.close();
     writer.execute("ROLLBACK");
     writer.execute(
-        "DROP TABLE IF EXISTS replaced_copy CASCADE; DROP TABLE IF EXISTS replaced, replaced_old");
+        "DROP TABLE IF EXISTS replaced_copy CASCADE; DROP TABLE IF EXISTS replaced, replaced_old, replaced_moved");
     writer.close();
   }
 
@@ -114,6 +118,112 @@ final class TableReplacementTest {
     replacer.execute("TRUNCATE replaced");
     copies.copyIn("COPY replaced FROM STDIN", new StringReader(rows.toString()));
     replacer.assertFails("40001", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        REWRITE,
+        COPY + SWAP,
+        COPY + RENAME_OLD + RENAME_COPY,
+        "TRUNCATE replaced",
+        "TRUNCATE replaced;" + INSERT
+      })
+  void failsAClientCopyWhoseSourceAnotherSessionReplaced(String change) throws SQLException {
+    replacer.execute("BEGIN; TABLE replaced");
+    writer.execute(INSERT);
+    writer.execute(change);
+    replacer.execute(LOAD_COPY + SWAP);
+    replacer.assertFails("40001", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {INSERT, INSERT + REWRITE})
+  void failsACopyWhoseSourceAnotherSessionRenamed(String change) throws SQLException {
+    replacer.execute("BEGIN;" + COPY);
+    writer.execute(change + "ALTER TABLE replaced RENAME TO replaced_moved");
+    replacer.execute(
+        "ALTER TABLE replaced_moved RENAME TO replaced_old; ALTER TABLE replaced_copy RENAME TO replaced_moved");
+    replacer.assertFails("40001", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SWAP, RENAME_OLD + RENAME_COPY, "TRUNCATE replaced"})
+  void failsAReplacementByAnEmptyCopyFrom(String replacement) throws SQLException, IOException {
+    CopyManager copies = replacer.connection().unwrap(PGConnection.class).getCopyAPI();
+    writer.execute("DELETE FROM replaced;" + CREATE_COPY);
+    replacer.execute("BEGIN; TABLE replaced");
+    writer.execute(INSERT);
+    copies.copyIn("COPY replaced_copy FROM STDIN", new StringReader(""));
+    replacer.execute(replacement);
+    replacer.assertFails("40001", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CREATE_COPY + SWAP,
+        CREATE_COPY + "TRUNCATE replaced, replaced_copy;" + SWAP,
+        REWRITE + LOAD_COPY + SWAP,
+        REWRITE + LOAD_COPY + RENAME_OLD + RENAME_COPY,
+        LOAD_COPY + RENAME_OLD + RENAME_COPY + REWRITE,
+        LOAD_COPY + RENAME_OLD + "CREATE VIEW replaced AS TABLE replaced_copy",
+        REWRITE + "TRUNCATE replaced; INSERT INTO replaced VALUES (1)",
+        RENAME_OLD + "CREATE TABLE replaced AS SELECT 1 AS id"
+      })
+  void failsAReplacementAfterAStaleQuery(String replacement) throws SQLException {
+    replacer.execute("BEGIN; TABLE replaced");
+    writer.execute(INSERT);
+    replacer.execute(replacement);
+    replacer.assertFails("40001", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT count(*) FROM replaced", "EXPLAIN TABLE replaced", COPY})
+  void commitsARewriteAfterAStaleRead(String read) throws SQLException {
+    replacer.execute("BEGIN;" + read);
+    writer.execute(INSERT);
+    replacer.execute(REWRITE + "ALTER TABLE replaced ADD PRIMARY KEY (id)");
+    replacer.execute(
+        "INSERT INTO replaced VALUES (3); CREATE TABLE replaced_old AS SELECT 1 AS id");
+    replacer.execute("COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void commitsARotationAfterAStaleQuery() throws SQLException {
+    replacer.execute("BEGIN; SELECT count(*) FROM replaced");
+    writer.execute(INSERT);
+    replacer.execute(RENAME_OLD + CREATE + LOAD_COPY + "COMMIT");
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {REWRITE, "TRUNCATE replaced", RENAME_OLD + CREATE})
+  void commitsACopyWithoutASchemaChange(String concurrentChange) throws SQLException {
+    writer.execute(CREATE_COPY);
+    replacer.execute("BEGIN; TABLE replaced; INSERT INTO replaced_copy TABLE replaced");
+    writer.execute(INSERT + concurrentChange);
+    replacer.execute("TABLE replaced; COMMIT");
+    assertThat(writer.queryRows("TABLE replaced_copy")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failsAnOpenWriteAfterARenameAndAReplacement(boolean isRenamedFirst) throws SQLException {
+    writer.execute("BEGIN;" + INSERT);
+    if (!isRenamedFirst) {
+      replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
+    }
+    replacer.execute("ALTER TABLE replaced RENAME TO replaced_moved");
+    if (isRenamedFirst) {
+      replacer.execute(
+          "CREATE TABLE replaced_copy AS TABLE replaced_moved; ALTER TABLE replaced_moved RENAME TO replaced_old;"
+              + "ALTER TABLE replaced_copy RENAME TO replaced_moved");
+    }
+    writer.assertFails("40001", "COMMIT");
+    writer.execute("BEGIN; INSERT INTO replaced_old VALUES (3); COMMIT");
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "3");
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -66,7 +67,8 @@ final class GatewayTransaction implements Transaction {
   private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
   private final SchemaOverlay latestOverlay = new SchemaOverlay();
   private final Set<Long> reservedTableIds = new HashSet<>();
-  private TableRequirements tableRequirements = new TableRequirements();
+  private final TableOrigins tableOrigins = new TableOrigins();
+  private TableRequirements tableRequirements = new TableRequirements(tableOrigins);
   private @Nullable ClusterView view;
 
   /** The newest committed schema, once the current statement has read it. */
@@ -181,7 +183,6 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
-      tableRequirements.recordInsert(table.tableId());
       getWriter(table).insertRows(rows, table.shardKey(), true);
     }
   }
@@ -189,7 +190,6 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void reinsertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
-      tableRequirements.recordInsert(table.tableId());
       getWriter(table).insertRows(rows, table.shardKey(), false);
     }
   }
@@ -236,8 +236,23 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void recordRead(long tableId) {
-    tableRequirements.recordRead(tableId, getView().version());
+  public void recordRead(TableDescriptor table) {
+    Schema committedSchema = getView().catalog().schema();
+    // The lookup by id takes linear time. Only a table that this transaction changed needs it.
+    Optional.ofNullable(committedSchema.tables().get(new Schema.Name(table.schema(), table.name())))
+        .filter(committed -> committed.tableId() == table.tableId())
+        .or(() -> committedSchema.findTable(table.tableId()))
+        .ifPresent(committed -> tableRequirements.recordRead(committed, getView().version()));
+  }
+
+  @Override
+  public void recordInsert(long tableId) {
+    tableRequirements.recordInsert(tableId);
+  }
+
+  @Override
+  public void recordRewrite(long oldTableId, long newTableId) {
+    tableOrigins.recordRewrite(oldTableId, newTableId);
   }
 
   private IndexedTableWriter getWriter(TableDescriptor table) {
@@ -247,7 +262,12 @@ final class GatewayTransaction implements Transaction {
         tableId -> {
           List<IndexState> indexes = getSchema().listIndexes(tableId);
           maintainedIndexes.recordWrite(tableId, indexes);
-          getView().catalog().schema().findTable(tableId).ifPresent(tableRequirements::recordWrite);
+          getView()
+              .catalog()
+              .schema()
+              .findTable(tableId)
+              .ifPresent(
+                  committed -> tableRequirements.recordWrite(committed, getView().version()));
           return new IndexedTableWriter(
               createWriteContext(), table, indexes, maintainedIndexes::containsIndex);
         });
@@ -383,6 +403,7 @@ final class GatewayTransaction implements Transaction {
     dropTable(table);
     TableDescriptor created = createTable(table);
     truncations.addReplacement(created);
+    tableOrigins.recordTruncation(table.tableId(), created.tableId());
     indexes.forEach(index -> createIndex(created, index.descriptor()));
     return created;
   }

@@ -1,12 +1,16 @@
 package dev.convoy.cluster.gateway;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import dev.convoy.cluster.gateway.TableOrigins.Removal;
 import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -17,30 +21,38 @@ final class TableRequirements {
   private final Map<Long, RequiredTable> writtenTables = new ConcurrentHashMap<>();
   private final Map<Long, RequiredTable> copiedTables = new ConcurrentHashMap<>();
 
-  /** The version at which the client first read each table, by id. No rollback undoes a read. */
-  private final Map<Long, Long> readVersions;
+  /** Each table as the client first read it, by id. No rollback undoes a read. */
+  private final Map<Long, RequiredTable> readTables;
 
-  /** The entries of {@link #readVersions} after which another table got rows. */
-  private final Map<Long, Long> copiedReadVersions = new ConcurrentHashMap<>();
+  /** The keys of {@link #readTables} that precede an insert into another table. */
+  private final Set<Long> copiedReadIds = ConcurrentHashMap.newKeySet();
 
-  TableRequirements() {
-    this(new ConcurrentHashMap<>());
+  /** The {@linkplain TableOrigins#getRowOriginId origins} of the targets of all inserts. */
+  private final Set<Long> targetIds = ConcurrentHashMap.newKeySet();
+
+  private final TableOrigins origins;
+
+  TableRequirements(TableOrigins origins) {
+    this(origins, new ConcurrentHashMap<>());
   }
 
-  private TableRequirements(Map<Long, Long> readVersions) {
-    this.readVersions = readVersions;
+  private TableRequirements(TableOrigins origins, Map<Long, RequiredTable> readTables) {
+    this.origins = origins;
+    this.readTables = readTables;
   }
 
-  void recordRead(long tableId, long snapshotVersion) {
-    readVersions.putIfAbsent(tableId, snapshotVersion);
+  void recordRead(TableDescriptor table, long snapshotVersion) {
+    readTables.putIfAbsent(table.tableId(), RequiredTable.of(table, snapshotVersion));
   }
 
   void recordInsert(long tableId) {
-    copiedReadVersions.putAll(Maps.filterKeys(readVersions, sourceId -> sourceId != tableId));
+    long targetId = origins.getRowOriginId(tableId);
+    targetIds.add(targetId);
+    copiedReadIds.addAll(Maps.filterKeys(readTables, sourceId -> sourceId != targetId).keySet());
   }
 
-  void recordWrite(TableDescriptor table) {
-    writtenTables.putIfAbsent(table.tableId(), RequiredTable.of(table, Long.MAX_VALUE));
+  void recordWrite(TableDescriptor table, long snapshotVersion) {
+    writtenTables.putIfAbsent(table.tableId(), RequiredTable.ofWrite(table, snapshotVersion));
   }
 
   void recordCopy(TableDescriptor table, long snapshotVersion) {
@@ -58,29 +70,73 @@ final class TableRequirements {
 
   /** {@code changedSchema} includes the transaction's own changes. */
   List<RequiredTable> listRequirements(Schema committedSchema, Schema changedSchema) {
-    Stream<RequiredTable> clientCopies =
-        copiedReadVersions.entrySet().stream()
-            .flatMap(
-                read ->
-                    committedSchema
-                        .findTable(read.getKey())
-                        .map(table -> RequiredTable.of(table, read.getValue()))
-                        .stream());
-    return Stream.concat(
+    if (changedSchema.equals(committedSchema) || (copiedTables.isEmpty() && readTables.isEmpty())) {
+      return List.copyOf(writtenTables.values());
+    }
+    List<Removal> removals =
+        origins.listRemovals(
+            Stream.concat(copiedTables.values().stream(), readTables.values().stream()).toList(),
+            committedSchema,
+            changedSchema);
+    return Streams.concat(
             writtenTables.values().stream(),
-            Stream.concat(copiedTables.values().stream(), clientCopies)
-                .filter(table -> isDroppedOrReplaced(table, changedSchema)))
+            copiedTables.values().stream()
+                .flatMap(source -> requireSource(source, committedSchema, removals, _ -> true)),
+            readTables.values().stream()
+                .flatMap(
+                    source ->
+                        requireSource(
+                            source,
+                            committedSchema,
+                            removals,
+                            removal -> isClientCopy(source, removal))))
+        .distinct()
         .toList();
+  }
+
+  /** Returns whether the client's read of {@code source} counts as a copy for {@code removal}. */
+  private boolean isClientCopy(RequiredTable source, Removal removal) {
+    boolean hasLaterInsert = copiedReadIds.contains(source.tableId());
+    if (removal.deletesRows()) {
+      // A client copies an empty result without any statement.
+      return hasLaterInsert || removal.reassignsName();
+    }
+    Long replacementId = removal.replacementId();
+    return hasLaterInsert && (replacementId == null || targetIds.contains(replacementId));
+  }
+
+  /**
+   * Returns the requirements that the removed tables which may hold the rows of {@code source} are
+   * unchanged since the read. Once another transaction has dropped or replaced {@code source}, any
+   * table may hold them.
+   */
+  private static Stream<RequiredTable> requireSource(
+      RequiredTable source,
+      Schema committedSchema,
+      List<Removal> removals,
+      Predicate<Removal> isCopy) {
+    boolean isDisplaced = isDroppedOrReplaced(source, committedSchema);
+    return removals.stream()
+        .filter(removal -> isDisplaced || removal.tableId() == source.tableId())
+        .filter(isCopy)
+        .map(
+            removal ->
+                // If source has lost its name, it fails the commit: TRUNCATE sets no row version.
+                removal.name().equals(source.name())
+                    ? source
+                    : new RequiredTable(
+                        removal.tableId(), removal.name(), source.maxVersion(), null));
   }
 
   /** Returns the number of entries that {@link #createCopy} copies. */
   int countEntries() {
-    return writtenTables.size() + copiedTables.size() + copiedReadVersions.size();
+    return writtenTables.size() + copiedTables.size() + copiedReadIds.size() + targetIds.size();
   }
 
   TableRequirements createCopy() {
-    TableRequirements copy = new TableRequirements(readVersions);
-    copy.copiedReadVersions.putAll(copiedReadVersions);
+    TableRequirements copy = new TableRequirements(origins, readTables);
+    copy.copiedReadIds.addAll(copiedReadIds);
+    copy.targetIds.addAll(targetIds);
     copy.writtenTables.putAll(writtenTables);
     copy.copiedTables.putAll(copiedTables);
     return copy;

@@ -123,12 +123,23 @@ final class CatalogState {
         .forEach(
             change ->
                 updateTable(change.tableId(), table -> table.withChange(change, version, index)));
+    if (request.requiredTables() != null) {
+      request.requiredTables().stream()
+          .filter(CommitRequest.RequiredTable::isCopySource)
+          .forEach(
+              source -> updateTable(source.tableId(), table -> table.withReplacement(version)));
+    }
     droppedIds.forEach(tables::remove);
     return droppedIds;
   }
 
   private void requireTable(CommitRequest.RequiredTable table) {
-    if (table.isReplacedIn(schema)) {
+    Long writeVersion = table.writeVersion();
+    if (table.isReplacedIn(schema)
+        || (writeVersion != null
+            && tables
+                .getOrDefault(table.tableId(), TableState.EMPTY)
+                .isReplacedAfter(writeVersion))) {
       throw Schema.createConcurrentChangeFailure(table.name().name());
     }
     requireUnchangedRows(table.tableId(), table.name().name(), table.maxVersion());

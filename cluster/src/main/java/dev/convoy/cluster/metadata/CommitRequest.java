@@ -33,11 +33,28 @@ public record CommitRequest(
   /**
    * Fails the commit if another table or a view has taken {@code name}, or if a commit above {@code
    * maxVersion} has changed the table's rows.
+   *
+   * @param writeVersion the snapshot of the first write to the table; a later replacement of the
+   *     table by a copy fails the commit. Null for the source of a copy that this commit drops or
+   *     replaces.
    */
-  public record RequiredTable(long tableId, Schema.Name name, long maxVersion) {
+  public record RequiredTable(
+      long tableId, Schema.Name name, long maxVersion, @Appended @Nullable Long writeVersion) {
     public static RequiredTable of(TableDescriptor table, long maxVersion) {
       return new RequiredTable(
-          table.tableId(), new Schema.Name(table.schema(), table.name()), maxVersion);
+          table.tableId(), new Schema.Name(table.schema(), table.name()), maxVersion, null);
+    }
+
+    public static RequiredTable ofWrite(TableDescriptor table, long writeVersion) {
+      return new RequiredTable(
+          table.tableId(),
+          new Schema.Name(table.schema(), table.name()),
+          Long.MAX_VALUE,
+          writeVersion);
+    }
+
+    boolean isCopySource() {
+      return maxVersion != Long.MAX_VALUE;
     }
 
     public boolean isReplacedIn(Schema schema) {

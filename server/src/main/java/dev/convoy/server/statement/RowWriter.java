@@ -61,6 +61,7 @@ public record RowWriter(StatementContext context) {
     DeferredRows updatedRows = new DeferredRows(resources);
     TableDescriptor table = write.table();
     if (write.kind() != BoundStatement.WriteKind.DELETE) {
+      context.transaction().recordInsert(table.tableId());
       recordCopies(table, write.query());
     }
     int keyCount = write.getAddressColumnCount();
@@ -138,6 +139,7 @@ public record RowWriter(StatementContext context) {
   }
 
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
+    context.transaction().recordInsert(copy.table().tableId());
     CopyLoader loader =
         new CopyLoader(
             copy,

@@ -25,6 +25,9 @@ public record SchemaWriter(StatementContext context) {
     }
     TableDescriptor created = context.transaction().createTable(table);
     BoundQuery rows = create.rows();
+    if (rows != null) {
+      context.transaction().recordInsert(created.tableId());
+    }
     return new StatementResult.Command(
         rows == null
             ? "CREATE TABLE"
@@ -89,6 +92,7 @@ public record SchemaWriter(StatementContext context) {
       // transactions.
       transaction.dropUnchangedTable(alter.oldTable());
       TableDescriptor table = transaction.createTable(alter.newTable());
+      transaction.recordRewrite(alter.oldTable().tableId(), table.tableId());
       for (IndexDescriptor index : remainingIndexes) {
         var _ = transaction.createIndex(table, IndexBinder.rebindIndex(index, table));
       }

@@ -74,7 +74,7 @@ public record StatementContext(
     if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
       returnsRows = true;
       if (write.deletesRows()) {
-        transaction.recordRead(write.table().tableId());
+        transaction.recordRead(write.table());
       }
     }
     if (returnsRows) {
@@ -88,10 +88,7 @@ public record StatementContext(
 
   /** Tells the transaction that the client gets rows of a relation, if that is a stored table. */
   void recordRead(String schema, String name) {
-    snapshot
-        .getCatalog()
-        .findTable(schema, name)
-        .ifPresent(table -> transaction.recordRead(table.tableId()));
+    snapshot.getCatalog().findTable(schema, name).ifPresent(transaction::recordRead);
   }
 
   /**

@@ -1,0 +1,83 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
+import dev.convoy.cluster.schema.Schema;
+import dev.convoy.plan.catalog.TableDescriptor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Follows tables through one transaction's rewrites and truncations, which assign new ids. */
+final class TableOrigins {
+  /** The id before all rewrites, by later id. Ids are never reused, so a rollback keeps these. */
+  private final Map<Long, Long> rowOriginIds = new ConcurrentHashMap<>();
+
+  /** The id before all rewrites and truncations, by later id. */
+  private final Map<Long, Long> tableOriginIds = new ConcurrentHashMap<>();
+
+  /**
+   * A committed table that the transaction drops, truncates or replaces.
+   *
+   * @param reassignsName whether another table or a view gets {@code name}
+   * @param replacementId the row origin of the table that then has {@code name}, if any
+   */
+  record Removal(
+      long tableId,
+      Schema.Name name,
+      boolean deletesRows,
+      boolean reassignsName,
+      @Nullable Long replacementId) {}
+
+  void recordRewrite(long oldTableId, long newTableId) {
+    rowOriginIds.put(newTableId, getRowOriginId(oldTableId));
+    tableOriginIds.put(newTableId, getTableOriginId(oldTableId));
+  }
+
+  void recordTruncation(long oldTableId, long newTableId) {
+    tableOriginIds.put(newTableId, getTableOriginId(oldTableId));
+  }
+
+  long getRowOriginId(long tableId) {
+    return rowOriginIds.getOrDefault(tableId, tableId);
+  }
+
+  private long getTableOriginId(long tableId) {
+    return tableOriginIds.getOrDefault(tableId, tableId);
+  }
+
+  /**
+   * Compares the schemas without and with the transaction's changes. One of {@code sources} that
+   * another transaction has renamed can also be replaced under its former name.
+   */
+  List<Removal> listRemovals(
+      List<RequiredTable> sources, Schema committedSchema, Schema changedSchema) {
+    Map<Schema.Name, Long> tableIds = new HashMap<>();
+    committedSchema.tables().forEach((name, table) -> tableIds.put(name, table.tableId()));
+    sources.stream()
+        .filter(source -> !committedSchema.containsRelation(source.name()))
+        .filter(source -> changedSchema.containsRelation(source.name()))
+        .forEach(source -> tableIds.put(source.name(), source.tableId()));
+    Set<Long> retainedIds =
+        changedSchema.listTableIds().stream().map(this::getRowOriginId).collect(Collectors.toSet());
+    List<Removal> removals = new ArrayList<>();
+    tableIds.forEach(
+        (name, tableId) -> {
+          TableDescriptor current = changedSchema.tables().get(name);
+          boolean deletesRows = !retainedIds.contains(tableId);
+          boolean reassignsName =
+              current == null
+                  ? changedSchema.views().containsKey(name)
+                  : getTableOriginId(current.tableId()) != tableId;
+          if (deletesRows || reassignsName) {
+            Long replacementId = current == null ? null : getRowOriginId(current.tableId());
+            removals.add(new Removal(tableId, name, deletesRows, reassignsName, replacementId));
+          }
+        });
+    return removals;
+  }
+}
