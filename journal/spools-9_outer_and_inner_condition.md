@@ -7,7 +7,8 @@ Found by an independent tester (a model).
 
 **Cause.** Since the fix of connectors-2, `ErrorDeferral` saw only equalities and declined, although the outer condition widens the domain.
 
-**Fix.** It also defers the errors if a condition on the outer row reads a column that no key reads.
+**Fix.** It also defers the errors if a condition on the outer row reads a column that no key reads. Since [binder-4](binder-4_outer_condition_catches_errors.md),
+it does so only where that condition cannot filter the domain instead.
 
 **Test.** `DocumentedBoundsTest` and `unreached_errors.slt`.
 

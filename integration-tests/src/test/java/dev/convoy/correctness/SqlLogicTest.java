@@ -61,6 +61,7 @@ final class SqlLogicTest {
             "object_names",
             "repeated_subplans",
             "unreached_errors",
+            "protecting_conditions",
             "subquery_edge_cases")
         .flatMap(
             name ->

@@ -26,8 +26,10 @@ import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a range join aggregate an argument that can fail, such as {@code cost / weight}. The
@@ -47,10 +49,8 @@ final class ErrorDeferral {
 
   /** {@code apply} returns {@code aggregate}, which has no keys, for each outer row. */
   PlanNode deferErrors(Apply apply, Aggregate aggregate) {
-    if (!(moveConditionsToValues(aggregate.input()) instanceof Project project)
-        || !PlanProperties.canNodeFail(project)
-        || context.properties.isVolatile(project)
-        || !needsDeferral(project.input())) {
+    Project project = findDeferredValues(aggregate.input());
+    if (project == null) {
       return apply;
     }
     Set<Column> arguments = NodeExpressions.getReadColumns(aggregate);
@@ -98,6 +98,40 @@ final class ErrorDeferral {
                       new Case(List.of(raise, Predicates.createNull(result.type()), result)));
                 })
             .toList());
+  }
+
+  /**
+   * Returns the condition on the outer rows of {@code apply}, if it is the only reason to defer the
+   * errors of {@code aggregate}, and the domain without it has one binding for each key.
+   */
+  Optional<OuterConditions.Split> findSeparableCondition(Apply apply, Aggregate aggregate) {
+    Project values = findDeferredValues(aggregate.input());
+    if (values == null) {
+      return Optional.empty();
+    }
+    Set<Column> outerColumns = context.properties.getOutputColumns(apply.left());
+    return CorrelationLifter.liftCorrelation(values.input(), context)
+        .map(lifted -> classifyConjuncts(lifted).equalities())
+        .filter(
+            keys ->
+                !keys.isEmpty()
+                    && keys.stream()
+                        .allMatch(
+                            key ->
+                                key.right() instanceof Column column
+                                    && outerColumns.contains(column)))
+        .map(_ -> OuterConditions.splitCondition(aggregate.input(), outerColumns))
+        .filter(split -> findDeferredValues(split.rest()) == null);
+  }
+
+  /** Returns the failing arguments and conditions of {@code input}, if they need deferral. */
+  private @Nullable Project findDeferredValues(PlanNode input) {
+    return moveConditionsToValues(input) instanceof Project project
+            && PlanProperties.canNodeFail(project)
+            && !context.properties.isVolatile(project)
+            && needsDeferral(project.input())
+        ? project
+        : null;
   }
 
   /**

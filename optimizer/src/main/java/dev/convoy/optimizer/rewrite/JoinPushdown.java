@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -118,9 +119,18 @@ final class JoinPushdown {
       if (filtersLeft) {
         leftConjuncts.addAll(removeMovable(condition, this::belongsToLeft, !isDependent));
       }
+      List<Expression> protectedConjuncts = listProtectedConjuncts();
       // A conjunct that can fail stays above EXCEPT, which may remove the rows that it fails on.
       leftConjuncts.addAll(
-          removeMovable(above, this::belongsToLeft, isDependent || kind != JoinKind.ANTI));
+          removeMovable(
+              above,
+              conjunct -> belongsToLeft(conjunct) && !protectedConjuncts.contains(conjunct),
+              isDependent || kind != JoinKind.ANTI));
+      // A copy that cannot fail still reduces the left input, and protects its expressions.
+      for (Expression conjunct : protectedConjuncts) {
+        leftConjuncts.addAll(
+            context.simplifier.simplifyToConjuncts(Predicates.createTrueOrFailing(conjunct)));
+      }
       // A comparison with an uncorrelated value joins the condition, where it becomes a runtime
       // filter.
       boolean isCorrelatedValue =
@@ -169,6 +179,44 @@ final class JoinPushdown {
               kind, reducedLeft, right, Expressions.createConjunction(condition), mark, guard);
       return pushdown.createFilter(
           Plans.appendColumns(isDependent ? result : Plans.toJoin(result), constantMark), above);
+    }
+
+    /**
+     * Returns the conjuncts with a division or cast that follow a condition on an uncorrelated
+     * scalar subquery. PostgreSQL treats its value as a constant, so that condition protects them.
+     * Inside another subquery, they would become residuals of its correlation and compare all
+     * pairs.
+     */
+    private List<Expression> listProtectedConjuncts() {
+      PlanNode subquery = original.right();
+      if (!isDependent
+          || !movesFailingConjuncts
+          || scope.isSubquery()
+          || properties.isCorrelated(subquery)
+          || !(kind == JoinKind.SINGLE
+              || ((kind == JoinKind.INNER || kind == JoinKind.LEFT)
+                  && properties.isUnique(subquery, Set.of())))) {
+        return List.of();
+      }
+      boolean hasCondition = original.kind() == JoinKind.INNER;
+      return above.stream()
+          .dropWhile(conjunct -> !hasCondition && belongsToLeft(conjunct))
+          .filter(
+              conjunct ->
+                  !ExpressionFailures.canOnlyOverflow(conjunct)
+                      && !Expressions.isVolatile(conjunct)
+                      && readsOneLeftRelation(conjunct))
+          .toList();
+    }
+
+    /** A conjunct on several relations may be the key of their join, which it has to reach. */
+    private boolean readsOneLeftRelation(Expression conjunct) {
+      return Plans.containsMatch(
+          original.left(),
+          node ->
+              context.isComputable(conjunct, node)
+                  && !Plans.containsMatch(
+                      node, part -> part instanceof Join || part instanceof Apply));
     }
 
     /** A filter of INTERSECT precedes the select lists of both operands. */

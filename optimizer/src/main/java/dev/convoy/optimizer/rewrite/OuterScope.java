@@ -18,8 +18,9 @@ import java.util.Map;
 import java.util.Set;
 
 /** What is known about the columns of enclosing queries: equal expressions, and ranges. */
-record OuterScope(Map<Column, Expression> replacements, Map<Column, ValueRange> ranges) {
-  static final OuterScope EMPTY = new OuterScope(Map.of(), Map.of());
+record OuterScope(
+    Map<Column, Expression> replacements, Map<Column, ValueRange> ranges, boolean isSubquery) {
+  static final OuterScope EMPTY = new OuterScope(Map.of(), Map.of(), false);
 
   /**
    * Returns the scope of a subquery whose outer rows come from {@code left}. A constant column is
@@ -48,7 +49,7 @@ record OuterScope(Map<Column, Expression> replacements, Map<Column, ValueRange> 
     // An earlier replacement may name a column that this level has just replaced.
     newReplacements.replaceAll(
         (_, expression) -> Expressions.substitute(expression, Map.copyOf(newReplacements)));
-    return new OuterScope(newReplacements, newRanges);
+    return new OuterScope(newReplacements, newRanges, true);
   }
 
   Expression substitute(Expression expression, RewriteContext context) {

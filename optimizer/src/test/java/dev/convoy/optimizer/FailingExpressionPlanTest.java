@@ -1,0 +1,58 @@
+package dev.convoy.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FailingExpressionPlanTest {
+  private final TestPlanner planner = TestPlanner.createForCluster();
+
+  /** binder-4. */
+  @ParameterizedTest
+  @CsvSource({
+    "max(p.status::date), true",
+    "avg(p.cost / p.carrier_id), p.carrier_id * 2 > 9",
+    "count(*), p.status::integer > 9"
+  })
+  void filtersDomainByOuterConditionWithoutCatchingErrors(String aggregate, String condition) {
+    List<PlanNode> nodes =
+        TestPlanner.listNodes(
+            planner.planQuery(
+                """
+                SELECT (SELECT %s FROM shipments p WHERE p.lane_id = s.lane_id AND %s AND s.customer_id > 20)
+                FROM shipments s"""
+                    .formatted(aggregate, condition)));
+    assertThat(nodes)
+        .flatExtracting(NodeExpressions::getExpressions)
+        .noneMatch(
+            value ->
+                Expressions.containsMatch(
+                    value,
+                    part -> part instanceof Call call && call.function().name().equals("try")));
+    assertThat(nodes)
+        .filteredOn(Aggregate.class::isInstance)
+        .flatMap(node -> ((Aggregate) node).keys())
+        .isNotEmpty()
+        .noneMatch(key -> key.name().equals("customer_id"));
+  }
+
+  @Test
+  void hashesFailingKeyBesideConditionOnScalarSubquery() {
+    OptimizedPlan plan =
+        planner.planQuery(
+            """
+            SELECT count(*) FROM shipments s, shipments p
+            WHERE s.cost > (SELECT min(cost) FROM shipments) AND s.status::integer = p.lane_id""");
+    assertThat(TestPlanner.listNodes(plan))
+        .anyMatch(node -> node instanceof HashJoin join && !join.keys().isEmpty());
+  }
+}
