@@ -190,7 +190,7 @@ final class ReplicaAgreementTest {
     BatchBuilder builder = new BatchBuilder(table.getColumnTypes());
     rows.forEach(builder::appendValues);
     LongVector rowIds = new LongVector(SqlType.BIGINT);
-    byte[] payload = PayloadEncoder.encodeRows(table, builder.toBatch(), nextRowId, rowIds);
+    byte[] payload = PayloadEncoder.encodeRows(table, builder.toBatch(), nextRowId, rowIds, false);
     nextRowId += rows.size();
     if (isReinserted && payload.length > 0) {
       PayloadEncoder.markReinserted(payload);

@@ -131,7 +131,7 @@ final class TableWriter {
 
   /** Queues everything that is buffered. */
   void sendBuffers() {
-    buffers.values().forEach(Buffer::send);
+    buffers.values().forEach(buffer -> buffer.send(false));
   }
 
   /** Returns a future that is done once the listener has all rows that were queued so far. */
@@ -204,7 +204,7 @@ final class TableWriter {
     synchronized void addRows(
         Batch batch, int[] indexes, int offset, int count, boolean areKeysNew) {
       if (rows.getRowCount() + count > PayloadEncoder.MAX_ROW_COUNT) {
-        send();
+        send(true);
       }
       hasNewKeys |= areKeysNew;
 
@@ -241,23 +241,24 @@ final class TableWriter {
           || Math.max(byteCount, rows.getUnpackedBytes()) + droppedRowBytes * rows.getRowCount()
               >= MAX_BUFFER_BYTES
           || countRowIds() >= MAX_DELETED_ROW_COUNT) {
-        send();
+        send(true);
       }
     }
 
-    private byte[] encodeRows(Batch batch) {
+    private byte[] encodeRows(Batch batch, boolean isFull) {
       if (table.isIndexStorage()) {
-        return PayloadEncoder.encodeIndexRows(table, batch);
+        return PayloadEncoder.encodeIndexRows(table, batch, isFull);
       }
       LongVector rowIds = new LongVector(SqlType.BIGINT);
       byte[] payload =
-          PayloadEncoder.encodeRows(table, batch, gateway.allocateIds(batch.getRowCount()), rowIds);
+          PayloadEncoder.encodeRows(
+              table, batch, gateway.allocateIds(batch.getRowCount()), rowIds, isFull);
       rowListener.accept(batch.appendColumns(new Batch(batch.getRowCount(), rowIds)), shardId);
       return payload;
     }
 
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
-    synchronized void send() {
+    synchronized void send(boolean isFull) {
       if (rows.getRowCount() == 0 && countRowIds() == 0) {
         return;
       }
@@ -278,7 +279,9 @@ final class TableWriter {
           () -> {
             participants.checkFailure();
             byte[] payload =
-                sentRows.getRowCount() == 0 ? new byte[0] : encodeRows(sentRows.unpackRows());
+                sentRows.getRowCount() == 0
+                    ? new byte[0]
+                    : encodeRows(sentRows.unpackRows(), isFull);
             if (isReinserted) {
               PayloadEncoder.markReinserted(payload);
             }

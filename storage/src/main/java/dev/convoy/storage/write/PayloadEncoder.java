@@ -34,6 +34,8 @@ public final class PayloadEncoder {
   private static final byte REINSERTED = 4;
   private static final int MIN_SEGMENT_ROW_COUNT = 512;
   private static final int MIN_SEGMENT_BYTES = 1 << 18;
+  // Replicas hold row lists in the heap until the commit, which would limit the size of a load.
+  private static final int MIN_BULK_SEGMENT_BYTES = 1 << 15;
 
   private static final long MAX_ID_RANGE_LENGTH = 1 << 26;
   private static final int MAX_ID_RANGE_COUNT = 32;
@@ -46,20 +48,20 @@ public final class PayloadEncoder {
    * primary key.
    */
   public static byte[] encodeRows(TableDescriptor table, Batch rows, long firstRowId) {
-    return encodeRows(table, rows, firstRowId, new LongVector(SqlType.BIGINT));
+    return encodeRows(table, rows, firstRowId, new LongVector(SqlType.BIGINT), false);
   }
 
   /**
    * As {@link #encodeRows(TableDescriptor, Batch, long)}, and writes each row's id to {@code
-   * rowIds}.
+   * rowIds}. {@code isBulk} means that {@code rows} filled a buffer, so that more may follow.
    */
   public static byte[] encodeRows(
-      TableDescriptor table, Batch rows, long firstRowId, LongVector rowIds) {
+      TableDescriptor table, Batch rows, long firstRowId, LongVector rowIds, boolean isBulk) {
     int rowCount = rows.getRowCount();
     checkDistinctKeys(table, rows);
     TableDescriptor storedTable = StoredColumns.describe(table);
     Batch storedRows = StoredColumns.insertDroppedColumns(table, rows);
-    RowLayout layout = chooseLayout(storedTable, storedRows);
+    RowLayout layout = chooseLayout(storedTable, storedRows, isBulk);
     rowIds.reset(rowCount);
     // Ids follow the stored order, so they take no space.
     for (int position = 0; position < rowCount; position++) {
@@ -70,8 +72,8 @@ public final class PayloadEncoder {
   }
 
   /** Encodes the rows of an index, whose last column holds their ids. */
-  public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows) {
-    return writePayload(rows, chooseLayout(storage, rows));
+  public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows, boolean isBulk) {
+    return writePayload(rows, chooseLayout(storage, rows, isBulk));
   }
 
   /** Returns the non-empty {@code payload} of {@code storedTable} as a segment. */
@@ -88,9 +90,11 @@ public final class PayloadEncoder {
   }
 
   /** Returns null for rows that are too few for a segment. */
-  private static @Nullable RowLayout chooseLayout(TableDescriptor table, Batch rows) {
+  private static @Nullable RowLayout chooseLayout(
+      TableDescriptor table, Batch rows, boolean isBulk) {
     return rows.getRowCount() >= MIN_SEGMENT_ROW_COUNT
-            || SegmentWriter.estimateDecodedBytes(rows) >= MIN_SEGMENT_BYTES
+            || SegmentWriter.estimateDecodedBytes(rows)
+                >= (isBulk ? MIN_BULK_SEGMENT_BYTES : MIN_SEGMENT_BYTES)
         ? RowLayout.compute(table, rows, RowLayout.NONE)
         : null;
   }
