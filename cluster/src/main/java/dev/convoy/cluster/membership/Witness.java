@@ -1,6 +1,7 @@
 package dev.convoy.cluster.membership;
 
 import com.google.common.collect.Sets;
+import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
@@ -44,6 +45,10 @@ public final class Witness {
   /** The nodes whose data directory was logged as that of another cluster. */
   private final Set<Integer> foreignNodeIds = new HashSet<>();
 
+  /** The cluster id in each peer's last greeting, while this node cannot verify it, by node id. */
+  private final Map<Integer, Long> reportedClusterIds = new HashMap<>();
+
+  private final boolean hasSavedTopology;
   private Set<Long> registrationNonces;
   private volatile boolean isMetadataMember;
   private volatile ClusterKnowledge knowledge;
@@ -77,6 +82,7 @@ public final class Witness {
   public Witness(long incarnation, Evidence saved, TopologyHolder topology) {
     this.incarnation = incarnation;
     this.topology = topology;
+    hasSavedTopology = topology.getTopology().version() > 0;
     knowledge = saved.knowledge();
     mark = saved.mark();
     registrationNonces = Objects.requireNonNullElse(saved.registrationNonces(), Set.of());
@@ -206,20 +212,24 @@ public final class Witness {
   public synchronized void acceptGreeting(int senderId, Greeting greeting) {
     requireRelatedDirectory(senderId, greeting);
     // A node that cannot check the sender's nonces would pass foreign facts on as its own.
+    boolean hasClusterId = greeting.knowledge().clusterId() != 0;
     boolean isUnverified =
         isUnidentified()
             && !isMetadataMember
             && registrationNonces.isEmpty()
-            && greeting.knowledge().clusterId() == 0
-            && !greeting.registrationNonces().isEmpty();
+            && (hasClusterId
+                ? hasSavedTopology && !recordReportedClusterId(senderId, greeting)
+                : !greeting.registrationNonces().isEmpty());
     if (!isUnverified && !registrationNonces.containsAll(greeting.registrationNonces())) {
       registrationNonces =
           Set.copyOf(Sets.union(registrationNonces, greeting.registrationNonces()));
     }
-    if (!isUnverified || getTopology().equals(greeting.topology())) {
+    if (!isUnverified || (!hasClusterId && getTopology().equals(greeting.topology()))) {
       learn(greeting.knowledge());
       greeting.storedPositions().forEach(this::recordStoredPosition);
-      topology.offer(greeting.topology());
+      if (!hasUnverifiedNodes(greeting)) {
+        topology.offer(greeting.topology());
+      }
     }
     // A node without a cluster id needs the topology in every greeting.
     peerVersions.put(
@@ -276,9 +286,51 @@ public final class Witness {
     learn(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, era)));
   }
 
+  /**
+   * Returns whether at least half of the metadata members in this node's topology, without the
+   * retired ones, have reported the cluster id of {@code greeting}. A single member may be running
+   * on another cluster's directory.
+   */
+  private boolean recordReportedClusterId(int senderId, Greeting greeting) {
+    if (greeting.topology() == null) {
+      return false;
+    }
+    ClusterKnowledge reported = greeting.knowledge();
+    reportedClusterIds.put(senderId, reported.clusterId());
+    List<Long> clusterIds =
+        getTopology().metadataGroup().nodeIds().stream()
+            .filter(nodeId -> !reported.retiredIds().contains(nodeId))
+            .map(nodeId -> reportedClusterIds.getOrDefault(nodeId, 0L))
+            .toList();
+    return 2 * Collections.frequency(clusterIds, reported.clusterId()) >= clusterIds.size();
+  }
+
+  /**
+   * Returns whether a sender without a cluster id or nonces names nodes that this node's cluster
+   * does not know. This node would otherwise confirm to them that they belong to its cluster.
+   */
+  private boolean hasUnverifiedNodes(Greeting greeting) {
+    Topology other = greeting.topology();
+    return other != null
+        && greeting.knowledge().clusterId() == 0
+        && greeting.registrationNonces().isEmpty()
+        && hasSavedTopology
+        && (knowledge.clusterId() != 0 || !registrationNonces.isEmpty())
+        && !listUnknownNodeIds(getTopology(), other).isEmpty();
+  }
+
+  /** Returns the nodes of {@code other} that {@code known} neither lists nor has retired. */
+  private static List<Integer> listUnknownNodeIds(Topology known, Topology other) {
+    return other.nodes().stream()
+        .map(NodeDescriptor::nodeId)
+        .filter(id -> known.findNode(id).isEmpty() && !known.retiredNodeIds().contains(id))
+        .toList();
+  }
+
   /** A directory of release 0.1.0 has no cluster id, so its content must identify it. */
   private void requireRelatedDirectory(int senderId, Greeting greeting) {
     if (knowledge.clusterId() != 0 && greeting.knowledge().clusterId() != 0) {
+      ClusterKnowledge.requireSameCluster(knowledge.clusterId(), greeting.knowledge().clusterId());
       return;
     }
     if (isUnidentified() && greeting.topology() == null && greeting.topologyVersion() > 0) {
@@ -319,6 +371,11 @@ public final class Witness {
     if (local.getShardCount() != other.getShardCount()) {
       return Optional.of(
           "they have %d and %d shards".formatted(local.getShardCount(), other.getShardCount()));
+    }
+    List<Integer> unknownIds = listUnknownNodeIds(other, local);
+    if (greeting.knowledge().clusterId() != 0 && hasSavedTopology && !unknownIds.isEmpty()) {
+      // This node would join as a new one, and delete its replicas as if they had moved.
+      return Optional.of("the other cluster has never had the nodes " + unknownIds);
     }
     return Collections.disjoint(local.nodes(), other.nodes())
         ? Optional.of("their topologies have no node and address in common")

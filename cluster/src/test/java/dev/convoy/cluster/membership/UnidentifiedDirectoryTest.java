@@ -38,6 +38,7 @@ final class UnidentifiedDirectoryTest {
     Witness previous = createWitness("a", "b", "c");
     previous.acceptGreeting(1, member.createGreeting(3));
     previous.observeMark(3, 3, MARK);
+    member.observeMark(1, 1, MARK);
     member.acceptGreeting(3, previous.createGreeting(1));
 
     Witness foreign = createWitness("x", "y", "z");
@@ -47,6 +48,7 @@ final class UnidentifiedDirectoryTest {
     Witness restored = createWitness("a", "b", "c");
     member.acceptGreeting(3, restored.createGreeting(1));
     restored.acceptGreeting(1, member.createGreeting(3));
+    restored.acceptGreeting(2, member.createGreeting(3));
     assertThat(restored.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
   }
 
@@ -56,6 +58,7 @@ final class UnidentifiedDirectoryTest {
     Witness leader = createWitness("x", "y", "c");
     leader.observeMark(1, 1, MARK);
     late.acceptGreeting(1, leader.createGreeting(3));
+    late.acceptGreeting(2, leader.createGreeting(3));
     late.observeMark(3, 1, MARK);
     assertThat(late.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
   }
