@@ -7,7 +7,7 @@ Found by an independent tester (a model). An accepted loss of metadata discarded
 ledger-5 is the reverse: a survivor of a shard had missed a drop that the commit log had forgotten, and stored the table for good.
 
 **Fix.** The entry that accepts a loss lists the ids of the catalog (`ReconcileTables`). Before it resolves anything, the shard cancels their pending drops, and drops its other tables.
-It spares a table with pending rows, and all tables once it has resolved a version after the loss, because an open transaction may be creating them. Such a table can still stay on disk.
+It spares those that an open transaction may be creating ([survivors-4](survivors-4_dropped_table_with_pending_rows.md)).
 Cancelling by version alone was rejected: after a forced `confirm-disks`, the lost versions are not one range.
 
 A shard that carried out the drop before the loss no longer has the rows. They are part of the accepted loss, also where the lost statement was an `ALTER TABLE` that rewrote the table.

@@ -11,4 +11,4 @@ Filtering the commit log alone was rejected, because gateways keep outcomes in t
 
 **Tests.** `AcceptedShardLossTest.discardsAnUnresolvedCommitOfWhichAPrefixSurvives` and `discardsThatCommitIfAGatewaySendsItBeforeTheLossEntry`.
 
-**Cost.** After a fence, each leader of the shard makes one metadata read before its first write. After an accepted loss, writes wait for one or two ticks of the metadata leader.
+**Cost.** After an accepted loss, writes wait for one or two ticks of the metadata leader. At first the check also ran after every fence ([survivors-1](survivors-1_loss_check_after_fence.md)).

@@ -106,7 +106,8 @@ public sealed interface ShardCommand {
 
   /**
    * Adapts the drops to the catalog after a loss that was accepted at {@code lossVersion}: cancels
-   * the earlier drops of {@code tableIds}, and drops the other tables.
+   * the earlier drops of {@code tableIds}, and drops the other tables that have commits before the
+   * loss. A shard applies it before and after the outcomes of the loss.
    */
   record ReconcileTables(Set<Long> tableIds, long lossVersion) implements ShardCommand {}
 

@@ -9,6 +9,7 @@ import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.shard.AcceptedLosses;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -52,10 +53,12 @@ final class Committer {
    */
   long commit(CommitRequest request) {
     TransactionId transaction = request.transaction();
+    long metadataLossEra = metadata.getAcceptedLosses().getMetadataEra();
     CompletableFuture<MetadataReply> reply = batcher.submit(weighRequest(request));
     return switch (awaitReply(reply, transaction)) {
       case MetadataReply.Committed(long version) -> {
         lease.finishTransaction(transaction);
+        requireNoLaterLoss(request, metadataLossEra);
         yield version;
       }
       case MetadataReply.Rejected rejected -> throw rejected.toException();
@@ -66,6 +69,18 @@ final class Committer {
             "the transaction was aborted, because its node was out of contact with the cluster");
       }
     };
+  }
+
+  /** Throws 08007 if a loss that may include the commit was accepted before its reply arrived. */
+  private void requireNoLaterLoss(CommitRequest request, long metadataLossEra) {
+    AcceptedLosses losses = metadata.getAcceptedLosses();
+    if (losses.getMetadataEra() != metadataLossEra
+        || request.participants().stream()
+            .anyMatch(shard -> shard.position().getEra() < losses.getShardEra(shard.shardId()))) {
+      throw new SqlException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the transaction may be part of a loss of data that an operator accepted during its commit");
+    }
   }
 
   /** Throws 54000 for a request whose log entry would be too large for the members to exchange. */

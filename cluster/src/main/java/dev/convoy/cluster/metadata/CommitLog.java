@@ -107,6 +107,10 @@ final class CommitLog {
     return shards.get(shardId).position;
   }
 
+  List<Outcome> listUnresolvedOutcomes(int shardId) {
+    return List.copyOf(shards.get(shardId).outcomes);
+  }
+
   /** Returns whether the shard has yet to log an accepted loss. */
   boolean isLossPending(int shardId) {
     return shards.get(shardId).lossVersion > shards.get(shardId).pushedVersion;

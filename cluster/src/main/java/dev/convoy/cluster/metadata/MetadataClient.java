@@ -8,10 +8,12 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.shard.AcceptedLosses;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,7 @@ public final class MetadataClient {
   private final LeaderClient leaders;
   private final int localNodeId;
   private final Witness witness;
+  private final AcceptedLosses acceptedLosses;
   private final Runnable evidenceSaver;
   private volatile boolean mustSaveClusterId;
 
@@ -38,6 +41,7 @@ public final class MetadataClient {
     this.leaders = leaders;
     this.localNodeId = localNodeId;
     this.witness = witness;
+    acceptedLosses = new AcceptedLosses(() -> witness.getKnowledge().metadataFloor().acceptedEra());
     leaders.relayEndpoints(
         MetadataProtocol.EXECUTE.endpoint(),
         MetadataProtocol.READ.endpoint(),
@@ -45,6 +49,10 @@ public final class MetadataClient {
         MetadataProtocol.HEARTBEAT.endpoint(),
         MetadataProtocol.FIND_FINISHED.endpoint(),
         MetadataProtocol.STATUS.endpoint());
+  }
+
+  public AcceptedLosses getAcceptedLosses() {
+    return acceptedLosses;
   }
 
   /** Returns the latest era of the metadata group from which this node has had a reply. */
@@ -102,14 +110,24 @@ public final class MetadataClient {
         .thenApply(MetadataProtocol.ClaimedUpdate::update);
   }
 
-  /** Makes a linearizable read of what the commit log knows about a shard. */
+  /**
+   * Makes a linearizable read of what the commit log knows about a shard, and records a pending
+   * loss.
+   */
   public CompletableFuture<CommitFloor> readFloor(int shardId, Duration timeout) {
     return readConfirmed(
             MetadataProtocol.READ_FLOOR,
             new MetadataProtocol.FloorRequest(shardId),
             timeout,
             MetadataProtocol.ClaimedFloor::claim)
-        .thenApply(MetadataProtocol.ClaimedFloor::floor);
+        .thenApply(
+            reply -> {
+              CommitFloor floor = reply.floor();
+              if (floor.acceptedEra() > 0) {
+                acceptedLosses.addShardEras(Map.of(shardId, floor.era()));
+              }
+              return floor;
+            });
   }
 
   public CompletableFuture<Heartbeat.Reply> sendHeartbeat(Heartbeat heartbeat) {

@@ -28,7 +28,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -473,7 +472,7 @@ public final class MetadataState implements ReplicatedState {
     epochs.restore(image.epochs());
     commitLog.restore(image.commitLog());
     catalog.restore(image.catalog());
-    archive.restore(Objects.requireNonNullElse(image.archive(), OutcomeArchive.Image.EMPTY));
+    archive.restore(image.archive());
   }
 
   private static byte[] readIntactFile(Path file) throws IOException {

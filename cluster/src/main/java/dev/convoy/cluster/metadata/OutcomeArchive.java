@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commits that some replica of a shard may not have resolved. The {@link CommitLog} forgets one
@@ -32,9 +34,7 @@ final class OutcomeArchive {
   /** The shard's log has all prepares of the transaction at {@code position}. */
   record ArchivedOutcome(Outcome outcome, LogPosition position) {}
 
-  record Image(Map<Integer, List<ArchivedOutcome>> entries, Set<Integer> checkedShardIds) {
-    static final Image EMPTY = new Image(Map.of(), Set.of());
-  }
+  record Image(Map<Integer, List<ArchivedOutcome>> entries, Set<Integer> checkedShardIds) {}
 
   OutcomeArchive(CommitLog commitLog) {
     this.commitLog = commitLog;
@@ -110,11 +110,25 @@ final class OutcomeArchive {
     return new Image(copies, Set.copyOf(checkedShardIds));
   }
 
-  void restore(Image image) {
+  /**
+   * Call after the commit log is restored. A snapshot of an earlier release has no {@code image}.
+   */
+  void restore(@Nullable Image image) {
     entries.clear();
-    image.entries().forEach((shardId, saved) -> getEntries(shardId).addAll(saved));
     checkedShardIds.clear();
+    if (image == null) {
+      IntStream.range(0, commitLog.getShardCount()).forEach(this::addUnresolvedCommits);
+      return;
+    }
+    image.entries().forEach((shardId, saved) -> getEntries(shardId).addAll(saved));
     checkedShardIds.addAll(image.checkedShardIds());
+  }
+
+  /** The shard's position is the only known bound of their prepares. */
+  private void addUnresolvedCommits(int shardId) {
+    for (Outcome outcome : commitLog.listUnresolvedOutcomes(shardId)) {
+      getEntries(shardId).add(new ArchivedOutcome(outcome, commitLog.getPosition(shardId)));
+    }
   }
 
   private Deque<ArchivedOutcome> getEntries(int shardId) {

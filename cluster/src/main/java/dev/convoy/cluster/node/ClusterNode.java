@@ -131,7 +131,8 @@ public final class ClusterNode implements Cluster {
             config.dataDirectory(),
             encodingExecutor,
             resources.getMemoryPool(),
-            shardId -> metadata.readFloor(shardId, MetadataClient.TIMEOUT));
+            shardId -> metadata.readFloor(shardId, MetadataClient.TIMEOUT),
+            metadata.getAcceptedLosses());
     replicas = new LocalReplicas(nodeId, host, metadataService, shardService, compactionExecutor);
     scans = new RemoteScanService(transport, leaders, shardService, resources);
     gateway =
@@ -231,6 +232,7 @@ public final class ClusterNode implements Cluster {
         OrphanSweeper.INTERVAL,
         new OrphanSweeper(shardService, metadata, shards, gateway)::sweep);
     threads.repeat("compaction-planning", COMPACTION_INTERVAL, shardService::proposeCompactions);
+    threads.repeat("losses", COMPACTION_INTERVAL, shardService::verifyLosses);
     threads.repeat(
         "index",
         COMPACTION_INTERVAL,

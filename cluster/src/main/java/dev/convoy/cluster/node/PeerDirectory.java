@@ -49,9 +49,10 @@ final class PeerDirectory extends WitnessedMembership {
   /** Two nodes that have both moved can find each other only through a third. */
   private record GreetReply(Greeting greeting, List<NodeDescriptor> movedNodes) {}
 
-  private record PollRequest(NodeDescriptor sender, Greeting greeting, Poll poll) {}
+  private record PollRequest(
+      NodeDescriptor sender, Greeting greeting, Poll poll, Map<Integer, Long> lossEras) {}
 
-  private record PollReply(Greeting greeting, ReplicaStatus status) {}
+  private record PollReply(Greeting greeting, ReplicaStatus status, Map<Integer, Long> lossEras) {}
 
   PeerDirectory(
       NodeDescriptor localNode,
@@ -88,12 +89,15 @@ final class PeerDirectory extends WitnessedMembership {
 
   private PollReply answerPoll(RaftHost host, int senderId, PollRequest request) {
     acceptPollGreeting(senderId, request.greeting());
+    metadata.getAcceptedLosses().addShardEras(request.lossEras());
     topology.observeAddress(request.sender());
     if (!directory.hasSavedIncarnation(senderId, request.greeting().incarnation())) {
       directory.saveEvidence(witness);
     }
     return new PollReply(
-        witness.createGreeting(senderId), host.answerPoll(senderId, request.poll()));
+        witness.createGreeting(senderId),
+        host.answerPoll(senderId, request.poll()),
+        metadata.getAcceptedLosses().getShardEras());
   }
 
   private void acceptPollGreeting(int peerId, Greeting greeting) {
@@ -134,11 +138,16 @@ final class PeerDirectory extends WitnessedMembership {
                     .call(
                         nodeId,
                         POLL,
-                        new PollRequest(localNode, witness.createGreeting(nodeId), poll),
+                        new PollRequest(
+                            localNode,
+                            witness.createGreeting(nodeId),
+                            poll,
+                            metadata.getAcceptedLosses().getShardEras()),
                         POLL_TIMEOUT)
                     .thenApply(
                         reply -> {
                           acceptPollGreeting(nodeId, reply.greeting());
+                          metadata.getAcceptedLosses().addShardEras(reply.lossEras());
                           return reply.status();
                         })));
   }

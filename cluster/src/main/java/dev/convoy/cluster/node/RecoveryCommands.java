@@ -58,8 +58,12 @@ final class RecoveryCommands {
     }
   }
 
-  /** The greeting carries the decision, unless it is a confirmation of the disks. */
-  private record Announcement(String decision, Greeting greeting, Confirmation confirmation) {}
+  /**
+   * The greeting carries the decision, unless it is a confirmation of the disks or a loss of
+   * shards.
+   */
+  private record Announcement(
+      String decision, Greeting greeting, Confirmation confirmation, Map<Integer, Long> lossEras) {}
 
   private enum Confirmation {
     NONE,
@@ -92,6 +96,7 @@ final class RecoveryCommands {
             CompletableFuture.supplyAsync(
                 () -> {
                   witness.acceptGreeting(senderId, announcement.greeting());
+                  metadata.getAcceptedLosses().addShardEras(announcement.lossEras());
                   LOG.warn("An operator on node {} has {}", senderId, announcement.decision());
                   directory.saveEvidence(witness);
                   if (announcement.confirmation() != Confirmation.NONE) {
@@ -219,7 +224,12 @@ final class RecoveryCommands {
     if (groupIds.contains(Topology.METADATA_GROUP_ID)) {
       witness.acceptMetadataLoss();
     } else {
+      // A gate fences its shard before it reports a loss, so these eras follow the lost entries.
+      Map<Integer, Long> lossEras =
+          Maps.toMap(
+              groupIds, shardId -> Futures.await(metadata.readFloor(shardId, TIMEOUT)).era());
       Futures.await(metadata.execute(new MetadataCommand.AcceptShardLoss(List.copyOf(groupIds))));
+      metadata.getAcceptedLosses().addShardEras(lossEras);
     }
     List<String> groupNames = groupIds.stream().map(RaftHost::getGroupName).toList();
     announce("accepted the loss of data in " + groupNames, Confirmation.NONE);
@@ -249,7 +259,11 @@ final class RecoveryCommands {
                 transport.call(
                     nodeId,
                     ANNOUNCE,
-                    new Announcement(decision, witness.createGreeting(nodeId), confirmation),
+                    new Announcement(
+                        decision,
+                        witness.createGreeting(nodeId),
+                        confirmation,
+                        metadata.getAcceptedLosses().getShardEras()),
                     TIMEOUT)));
   }
 }

@@ -13,26 +13,29 @@ import java.util.function.Supplier;
 /**
  * Keeps outcomes and prepares out of a shard's log between a loss and the entry that accepts it.
  * Only that entry omits the commits of which some prepares are lost; any other would commit the
- * remaining ones. A loss starts a new era, so a leader asks the commit log once in each.
+ * remaining ones. It asks the commit log only about the {@link AcceptedLosses} that may be pending.
  */
 final class PendingLossCheck {
+  private final AcceptedLosses losses;
   private final IntFunction<CompletableFuture<CommitFloor>> floorReader;
 
-  /** The last era in which no loss was pending, by shard id. */
+  /** The era of the last loss that is no longer pending, by shard id. */
   private final Map<Integer, Long> verifiedEras = new ConcurrentHashMap<>();
 
-  PendingLossCheck(IntFunction<CompletableFuture<CommitFloor>> floorReader) {
+  PendingLossCheck(IntFunction<CompletableFuture<CommitFloor>> floorReader, AcceptedLosses losses) {
+    this.losses = losses;
     this.floorReader = floorReader;
   }
 
   /** Runs {@code proposal}, or fails with 57P03 if {@code request} must wait for the loss entry. */
   CompletableFuture<ShardReply> proposeEntry(
-      ShardProtocol.Append request, long era, Supplier<CompletableFuture<ShardReply>> proposal) {
+      ShardProtocol.Append request, Supplier<CompletableFuture<ShardReply>> proposal) {
     int shardId = request.shardId();
-    if (era > verifiedEras.getOrDefault(shardId, 0L) && !isExempt(request)) {
-      return requireNoPendingLoss(shardId, era)
-          .thenRun(() -> verifiedEras.merge(shardId, era, Math::max))
-          .thenCompose(_ -> proposal.get());
+    if (!losses.affectsShard(shardId)) {
+      return proposal.get();
+    }
+    if (hasUnverifiedLoss(shardId) && !isExempt(request)) {
+      return requireNoPendingLoss(shardId).thenCompose(_ -> proposal.get());
     }
     // After a loss of metadata, the shard keeps its era, and refuses the entries of later views.
     return proposal
@@ -40,8 +43,19 @@ final class PendingLossCheck {
         .thenCompose(
             reply ->
                 reply instanceof ShardReply.Incomplete
-                    ? requireNoPendingLoss(shardId, era).thenApply(_ -> reply)
+                    ? requireNoPendingLoss(shardId).thenApply(_ -> reply)
                     : CompletableFuture.completedFuture(reply));
+  }
+
+  /** Learns that a loss has ended, so that no later write has to ask the metadata group. */
+  void verifyInBackground(int shardId) {
+    if (hasUnverifiedLoss(shardId)) {
+      var _ = requireNoPendingLoss(shardId);
+    }
+  }
+
+  private boolean hasUnverifiedLoss(int shardId) {
+    return losses.getShardEra(shardId) > verifiedEras.getOrDefault(shardId, 0L);
   }
 
   private static boolean isExempt(ShardProtocol.Append request) {
@@ -50,7 +64,8 @@ final class PendingLossCheck {
         || (entry.resolution().equals(Resolution.NONE) && entry.commands().isEmpty());
   }
 
-  private CompletableFuture<Void> requireNoPendingLoss(int shardId, long era) {
+  private CompletableFuture<Void> requireNoPendingLoss(int shardId) {
+    long era = losses.getShardEra(shardId);
     return floorReader
         .apply(shardId)
         .thenAccept(
@@ -58,6 +73,7 @@ final class PendingLossCheck {
               if (floor.acceptedEra() > era) {
                 throw createPendingFailure(shardId);
               }
+              verifiedEras.merge(shardId, era, Math::max);
             });
   }
 

@@ -3,7 +3,6 @@ package dev.convoy.cluster.shard;
 import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.CommitFloor;
-import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
@@ -60,8 +59,9 @@ public final class ShardService {
       Path directory,
       Executor summaryExecutor,
       MemoryPool memoryPool,
-      IntFunction<CompletableFuture<CommitFloor>> floorReader) {
-    pendingLossCheck = new PendingLossCheck(floorReader);
+      IntFunction<CompletableFuture<CommitFloor>> floorReader,
+      AcceptedLosses losses) {
+    pendingLossCheck = new PendingLossCheck(floorReader, losses);
     writeMemory = new WriteMemory(memoryPool);
     this.localNodeId = transport.getLocalNodeId();
     this.transport = transport;
@@ -158,6 +158,11 @@ public final class ShardService {
                 ShardReply.class);
       }
     }
+  }
+
+  /** Asks whether the accepted losses of the local shards have ended. Call about once a second. */
+  public void verifyLosses() {
+    getRunningReplicas().keySet().forEach(pendingLossCheck::verifyInBackground);
   }
 
   /** Returns the free disk space beyond the reserve. Inserts are refused while it is negative. */
@@ -269,9 +274,7 @@ public final class ShardService {
     }
     writeMemory.checkEntry(leader.getState().getStore(), request.entry());
     return pendingLossCheck.proposeEntry(
-        request,
-        Eras.getEra(leader.getLeaderTerm()),
-        () -> leader.propose(request.entry(), ShardReply.class));
+        request, () -> leader.propose(request.entry(), ShardReply.class));
   }
 
   /** A full minority of followers may fall behind; a full majority would stop the shard. */

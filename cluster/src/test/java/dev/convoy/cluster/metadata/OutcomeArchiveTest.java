@@ -57,6 +57,29 @@ final class OutcomeArchiveTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  void keepsTheUnresolvedCommitsOfASnapshotWithoutAnArchive() {
+    commitPrepare(1);
+    archive.restore(null);
+    commitPrepare(2);
+
+    assertThat(listSurvivingVersions(1)).containsExactly(1L);
+  }
+
+  /** The known issue survivors-2 of the README. The last assertion is expected to fail. */
+  @Test
+  void forgetsASurvivingCommitIfThatSnapshotAlsoHasALostOne() {
+    commitPrepare(1);
+    commitPrepare(3);
+    archive.restore(null);
+    List<Long> versions = listSurvivingVersions(1);
+
+    assertThatThrownBy(
+            () -> assertThat(versions).contains(1L),
+            "it passes: remove its known issue from README.md")
+        .isInstanceOf(AssertionError.class);
+  }
+
   private void commitPrepare(long prepareIndex) {
     CommitRequest request =
         new CommitRequest(

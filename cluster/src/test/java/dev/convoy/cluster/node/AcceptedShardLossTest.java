@@ -5,12 +5,19 @@ import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +98,111 @@ final class AcceptedShardLossTest {
       assertKeysBelow(accounts, 0);
       waitUntil("the table is deleted", () -> cluster.sumMetric("convoy_stored_bytes") == 0);
     }
+  }
+
+  @Test
+  void deletesADroppedTableWithAPendingWrite() {
+    try (TestCluster cluster = startCluster()) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      Accounts dropped = Accounts.create(cluster, "dropped");
+      try (Transaction transaction = dropped.begin(1)) {
+        dropped.insert(transaction, 0, 100_000, _ -> 0);
+        transaction.flush();
+        stopCurrentSurvivor(cluster);
+        transaction.commit();
+      }
+      try (Transaction transaction = dropped.begin(1)) {
+        transaction.dropTable(dropped.table());
+        transaction.commit();
+      }
+      accounts.commitInsert(1, 0, 1);
+      waitUntilResolved(cluster);
+      abandonMajority(cluster);
+      cluster.acceptDataLoss(1);
+
+      assertKeysBelow(accounts, 0);
+      waitUntil("the table is deleted", () -> cluster.sumMetric("convoy_stored_bytes") == 0);
+    }
+  }
+
+  @Test
+  void writesAfterAFenceWithoutReadingTheFloor() {
+    try (TestCluster cluster = startCluster()) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 1);
+      waitUntilResolved(cluster);
+      appends.blockEntries(_ -> true);
+      AtomicInteger readCount = new AtomicInteger();
+      cluster.stop(2, 3, 4);
+      decorateReplies(
+          cluster,
+          "metadata.readFloor",
+          reply -> {
+            readCount.incrementAndGet();
+            return reply;
+          });
+      cluster.start(2, 3, 4);
+      cluster.waitUntilUp();
+      assertThat(readCount.getAndSet(0)).as("reads of the recovery gates").isPositive();
+      appends.blockEntries(_ -> false);
+      accounts.commitInsert(1, 1, 2);
+
+      assertThat(readCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfTheReplyToACommitFollowsTheLoss() {
+    try (TestCluster cluster = startCluster()) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      AtomicBoolean isDelaying = new AtomicBoolean();
+      CompletableFuture<Void> logged = new CompletableFuture<>();
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      decorateReplies(
+          cluster,
+          "metadata.execute",
+          reply ->
+              isDelaying.get()
+                  ? reply
+                      .whenComplete((_, _) -> logged.complete(null))
+                      .thenCombine(released, (result, _) -> result)
+                  : reply);
+      cluster.start(5);
+      cluster.waitUntilUp();
+      cluster.stop(4);
+      try (Transaction transaction = accounts.begin(5)) {
+        accounts.insert(transaction, 0, 10, _ -> 1);
+        transaction.flush();
+        isDelaying.set(true);
+        CompletableFuture<?> commit =
+            CompletableFuture.supplyAsync(transaction::commit, Thread::startVirtualThread);
+        waitUntil("the commit is logged", logged::isDone);
+        isDelaying.set(false);
+        abandonMajority(cluster);
+        waitUntil(
+            "the loss is accepted",
+            () -> catchThrowable(cluster.getNode(1)::acceptDataLoss) == null);
+        released.complete(null);
+
+        assertFailsWith(SqlState.TRANSACTION_RESOLUTION_UNKNOWN, () -> Futures.await(commit));
+      }
+    }
+  }
+
+  /** Applies {@code decorator} to the calls of the nodes that start from now on. */
+  private static void decorateReplies(
+      TestCluster cluster, String endpointName, UnaryOperator<CompletableFuture<?>> decorator) {
+    cluster.decorateTransports(
+        transport ->
+            Reflection.newProxy(
+                Transport.class,
+                (_, method, arguments) -> {
+                  Object result = method.invoke(transport, arguments);
+                  return method.getName().equals("call")
+                          && ((Endpoint<?, ?>) arguments[1]).name().equals(endpointName)
+                      ? decorator.apply((CompletableFuture<?>) result)
+                      : result;
+                }));
   }
 
   private static void waitUntilResolved(TestCluster cluster) {

@@ -36,7 +36,8 @@ final class DeadSenderTest {
             directory,
             Runnable::run,
             new MemoryPool(1 << 20),
-            _ -> new CompletableFuture<>());
+            _ -> new CompletableFuture<>(),
+            new AcceptedLosses(() -> 0));
     ByteWindow window = service.getWindow(0);
     assertThat(window.request(DEAD_NODE_ID, 1, 10)).isDone();
 

@@ -75,8 +75,16 @@ public final class StoredTable {
   }
 
   public boolean hasPendingRows() {
-    return recentRows.hasInsert(WriteStamp::isPending)
-        || getSegments().stream().anyMatch(stored -> stored.stamp().isPending());
+    return hasInsert(WriteStamp::isPending);
+  }
+
+  public boolean hasCommittedRows() {
+    return hasInsert(WriteStamp::isCommitted);
+  }
+
+  private boolean hasInsert(Predicate<WriteStamp> condition) {
+    return recentRows.hasInsert(condition)
+        || getSegments().stream().map(StoredSegment::stamp).anyMatch(condition);
   }
 
   /** Drops the recent rows if all are aborted. Otherwise a running flush needs their indexes. */

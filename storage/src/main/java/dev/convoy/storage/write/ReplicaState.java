@@ -294,15 +294,17 @@ public final class ReplicaState {
     dropVersions
         .entrySet()
         .removeIf(drop -> tableIds.contains(drop.getKey()) && drop.getValue() <= lossVersion);
-    // From that version on, a table may belong to a transaction that can still commit its creation.
-    if (resolvedVersion < lossVersion) {
-      tables.forEach(
-          (tableId, table) -> {
-            if (!tableIds.contains(tableId) && !table.hasPendingRows()) {
-              dropVersions.putIfAbsent(tableId, lossVersion);
-            }
-          });
-    }
+    // A table without a commit before the loss may belong to a transaction that is creating it.
+    tables.forEach(
+        (tableId, table) -> {
+          long commitVersion = table.getLastCommitVersion();
+          // The checkpoint of an earlier release has no commit versions.
+          boolean isCommitted = commitVersion > 0 || table.hasCommittedRows();
+          if (!tableIds.contains(tableId) && isCommitted && commitVersion <= lossVersion) {
+            dropVersions.putIfAbsent(tableId, lossVersion);
+          }
+        });
+    removeDroppedTables();
   }
 
   private void removeDroppedTables() {
