@@ -47,13 +47,15 @@ final class JRaftNode extends NodeImpl implements LogView {
 
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
 
+  private final RaftLog log;
   private final Set<Thread> votingThreads = new HashSet<>();
 
   /** The last term in which this replica left an election to a peer. Guarded by writeLock. */
   private long yieldedTerm = -1;
 
-  JRaftNode(GroupOptions options) {
+  JRaftNode(GroupOptions options, RaftLog log) {
     super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
+    this.log = log;
   }
 
   /** Loads the snapshot and starts the timers. Returns false if the snapshot cannot be loaded. */
@@ -249,6 +251,13 @@ final class JRaftNode extends NodeImpl implements LogView {
   /** Returns false while too many entries are unsynced or unapplied. */
   boolean hasLogCapacity() {
     return getLogManager().hasAvailableCapacityToAppendEntries(1);
+  }
+
+  /** Returns whether the current leader's entry at {@code position} is synced or applied here. */
+  boolean isDurable(LogPosition position) {
+    // In this order: a concurrent compaction removes only applied entries.
+    return log.getTerm(position.index()) == position.term()
+        || position.index() <= getAppliedIndex();
   }
 
   long getAppliedIndex() {

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RpcContext;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
@@ -16,7 +17,13 @@ final class RequestDispatcher implements RpcContext {
   private final CompletableFuture<RaftProtocol.Reply> reply = new CompletableFuture<>();
   private final RpcRequestClosure closure = new RpcRequestClosure(this);
 
-  private RequestDispatcher() {}
+  private final JRaftNode node;
+  private final Message message;
+
+  private RequestDispatcher(JRaftNode node, Message message) {
+    this.node = node;
+    this.message = message;
+  }
 
   /** Serves a snapshot file, which needs no running node. */
   static RaftProtocol.Reply readFile(RaftProtocol.Call call) {
@@ -26,8 +33,8 @@ final class RequestDispatcher implements RpcContext {
   }
 
   static CompletableFuture<RaftProtocol.Reply> dispatch(JRaftNode node, RaftProtocol.Call call) {
-    RequestDispatcher dispatcher = new RequestDispatcher();
-    Message response = dispatcher.handle(node, call.parseRequest());
+    RequestDispatcher dispatcher = new RequestDispatcher(node, call.parseRequest());
+    Message response = dispatcher.handle();
     if (response != null) {
       dispatcher.sendResponse(response);
     }
@@ -35,7 +42,7 @@ final class RequestDispatcher implements RpcContext {
   }
 
   /** Returns the response, or null if JRaft sends it through the closure. */
-  private @Nullable Message handle(JRaftNode node, Message message) {
+  private @Nullable Message handle() {
     return switch (message) {
       case RpcRequests.AppendEntriesRequest request ->
           node.handleAppendEntriesRequest(
@@ -94,7 +101,30 @@ final class RequestDispatcher implements RpcContext {
 
   @Override
   public void sendResponse(Object response) {
-    reply.complete(RaftProtocol.Reply.encode((Message) response));
+    Message checkedResponse =
+        acknowledgesUnsyncedEntry(response)
+            ? RpcRequests.ErrorResponse.newBuilder()
+                .setErrorCode(RaftError.EIO.getNumber())
+                .setErrorMsg("cannot write the log of " + node.getGroupId())
+                .build()
+            : (Message) response;
+    reply.complete(RaftProtocol.Reply.encode(checkedResponse));
+  }
+
+  /**
+   * JRaft acknowledges a duplicate of entries that it has in memory once their write has ended,
+   * even if that has failed. A leader counts no response to an append without entries toward a
+   * commit.
+   */
+  private boolean acknowledgesUnsyncedEntry(Object response) {
+    return response instanceof RpcRequests.AppendEntriesResponse result
+        && result.getSuccess()
+        && message instanceof RpcRequests.AppendEntriesRequest append
+        && append.getEntriesCount() > 0
+        && !node.isDurable(
+            new LogPosition(
+                append.getEntriesList().getLast().getTerm(),
+                append.getPrevLogIndex() + append.getEntriesCount()));
   }
 
   @Override

@@ -79,7 +79,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     this.disk = disk;
     this.state = state;
     stallTimeout = host.getElectionTimeout().multipliedBy(3).dividedBy(2);
-    node = new JRaftNode(options);
+    node = new JRaftNode(options, disk.getLog());
     applier = new StateApplier(node, state, host.getExecutor(), restarter);
     election = new EarlyElection(options, node, disk.getVotes());
     appendExecutor = new OrderedExecutor(host.getExecutor());

@@ -19,6 +19,7 @@ final class VoteFile implements RaftMetaStorage {
   private final Path file;
   private volatile long term;
   private volatile int votedNodeId;
+  private volatile boolean isDirty;
   private volatile OptionalLong saveStartNanos = OptionalLong.empty();
 
   VoteFile(Path file) throws IOException {
@@ -34,6 +35,8 @@ final class VoteFile implements RaftMetaStorage {
   synchronized void forbidVotesThrough(long termFloor, int localNodeId) throws IOException {
     if (termFloor > term || (termFloor > 0 && termFloor == term && votedNodeId == 0)) {
       save(termFloor, localNodeId);
+    } else if (isDirty) {
+      save(term, votedNodeId);
     }
   }
 
@@ -52,12 +55,14 @@ final class VoteFile implements RaftMetaStorage {
     // Peers in their recovery gate must learn of the term even if the write fails.
     term = newTerm;
     votedNodeId = newVotedNodeId;
+    isDirty = true;
     DurableFiles.writeFile(
         file,
         ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
             .putLong(newTerm)
             .putInt(newVotedNodeId)
             .array());
+    isDirty = false;
   }
 
   @Override

@@ -3,30 +3,18 @@ package dev.convoy.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
-import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
-import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
-import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
-import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.Message;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -47,7 +35,7 @@ final class CancelledCopyTest {
     copier.init(
         "remote://source:1/1",
         new SnapshotCopierOptions(
-            "copy", new Source(), null, new RaftOptions(), new NodeOptions()));
+            "copy", new SnapshotSource(), null, new RaftOptions(), new NodeOptions()));
     copier.start();
     copyPaused.await();
     Path stagedFile = Files.createFile(directory.resolve("temp/staged"));
@@ -85,37 +73,5 @@ final class CancelledCopyTest {
         return writer;
       }
     };
-  }
-
-  /** Answers every request with the manifest of a snapshot that has one file. */
-  private static final class Source extends DefaultRaftClientService {
-    Source() {
-      super(null, null);
-    }
-
-    @Override
-    public boolean connect(Endpoint endpoint) {
-      return true;
-    }
-
-    @Override
-    public Future<Message> getFile(
-        Endpoint endpoint,
-        GetFileRequest request,
-        int timeoutMillis,
-        RpcResponseClosure<GetFileResponse> done) {
-      LocalSnapshotPbMeta manifest =
-          LocalSnapshotPbMeta.newBuilder()
-              .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(5).setLastIncludedTerm(1))
-              .addFiles(
-                  LocalSnapshotPbMeta.File.newBuilder()
-                      .setName("rows")
-                      .setMeta(LocalFileMeta.getDefaultInstance()))
-              .build();
-      done.setResponse(
-          GetFileResponse.newBuilder().setEof(true).setData(manifest.toByteString()).build());
-      done.run(Status.OK());
-      return new CompletableFuture<>();
-    }
   }
 }
