@@ -45,6 +45,24 @@ class FailingExpressionPlanTest {
         .noneMatch(key -> key.name().equals("customer_id"));
   }
 
+  /** binder-12. */
+  @ParameterizedTest
+  @CsvSource({"true", "p.lane_id = s.lane_id % 4"})
+  void omitsOuterConditionFromKeysOfPercentile(String correlation) {
+    OptimizedPlan plan =
+        planner.planQuery(
+            """
+            SELECT (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY p.cost / p.carrier_id)
+                    FROM shipments p WHERE %s AND p.carrier_id + 0 > 0 AND s.customer_id > 20)
+            FROM shipments s"""
+                .formatted(correlation));
+    assertThat(TestPlanner.listNodes(plan))
+        .filteredOn(Aggregate.class::isInstance)
+        .isNotEmpty()
+        .flatMap(node -> ((Aggregate) node).keys())
+        .noneMatch(key -> key.name().equals("customer_id"));
+  }
+
   @Test
   void hashesFailingKeyBesideConditionOnScalarSubquery() {
     OptimizedPlan plan =

@@ -200,7 +200,10 @@ final class Unnester {
           forms.size() == 1 ? mode : form.usesDomain() ? Mode.WITH_DOMAIN : Mode.WITHOUT_DOMAIN;
       PlanNode body =
           ColumnPruning.pruneColumns(
-              new PredicatePushdown(context, false).rewrite(form.plan()), columns, context);
+              new PredicatePushdown(context, false)
+                  .rewrite(renumberSpools(form.plan(), apply.right())),
+              columns,
+              context);
       boolean isSpooled =
           Plans.countScans(body, outerRows.spoolId()) != 1
               || !Plans.isScan(getFirstLeaf(body), outerRows.spoolId());
@@ -217,6 +220,32 @@ final class Unnester {
     return plans.size() == 1 && !properties.isCorrelated(apply.right())
         ? plans.getFirst()
         : new Choice(describe(apply), columns, List.copyOf(plans), List.copyOf(strategies));
+  }
+
+  /**
+   * Gives the spools that {@code subquery} defines new ids in {@code form}. Each form prunes their
+   * producers to its own columns, and the search keeps one producer for each id.
+   */
+  private PlanNode renumberSpools(PlanNode form, PlanNode subquery) {
+    PlanNode result = form;
+    for (PlanNode input : subquery.getInputs()) {
+      result = renumberSpools(result, input);
+    }
+    if (!(subquery instanceof With original)) {
+      return result;
+    }
+    int spoolId = context.ids.allocateId();
+    properties.registerSpool(spoolId, original.producer());
+    return Plans.rewriteBottomUp(
+        result,
+        node ->
+            switch (node) {
+              case With with when with.spoolId() == original.spoolId() ->
+                  new With(spoolId, with.producer(), with.body());
+              case SpoolScan scan when scan.spoolId() == original.spoolId() ->
+                  new SpoolScan(spoolId, scan.columns(), scan.producerColumns());
+              default -> node;
+            });
   }
 
   private String describe(Apply apply) {

@@ -6,7 +6,6 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
-import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Expand;
 import dev.convoy.plan.node.Join;
@@ -121,7 +120,7 @@ public final class PlanProperties {
                   .anyMatch(
                       call ->
                           call.name().startsWith("percentile_")
-                              && !hasValidFraction(call, aggregate.input()));
+                              && !hasValidFraction(call.arguments().getFirst(), aggregate.input()));
           case Window window -> window.calls().stream().anyMatch(PlanProperties::canCallFail);
           default -> false;
         };
@@ -129,15 +128,20 @@ public final class PlanProperties {
         || NodeExpressions.getExpressions(node).stream().anyMatch(ExpressionFailures::canFail);
   }
 
-  private static boolean hasValidFraction(AggregateCall call, PlanNode input) {
+  /**
+   * Returns whether the projections at the top of {@code input} set {@code column} within [0, 1].
+   */
+  private static boolean hasValidFraction(Column column, PlanNode input) {
     return input instanceof Project project
         && project.assignments().stream()
+            .filter(item -> item.column().equals(column))
             .anyMatch(
                 item ->
-                    item.column().equals(call.arguments().getFirst())
-                        && item.expression() instanceof Constant(_, Double fraction)
-                        && fraction >= 0
-                        && fraction <= 1);
+                    switch (item.expression()) {
+                      case Constant(_, Double fraction) -> fraction >= 0 && fraction <= 1;
+                      case Column source -> hasValidFraction(source, project.input());
+                      default -> false;
+                    });
   }
 
   private static boolean canCallFail(WindowCall call) {
