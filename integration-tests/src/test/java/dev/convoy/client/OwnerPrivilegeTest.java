@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class OwnerPrivilegeTest {
   private static final String ROLES = "CREATE USER first_owner; CREATE USER second_owner;";
@@ -43,6 +45,34 @@ final class OwnerPrivilegeTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "% GRANT DELETE ON TABLES TO PUBLIC; DROP OWNED BY rate_loader, true",
+    "% REVOKE ALL ON TABLES FROM rate_loader; DROP OWNED BY rate_loader, true",
+    "% IN SCHEMA public GRANT DELETE ON TABLES TO rate_loader; % REVOKE ALL ON TABLES FROM rate_loader, true",
+    "% GRANT DELETE ON TABLES TO rate_loader; % REVOKE DELETE ON TABLES FROM rate_loader, false",
+    "% REVOKE DELETE ON TABLES FROM rate_loader; % IN SCHEMA public GRANT DELETE ON TABLES TO rate_loader;"
+        + "% IN SCHEMA public REVOKE DELETE ON TABLES FROM rate_loader, false"
+  })
+  void appliesTheDefaultPrivilegesOfAnOwner(String statements, boolean mayOwnerDelete)
+      throws SQLException {
+    try (SqlClient administrator = TestCluster.getShared().connectAs(1, "convoy")) {
+      administrator.execute(
+          "CREATE USER rate_loader;"
+              + statements.replace("%", "ALTER DEFAULT PRIVILEGES FOR ROLE rate_loader")
+              + "; GRANT CREATE ON SCHEMA public TO rate_loader");
+      try (SqlClient owner = TestCluster.getShared().connectAs(1, "rate_loader")) {
+        owner.execute("CREATE TABLE loaded_rates (id integer)");
+        String query = "SELECT has_table_privilege('%s', 'loaded_rates', 'DELETE')::text";
+        assertThat(owner.queryValue(query.formatted("rate_loader")))
+            .isEqualTo(String.valueOf(mayOwnerDelete));
+        assertThat(owner.queryValue(query.formatted("public"))).isEqualTo("false");
+      } finally {
+        administrator.execute("DROP OWNED BY rate_loader; DROP ROLE rate_loader");
+      }
+    }
+  }
+
   @Test
   void enforcesAndRestoresRevokedPrivileges(@TempDir Path directory) throws SQLException {
     String lists =
@@ -68,6 +98,8 @@ final class OwnerPrivilegeTest {
         assertThat(owner.queryRows("SELECT table_name FROM information_schema.tables"))
             .contains("rates");
         owner.execute("GRANT SELECT ON rates TO first_owner; TABLE rates");
+        owner.execute(
+            "ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT TRUNCATE ON TABLES TO first_owner");
       }
       expected = administrator.queryRows(lists);
       runTransfer("backup", source, backup);
@@ -78,6 +110,10 @@ final class OwnerPrivilegeTest {
       runTransfer("restore", target, backup);
       administrator.execute("ALTER DEFAULT PRIVILEGES GRANT INSERT ON TABLES TO convoy");
       assertThat(administrator.queryRows(lists)).isEqualTo(expected);
+      try (SqlClient owner = target.connectAs(1, "first_owner")) {
+        owner.execute("ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM first_owner");
+        owner.execute("CREATE TABLE later_rates (id integer); TRUNCATE later_rates");
+      }
     }
   }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner of an object, and the privileges that have been granted on it, by role name. Stored.
  *
+ * <p>In a role's default privileges, the owner's entry in {@code grants} is that of IN SCHEMA, and
+ * {@code revokedOwnerPrivileges} are the global ones. As in PostgreSQL, they change independently.
+ *
  * @param revokedOwnerPrivileges the only privileges that the owner lacks; null if there are none
  */
 public record AccessControlList(
@@ -64,12 +67,24 @@ public record AccessControlList(
   /** Applies a GRANT or REVOKE, also to the privileges that the owner has without a grant. */
   public AccessControlList withChange(
       String granteeName, Set<Privilege> privileges, boolean isRevoke) {
+    AccessControlList changed = withChangedGrant(granteeName, privileges, isRevoke);
+    return granteeName.equals(ownerName)
+        ? changed.withChangedRevocation(privileges, isRevoke)
+        : changed;
+  }
+
+  /** As {@link #withChange} for the owner, but leaves {@code grants} as they are. */
+  public AccessControlList withChangedRevocation(Set<Privilege> privileges, boolean isRevoke) {
     Set<Privilege> revoked = getRevokedPrivileges();
-    if (granteeName.equals(ownerName)) {
-      revoked = isRevoke ? Sets.union(revoked, privileges) : Sets.difference(revoked, privileges);
-    }
     return new AccessControlList(
-        ownerName, withChangedGrant(granteeName, privileges, isRevoke).grants, revoked);
+        ownerName,
+        grants,
+        isRevoke ? Sets.union(revoked, privileges) : Sets.difference(revoked, privileges));
+  }
+
+  /** Returns the equivalent list in which no privilege is both granted to and revoked from the owner. */
+  public AccessControlList withMergedScopes() {
+    return withChangedRevocation(grants.getOrDefault(ownerName, Set.of()), false);
   }
 
   /** As {@link #withChange}, but leaves {@code revokedOwnerPrivileges} as they are. */

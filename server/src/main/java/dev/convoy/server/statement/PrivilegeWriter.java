@@ -43,10 +43,7 @@ record PrivilegeWriter(
       }
       AccessControlList list = catalog.getList(object);
       for (String granteeName : granteeNames) {
-        list =
-            revokesOnlyGrants(grant)
-                ? list.withChangedGrant(granteeName, privileges, true)
-                : list.withChange(granteeName, privileges, grant.isRevoke());
+        list = applyGrant(list, grant, granteeName, privileges);
       }
       store.putList(object, list);
     }
@@ -54,10 +51,14 @@ record PrivilegeWriter(
   }
 
   /** As in PostgreSQL, the default privileges of a schema cannot take away those of an owner. */
-  private static boolean revokesOnlyGrants(Statement.Grant grant) {
-    return grant.isRevoke()
-        && grant.target() instanceof GrantTarget.FutureRelations(_, List<String> schemas)
-        && !schemas.isEmpty();
+  private static AccessControlList applyGrant(
+      AccessControlList list, Statement.Grant grant, String granteeName, Set<Privilege> privileges) {
+    if (!(grant.target() instanceof GrantTarget.FutureRelations(_, List<String> schemas))) {
+      return list.withChange(granteeName, privileges, grant.isRevoke());
+    }
+    return schemas.isEmpty() && granteeName.equals(list.ownerName())
+        ? list.withChangedRevocation(privileges, grant.isRevoke())
+        : list.withChangedGrant(granteeName, privileges, grant.isRevoke());
   }
 
   void alterOwner(Statement.AlterOwner alter) {
@@ -74,11 +75,16 @@ record PrivilegeWriter(
     changeOwner(listOwnedRelations(reassign.roles()), reassign.newOwner());
   }
 
-  /** Drops the relations of the roles, and revokes their privileges. */
+  /** Drops the relations and default privileges of the roles, and revokes their privileges. */
   void dropOwned(Statement.DropOwned drop) {
     List<Securable> owned = listOwnedRelations(drop.roles());
     for (String role : drop.roles()) {
       String roleName = getOwnRoleName(role);
+      Securable defaults = Securable.ofFutureRelations(roleName);
+      AccessControlList initial = AccessControlList.createDefault(defaults);
+      if (!store.readCatalog().getList(defaults).equals(initial)) {
+        store.putList(defaults, initial);
+      }
       AccessCatalog catalog = store.readCatalog();
       for (Securable object : catalog.listObjects(store.readRelations())) {
         if (catalog.getList(object).grants().containsKey(roleName)) {

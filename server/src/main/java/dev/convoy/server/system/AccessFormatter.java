@@ -169,9 +169,12 @@ record AccessFormatter(AccessCatalog catalog) {
         .forEach(
             (grantee, privileges) -> {
               if (catalog.isGrantee(grantee)) {
+                boolean isSchemaScope =
+                    object.kind() == Securable.Kind.FUTURE_RELATIONS
+                        && grantee.equals(list.ownerName());
                 statements.add(
                     "%sGRANT %s ON %s TO %s"
-                        .formatted(prefix, joinPrivileges(privileges), target, quoteName(grantee)));
+                        .formatted(isSchemaScope ? prefix + "IN SCHEMA public " : prefix, joinPrivileges(privileges), target, quoteName(grantee)));
               }
             });
     return statements;

@@ -193,7 +193,7 @@ final class AccessTables {
 
   /** Returns the privileges of the owner and of the grantees. */
   private static Stream<Grant> listExplicitGrants(AccessCatalog catalog, Securable object) {
-    AccessControlList list = catalog.getList(object);
+    AccessControlList list = catalog.getList(object).withMergedScopes();
     Map<String, Set<Privilege>> privileges =
         new LinkedHashMap<>(
             Map.of(
