@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -81,6 +82,38 @@ final class SessionRetentionTest {
         client.execute(openCursor.formatted(1001));
         client.execute("ROLLBACK");
       }
+    }
+  }
+
+  @Test
+  void servesOtherSessionsBesideIdleCursors() throws SQLException {
+    String openCursor =
+        "DECLARE %1$s CURSOR FOR SELECT repeat('x', 2000000); MOVE %1$s";
+    List<SqlClient> readers = new ArrayList<>();
+    try (SqlClient client = cluster.connectAs(1, "convoy")) {
+      for (int index = 0; index < 50; index++) {
+        readers.add(cluster.connectAs(1, "convoy"));
+        readers.getLast().execute("BEGIN;" + openCursor.formatted("idle"));
+      }
+      client.execute("BEGIN; SAVEPOINT " + "s".repeat(800_000));
+      client.execute("PREPARE large AS SELECT '" + "x".repeat(800_000) + "'");
+      client.execute(openCursor.formatted("a") + ";" + openCursor.formatted("b"));
+    } finally {
+      for (SqlClient reader : readers) {
+        reader.execute("ROLLBACK");
+        reader.close();
+      }
+    }
+  }
+
+  @Test
+  void preparesTheRollbackOfJdbcAtTheCountLimit() throws SQLException {
+    try (SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute(repeatStatement("PREPARE p%d AS SELECT 1", 10_000));
+      client.connection().setAutoCommit(false);
+      client.assertFails("54000", "PREPARE excess AS SELECT 1");
+      client.connection().rollback();
+      assertThat(client.queryValue("SELECT 1")).isEqualTo("1");
     }
   }
 

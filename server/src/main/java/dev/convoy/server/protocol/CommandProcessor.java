@@ -72,7 +72,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
 
     this.writer = writer;
     scheduler = node.sessionScheduler();
-    messageMemory = new MessageMemory(node.sessionMemory().createReservation());
+    messageMemory = new MessageMemory(node.sessionMemory().resources().createReservation());
     session = new Session(node, activity, settings, this);
     watcher = new CommandWatcher(reader, writer, session);
     decoder = new MessageDecoder(session, scheduler);

@@ -94,6 +94,25 @@ public final class PreparedQuery {
         };
   }
 
+  /**
+   * Returns whether the statement frees a session's objects. It may exceed their limits, because
+   * drivers such as pgjdbc prepare even ROLLBACK under a name.
+   */
+  boolean isCleanup() {
+    return parsed != null
+        && switch (parsed.statement()) {
+          case Statement.Commit _,
+              Statement.Rollback _,
+              Statement.RollbackToSavepoint _,
+              Statement.ReleaseSavepoint _,
+              Statement.Deallocate _,
+              Statement.CloseCursor _,
+              Statement.Discard _ ->
+              true;
+          default -> false;
+        };
+  }
+
   public @Nullable ParsedStatement getParsed() {
     return parsed;
   }

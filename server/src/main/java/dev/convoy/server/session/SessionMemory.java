@@ -1,13 +1,14 @@
 package dev.convoy.server.session;
 
+import com.google.common.collect.TreeMultiset;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.runtime.QueryResources;
+import dev.convoy.server.activity.SessionMemoryPool;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,26 +21,29 @@ final class SessionMemory implements AutoCloseable {
   /** What a session may retain without a reservation. */
   private static final long FREE_BYTES = 128 << 10;
 
+  /** How far cleanup statements may exceed the limit of named objects. */
+  private static final long CLEANUP_BYTES = 32 << 10;
+
   private static final int TREE_BYTES_PER_TOKEN = 48;
   private static final int PARSER_BYTES_PER_TOKEN = 320;
   private static final int BOXED_VALUE_BYTES = 32;
   private static final int CHARACTERS_PER_CHECKPOINT = 1 << 14;
 
   private final QueryResources pool;
-  private final MemoryReservation named;
+  private final SessionQuota named;
   private final MemoryReservation unnamed;
   private final MemoryReservation unnamedPortal;
-  private final MemoryReservation pausedRows;
+  private final SessionQuota pausedRows;
+  private final TreeMultiset<Long> portalSizes = TreeMultiset.create();
   private long namedBytes;
   private long pausedRowBytes;
 
-  /** {@code pool} is shared by the node's sessions. The named objects of one may use half of it. */
-  SessionMemory(QueryResources pool) {
-    this.pool = pool;
-    named = pool.createReservation();
+  SessionMemory(SessionMemoryPool nodePool) {
+    pool = nodePool.resources();
+    named = new SessionQuota(pool, nodePool.namedBytes());
     unnamed = pool.createReservation();
     unnamedPortal = pool.createReservation();
-    pausedRows = pool.createReservation();
+    pausedRows = new SessionQuota(pool, nodePool.pausedRowBytes());
   }
 
   static long estimateBytes(PreparedQuery query) {
@@ -61,42 +65,49 @@ final class SessionMemory implements AutoCloseable {
 
   /** Accounts for a named statement, a cursor, a savepoint or a commit action, or raises 53200. */
   void reserveNamed(long byteCount) {
-    if (namedBytes + byteCount > pool.getMemoryLimitBytes() / 2
-        || !named.tryResize(getExcess(namedBytes + byteCount))) {
-      throw createLimitFailure(namedBytes + byteCount);
+    reserveNamed(byteCount, /* isCleanup= */ false);
+  }
+
+  /** See {@link PreparedQuery#isCleanup}. */
+  void reserveNamed(long byteCount, boolean isCleanup) {
+    long requiredBytes = getExcess(namedBytes + byteCount - (isCleanup ? CLEANUP_BYTES : 0));
+    if (requiredBytes > named.getCountedBytes()) {
+      named.resizeReservation(requiredBytes, requiredBytes);
     }
     namedBytes += byteCount;
   }
 
-  /**
-   * Accounts for the rows that one paused portal retains, or raises 53200. If no other portal of
-   * the session retains rows, only the node's whole budget limits them, so that any row can be
-   * fetched.
-   */
-  void resizePausedRows(long oldByteCount, long newByteCount) {
-    long totalBytes = pausedRowBytes - oldByteCount + newByteCount;
-    long addedBytes = getExcess(totalBytes) - getExcess(pausedRowBytes);
-    if (addedBytes > 0
-        && pausedRowBytes > oldByteCount
-        && (namedBytes + totalBytes > pool.getMemoryLimitBytes() / 2
-            || pool.getReservedBytes() + addedBytes > pool.getMemoryLimitBytes())) {
-      throw createLimitFailure(namedBytes + totalBytes);
-    }
-    // Unlike tryResize, this succeeds while other queries spill.
-    pausedRows.resize(getExcess(totalBytes));
-    pausedRowBytes = totalBytes;
-  }
-
-  private SqlException createLimitFailure(long byteCount) {
-    return new SqlException(
-        SqlState.OUT_OF_MEMORY,
-        "out of memory: the session's savepoints, prepared statements and cursors need %d bytes; the node's sessions may use %d, and one of them half of that; use RELEASE, DEALLOCATE or CLOSE"
-            .formatted(byteCount, pool.getMemoryLimitBytes()));
-  }
-
   void releaseNamed(long byteCount) {
     namedBytes -= byteCount;
-    named.resize(getExcess(namedBytes));
+    long requiredBytes = getExcess(namedBytes);
+    if (requiredBytes < named.getCountedBytes()) {
+      named.resizeReservation(requiredBytes, requiredBytes);
+    }
+  }
+
+  /**
+   * Accounts for the rows that one paused portal retains, or raises 53200. Only the node's whole
+   * budget limits the session's largest portal, so that any row can be fetched.
+   */
+  void resizePausedRows(long oldByteCount, long newByteCount) {
+    replacePortalSize(oldByteCount, newByteCount);
+    try {
+      long largestBytes =
+          portalSizes.isEmpty() ? 0 : portalSizes.elementSet().last();
+      pausedRows.resizeReservation(
+          getExcess(pausedRowBytes), getExcess(pausedRowBytes - largestBytes));
+    } catch (SqlException failure) {
+      replacePortalSize(/* removedBytes= */ newByteCount, /* addedBytes= */ oldByteCount);
+      throw failure;
+    }
+  }
+
+  private void replacePortalSize(long removedBytes, long addedBytes) {
+    portalSizes.remove(removedBytes);
+    if (addedBytes > 0) {
+      portalSizes.add(addedBytes);
+    }
+    pausedRowBytes += addedBytes - removedBytes;
   }
 
   /** Accounts for the unnamed statement, which only the node's whole budget limits. */

@@ -11,6 +11,7 @@ import java.util.Set;
 public final class SessionObjects {
   private static final int MAX_PREPARED_QUERY_COUNT = 10_000;
   private static final int MAX_PORTAL_COUNT = 1000;
+  private static final int EXTRA_CLEANUP_COUNT = 100;
 
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
@@ -36,8 +37,8 @@ public final class SessionObjects {
     if (name.isEmpty()) {
       memory.resizeUnnamed(SessionMemory.estimateBytes(query));
     } else {
-      checkLimit(preparedQueries.keySet(), MAX_PREPARED_QUERY_COUNT, "prepared statements");
-      memory.reserveNamed(name.length() + SessionMemory.estimateBytes(query));
+      checkLimit(preparedQueries.keySet(), MAX_PREPARED_QUERY_COUNT, query, "prepared statements");
+      memory.reserveNamed(name.length() + SessionMemory.estimateBytes(query), query.isCleanup());
     }
     preparedQueries.put(name, query);
   }
@@ -77,8 +78,8 @@ public final class SessionObjects {
     if (name.isEmpty()) {
       memory.resizeUnnamedPortal(portal.getParameters());
     } else {
-      checkLimit(portals.keySet(), MAX_PORTAL_COUNT, "portals");
-      memory.reserveNamed(name.length() + SessionMemory.estimateBytes(portal));
+      checkLimit(portals.keySet(), MAX_PORTAL_COUNT, portal.getQuery(), "portals");
+      memory.reserveNamed(name.length() + SessionMemory.estimateBytes(portal), portal.getQuery().isCleanup());
     }
     portals.put(name, portal);
     portalNumbers.put(name, ++lastPortalNumber);
@@ -140,8 +141,8 @@ public final class SessionObjects {
   }
 
   /** The unnamed object is exempt, because a client needs it to roll back and to deallocate. */
-  private static void checkLimit(Set<String> names, int limit, String description) {
-    if (names.size() - (names.contains("") ? 1 : 0) >= limit) {
+  private static void checkLimit(Set<String> names, int limit, PreparedQuery query, String description) {
+    if (names.size() - (names.contains("") ? 1 : 0) >= limit + (query.isCleanup() ? EXTRA_CLEANUP_COUNT : 0)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session may have at most " + limit + " " + description);

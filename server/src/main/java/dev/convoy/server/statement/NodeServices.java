@@ -5,11 +5,11 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
-import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.PausedResults;
 import dev.convoy.server.activity.QueryLog;
+import dev.convoy.server.activity.SessionMemoryPool;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.TemporaryTableCleaner;
 import dev.convoy.server.activity.Workload;
@@ -31,7 +31,7 @@ public record NodeServices(
     PlanCache planCache,
     PlanningService planningService,
     RemotePlanning remotePlanning,
-    QueryResources sessionMemory,
+    SessionMemoryPool sessionMemory,
     SessionScheduler sessionScheduler,
     PausedResults pausedResults)
     implements AutoCloseable {
@@ -70,7 +70,7 @@ public record NodeServices(
             replyCacheBytes,
             REMOTE_PLANNING_TIMEOUT),
         new RemotePlanning(transport, cluster::listPlannerNodeIds, REMOTE_PLANNING_TIMEOUT),
-        resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR),
+        new SessionMemoryPool(resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR)),
         new SessionScheduler(resources),
         new PausedResults(Runtime.getRuntime().maxMemory()));
   }

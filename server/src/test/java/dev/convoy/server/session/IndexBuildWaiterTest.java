@@ -12,6 +12,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.activity.Canceller;
+import dev.convoy.server.activity.SessionMemoryPool;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.types.SqlException;
@@ -148,6 +149,6 @@ final class IndexBuildWaiterTest implements ClientChannel {
   }
 
   private SessionMemory createMemory() {
-    return new SessionMemory(new NodeResources(1, 8 << 20, spillDirectory, 0).openQuery(0));
+    return new SessionMemory(new SessionMemoryPool(new NodeResources(1, 8 << 20, spillDirectory, 0).openQuery(0)));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.activity.SessionMemoryPool;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ final class SessionObjectsTest {
   @Test
   void treatsTheUnnamedPortalAsACursorWhileItIsSuspended(@TempDir Path spillDirectory) {
     try (QueryResources pool = new NodeResources(1, 8 << 20, spillDirectory, 0).openQuery(0)) {
-      SessionMemory memory = new SessionMemory(pool);
+      SessionMemory memory = new SessionMemory(new SessionMemoryPool(pool));
       SessionObjects objects = new SessionObjects(new HashSet<>(), memory);
       Portal portal = new Portal(new PreparedQuery(null, List.of()), List.of(), List.of());
       objects.addPortal("", portal);
