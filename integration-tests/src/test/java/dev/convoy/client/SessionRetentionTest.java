@@ -87,8 +87,7 @@ final class SessionRetentionTest {
 
   @Test
   void servesOtherSessionsBesideIdleCursors() throws SQLException {
-    String openCursor =
-        "DECLARE %1$s CURSOR FOR SELECT repeat('x', 2000000); MOVE %1$s";
+    String openCursor = "DECLARE %1$s CURSOR FOR SELECT repeat('x', 2000000); MOVE %1$s";
     List<SqlClient> readers = new ArrayList<>();
     try (SqlClient client = cluster.connectAs(1, "convoy")) {
       for (int index = 0; index < 50; index++) {

@@ -82,7 +82,10 @@ public record AccessControlList(
         isRevoke ? Sets.union(revoked, privileges) : Sets.difference(revoked, privileges));
   }
 
-  /** Returns the equivalent list in which no privilege is both granted to and revoked from the owner. */
+  /**
+   * Returns the equivalent list in which no privilege is both granted to and revoked from the
+   * owner.
+   */
   public AccessControlList withMergedScopes() {
     return withChangedRevocation(grants.getOrDefault(ownerName, Set.of()), false);
   }

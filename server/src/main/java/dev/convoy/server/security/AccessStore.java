@@ -87,7 +87,10 @@ public record AccessStore(Transaction transaction) {
   public void addRelation(Securable relation, long uniqueId, String ownerName) {
     Securable defaults = Securable.ofFutureRelations(ownerName);
     requireUnchangedList(defaults);
-    putRelation(relation, RelationIdentity.create(uniqueId), readCatalog().getList(defaults).withMergedScopes());
+    putRelation(
+        relation,
+        RelationIdentity.create(uniqueId),
+        readCatalog().getList(defaults).withMergedScopes());
   }
 
   public void renameRelation(Securable relation, String newName) {

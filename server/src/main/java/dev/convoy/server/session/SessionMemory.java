@@ -92,8 +92,7 @@ final class SessionMemory implements AutoCloseable {
   void resizePausedRows(long oldByteCount, long newByteCount) {
     replacePortalSize(oldByteCount, newByteCount);
     try {
-      long largestBytes =
-          portalSizes.isEmpty() ? 0 : portalSizes.elementSet().last();
+      long largestBytes = portalSizes.isEmpty() ? 0 : portalSizes.elementSet().last();
       pausedRows.resizeReservation(
           getExcess(pausedRowBytes), getExcess(pausedRowBytes - largestBytes));
     } catch (SqlException failure) {

@@ -79,7 +79,8 @@ public final class SessionObjects {
       memory.resizeUnnamedPortal(portal.getParameters());
     } else {
       checkLimit(portals.keySet(), MAX_PORTAL_COUNT, portal.getQuery(), "portals");
-      memory.reserveNamed(name.length() + SessionMemory.estimateBytes(portal), portal.getQuery().isCleanup());
+      memory.reserveNamed(
+          name.length() + SessionMemory.estimateBytes(portal), portal.getQuery().isCleanup());
     }
     portals.put(name, portal);
     portalNumbers.put(name, ++lastPortalNumber);
@@ -141,8 +142,10 @@ public final class SessionObjects {
   }
 
   /** The unnamed object is exempt, because a client needs it to roll back and to deallocate. */
-  private static void checkLimit(Set<String> names, int limit, PreparedQuery query, String description) {
-    if (names.size() - (names.contains("") ? 1 : 0) >= limit + (query.isCleanup() ? EXTRA_CLEANUP_COUNT : 0)) {
+  private static void checkLimit(
+      Set<String> names, int limit, PreparedQuery query, String description) {
+    if (names.size() - (names.contains("") ? 1 : 0)
+        >= limit + (query.isCleanup() ? EXTRA_CLEANUP_COUNT : 0)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session may have at most " + limit + " " + description);

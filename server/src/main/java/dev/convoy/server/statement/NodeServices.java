@@ -70,7 +70,8 @@ public record NodeServices(
             replyCacheBytes,
             REMOTE_PLANNING_TIMEOUT),
         new RemotePlanning(transport, cluster::listPlannerNodeIds, REMOTE_PLANNING_TIMEOUT),
-        new SessionMemoryPool(resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR)),
+        new SessionMemoryPool(
+            resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR)),
         new SessionScheduler(resources),
         new PausedResults(Runtime.getRuntime().maxMemory()));
   }

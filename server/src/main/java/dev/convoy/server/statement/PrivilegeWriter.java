@@ -52,7 +52,10 @@ record PrivilegeWriter(
 
   /** As in PostgreSQL, the default privileges of a schema cannot take away those of an owner. */
   private static AccessControlList applyGrant(
-      AccessControlList list, Statement.Grant grant, String granteeName, Set<Privilege> privileges) {
+      AccessControlList list,
+      Statement.Grant grant,
+      String granteeName,
+      Set<Privilege> privileges) {
     if (!(grant.target() instanceof GrantTarget.FutureRelations(_, List<String> schemas))) {
       return list.withChange(granteeName, privileges, grant.isRevoke());
     }

@@ -174,7 +174,11 @@ record AccessFormatter(AccessCatalog catalog) {
                         && grantee.equals(list.ownerName());
                 statements.add(
                     "%sGRANT %s ON %s TO %s"
-                        .formatted(isSchemaScope ? prefix + "IN SCHEMA public " : prefix, joinPrivileges(privileges), target, quoteName(grantee)));
+                        .formatted(
+                            isSchemaScope ? prefix + "IN SCHEMA public " : prefix,
+                            joinPrivileges(privileges),
+                            target,
+                            quoteName(grantee)));
               }
             });
     return statements;

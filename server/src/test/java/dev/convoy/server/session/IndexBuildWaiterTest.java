@@ -149,6 +149,7 @@ final class IndexBuildWaiterTest implements ClientChannel {
   }
 
   private SessionMemory createMemory() {
-    return new SessionMemory(new SessionMemoryPool(new NodeResources(1, 8 << 20, spillDirectory, 0).openQuery(0)));
+    return new SessionMemory(
+        new SessionMemoryPool(new NodeResources(1, 8 << 20, spillDirectory, 0).openQuery(0)));
   }
 }
