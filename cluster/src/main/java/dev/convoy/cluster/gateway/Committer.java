@@ -115,6 +115,7 @@ final class Committer {
       var _ = reply.thenRun(() -> lease.finishTransaction(transaction));
       throw createUnknownOutcome(cause, e);
     } catch (ExecutionException e) {
+      lease.finishAfterEpoch(transaction);
       throw createUnknownOutcome(SqlException.from(e).getMessage(), e);
     }
   }

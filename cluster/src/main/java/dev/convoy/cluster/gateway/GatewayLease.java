@@ -9,6 +9,7 @@ import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.storage.TransactionId;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -27,6 +28,9 @@ final class GatewayLease {
   private final MetadataClient metadata;
   private final TopologyCache topology;
   private final Set<Long> activeSequences = new HashSet<>();
+
+  /** The active transactions whose commit may still be logged until their epoch has ended. */
+  private final Set<TransactionId> undecidedTransactions = new HashSet<>();
 
   /** 0 until the first registration, whose number then prefixes all ids of this process. */
   private final AtomicLong nextId = new AtomicLong();
@@ -83,6 +87,11 @@ final class GatewayLease {
     activeSequences.remove(transaction.sequence());
   }
 
+  /** Finishes {@code transaction} with the first heartbeat of a later epoch. */
+  synchronized void finishAfterEpoch(TransactionId transaction) {
+    undecidedTransactions.add(transaction);
+  }
+
   synchronized int getActiveTransactionCount() {
     return activeSequences.size();
   }
@@ -96,6 +105,12 @@ final class GatewayLease {
   }
 
   synchronized Heartbeat createHeartbeat(long currentEpoch, NodeHealth health, long oldestVersion) {
+    for (TransactionId transaction : List.copyOf(undecidedTransactions)) {
+      if (transaction.epoch() < currentEpoch) {
+        undecidedTransactions.remove(transaction);
+        finishTransaction(transaction);
+      }
+    }
     return new Heartbeat(
         currentEpoch,
         health,

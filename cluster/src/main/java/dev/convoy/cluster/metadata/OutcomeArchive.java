@@ -93,8 +93,11 @@ final class OutcomeArchive {
 
   /** Drops the commits of which a log that stops at {@code end} may have only a part. */
   void retainSurvivors(int shardId, LogPosition end) {
-    getEntries(shardId).removeIf(entry -> end.isBefore(entry.position()));
-    checkedShardIds.add(shardId);
+    // A delayed report must not drop the commits that follow the loss.
+    if (commitLog.isLossPending(shardId)) {
+      getEntries(shardId).removeIf(entry -> end.isBefore(entry.position()));
+      checkedShardIds.add(shardId);
+    }
   }
 
   /** Returns the commits whose prepares have all survived, if the shard has lost its log's end. */

@@ -80,6 +80,14 @@ final class OutcomeArchiveTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  void ignoresASurvivingLogThatIsReportedWithoutAPendingLoss() {
+    commitPrepare(2);
+    archive.retainSurvivors(0, new LogPosition(1, 1));
+
+    assertThat(listSurvivingVersions(2)).containsExactly(1L);
+  }
+
   private void commitPrepare(long prepareIndex) {
     CommitRequest request =
         new CommitRequest(
@@ -102,6 +110,7 @@ final class OutcomeArchiveTest {
   }
 
   private List<Long> listSurvivingVersions(long endIndex) {
+    commitLog.acceptLoss(List.of(0), 0);
     archive.retainSurvivors(0, new LogPosition(1, endIndex));
     return archive.findSurvivors(0).orElseThrow().stream().map(Outcome::version).toList();
   }

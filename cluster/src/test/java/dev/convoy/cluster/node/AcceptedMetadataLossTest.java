@@ -15,6 +15,7 @@ import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,25 @@ final class AcceptedMetadataLossTest {
   }
 
   @Test
+  void finishesATransactionWhoseCommitWasSentBeforeTheLoss() throws IOException {
+    try (Transaction transaction = accounts.begin(2)) {
+      accounts.insert(transaction, 10, 20, _ -> 1);
+      transaction.flush();
+      cluster.stop(1);
+      CompletableFuture<Throwable> failure = new CompletableFuture<>();
+      Thread committer =
+          Thread.ofPlatform().start(() -> failure.complete(catchThrowable(transaction::commit)));
+      waitUntil("the commit is sent", () -> committer.getState() == Thread.State.TIMED_WAITING);
+      restoreMetadata();
+
+      assertThat(SqlException.from(failure.join()).getState())
+          .isEqualTo(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+    }
+    waitUntil(
+        "no transaction is open", () -> cluster.sumMetric("convoy_open_write_transactions") == 0);
+  }
+
+  @Test
   void refusesTheCommitOfALaterWriteOnALostSnapshot() throws IOException {
     try (Transaction transaction =
         cluster.getNode(2).beginTransaction(IsolationLevel.REPEATABLE_READ)) {
@@ -136,6 +156,10 @@ final class AcceptedMetadataLossTest {
     // Node 2 thereby has evidence of an entry that the backup lacks.
     var _ = readCatalogVersion();
     cluster.stop(1);
+    restoreMetadata();
+  }
+
+  private void restoreMetadata() throws IOException {
     cluster.restoreDisk(1);
     cluster.start(1);
     cluster.acceptDataLoss(2);
