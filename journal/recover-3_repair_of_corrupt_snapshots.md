@@ -21,4 +21,5 @@ Found by an independent tester (a model), with two replicas or beside a node tha
 **Cost.** Two more requests between nodes, and one read of the source's log for a full repair.
 
 **Limits.** The source's snapshot is verified only while it is copied. If a file that only the source has is corrupt as well, neither replica has a usable snapshot.
-Logs are not merged by record: a replica still drops its log from a corrupt record on when it restarts.
+Logs are not merged by record: a replica still drops its log from a corrupt record on when it restarts, unless that record precedes
+the last entry of its snapshot ([blocks-4](blocks-4_corrupt_record_before_snapshot.md)).

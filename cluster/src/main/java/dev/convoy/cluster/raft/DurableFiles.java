@@ -26,12 +26,17 @@ public final class DurableFiles {
   private DurableFiles() {}
 
   public static void writeFile(Path file, byte[] content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + content.length);
     buffer.putInt(computeChecksum(content, 0, content.length)).put(content);
+    replaceFile(file, buffer.array());
+  }
+
+  /** As {@link #writeFile}, but adds no checksum. */
+  static void replaceFile(Path file, byte[] bytes) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.write(
         temporaryFile,
-        buffer.array(),
+        bytes,
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.DSYNC);

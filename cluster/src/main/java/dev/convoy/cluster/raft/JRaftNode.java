@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
@@ -23,6 +24,7 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle CURRENT_TERM = findField("currTerm", long.class);
   private static final VarHandle CONFIGURATION = findField("conf", ConfigurationEntry.class);
   private static final VarHandle PRE_VOTES = findField("prevVoteCtx", Ballot.class);
+  private static final VarHandle SNAPSHOT_ID =
+      findField(LogManagerImpl.class, "lastSnapshotId", LogId.class);
   private static final Method INCREASE_TERM =
       findMethod("increaseTermTo", long.class, Status.class);
   private static final Method ELECTION_TIMEOUT = findMethod("handleElectionTimeout");
@@ -260,6 +264,15 @@ final class JRaftNode extends NodeImpl implements LogView {
         || position.index() <= getAppliedIndex();
   }
 
+  /** Returns the last snapshot that was saved or loaded. Call after {@link #join}. */
+  LogPosition getSnapshotPosition() {
+    // A failed start may have created no log manager.
+    return Optional.ofNullable((LogManagerImpl) LOG_MANAGER.get(this))
+        .map(manager -> (LogId) SNAPSHOT_ID.get(manager))
+        .map(id -> new LogPosition(id.getTerm(), id.getIndex()))
+        .orElse(LogPosition.START);
+  }
+
   long getAppliedIndex() {
     return ((FSMCaller) FSM_CALLER.get(this)).getLastAppliedIndex();
   }
@@ -317,11 +330,16 @@ final class JRaftNode extends NodeImpl implements LogView {
   }
 
   private static VarHandle findField(String name, Class<?> type) {
+    return findField(NodeImpl.class, name, type);
+  }
+
+  private static VarHandle findField(Class<?> owner, String name, Class<?> type) {
     try {
-      return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
-          .findVarHandle(NodeImpl.class, name, type);
+      return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+          .findVarHandle(owner, name, type);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this JRaft version has no field NodeImpl." + name, e);
+      throw new LinkageError(
+          "this JRaft version has no field " + owner.getSimpleName() + "." + name, e);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.raft;
 
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -51,7 +53,7 @@ final class LogFile {
   private int lastBatchOffset;
 
   LogFile(Path directory, long firstIndex) throws IOException {
-    this.path = directory.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
+    this.path = getPath(directory, firstIndex);
     this.firstIndex = firstIndex;
     this.writer = new RandomAccessFile(path.toFile(), "rwd");
     this.reader = new RandomAccessFile(path.toFile(), "r");
@@ -99,6 +101,34 @@ final class LogFile {
     }
     writer.seek(lastBatchOffset);
     writer.write(bytes);
+  }
+
+  /**
+   * Copies the records from {@code index} on to a new file, after {@link #load} has stopped before
+   * them. Returns null if this file has no valid record of that index.
+   */
+  @Nullable LogFile copyIntactSuffix(long index) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
+    for (int offset = getByteCount(); offset < content.limit(); ) {
+      byte[] body = readBody(content, offset);
+      LogEntry entry = body == null ? null : V2Decoder.INSTANCE.decode(body);
+      if (entry != null && entry.getId().getIndex() == index) {
+        Path directory = path.resolveSibling("");
+        DurableFiles.replaceFile(
+            getPath(directory, index),
+            Arrays.copyOfRange(content.array(), offset, content.limit()));
+        return new LogFile(directory, index);
+      }
+      offset +=
+          isHeaderValid(content, offset)
+              ? HEADER_BYTES + Math.min(content.getInt(offset), content.limit() - offset)
+              : 1;
+    }
+    return null;
+  }
+
+  private static Path getPath(Path directory, long firstIndex) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
   }
 
   long getFirstIndex() {

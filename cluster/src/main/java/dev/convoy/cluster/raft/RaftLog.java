@@ -67,13 +67,19 @@ final class RaftLog implements LogStorage {
   /** Fails every later write, so that the replica restarts and opens the log again. */
   private volatile @Nullable IOException failure;
 
+  /** Opens a log of which no snapshot covers any entry. */
+  RaftLog(Path directory, boolean isLossAllowed) throws IOException {
+    this(directory, isLossAllowed, 0);
+  }
+
   /**
    * Opens the log and drops a torn tail.
    *
    * @param isLossAllowed whether to drop everything from a corrupt record on, which peers then
    *     restore, instead of failing
+   * @param snapshotIndex the last entry of the snapshot; earlier records may be corrupt
    */
-  RaftLog(Path directory, boolean isLossAllowed) throws IOException {
+  RaftLog(Path directory, boolean isLossAllowed, long snapshotIndex) throws IOException {
     this.directory = directory;
     this.isLossAllowed = isLossAllowed;
     DurableFiles.createDirectory(directory);
@@ -85,14 +91,14 @@ final class RaftLog implements LogStorage {
       if (files.isEmpty()) {
         addFile(1);
       }
-      loadFiles();
+      loadFiles(snapshotIndex);
     } catch (IOException e) {
       close();
       throw e;
     }
   }
 
-  private void loadFiles() throws IOException {
+  private void loadFiles(long snapshotIndex) throws IOException {
     firstIndex = files.firstKey();
     for (LogFile file : files.values()) {
       boolean isIntact = file.load(body -> registerEntry(V2Decoder.INSTANCE.decode(body)));
@@ -100,6 +106,10 @@ final class RaftLog implements LogStorage {
       lastIndex = file.getNextIndex() - 1;
       Long nextFileIndex = files.higherKey(file.getFirstIndex());
       if (!isIntact || (nextFileIndex != null && nextFileIndex != lastIndex + 1)) {
+        if (removeCorruptPrefix(file, snapshotIndex)) {
+          loadFiles(snapshotIndex);
+          return;
+        }
         if (!isLossAllowed) {
           throw new IOException(
               "entry "
@@ -115,6 +125,35 @@ final class RaftLog implements LogStorage {
     }
     removeAfter(lastIndex);
     files.lastEntry().getValue().rewriteLastBatch();
+  }
+
+  /**
+   * Makes the log start after the corruption in {@code file}, and returns whether it could. The
+   * entry at {@code snapshotIndex} must remain, because it shows that the log continues the
+   * snapshot.
+   */
+  private boolean removeCorruptPrefix(LogFile file, long snapshotIndex) throws IOException {
+    long corruptIndex = file.getNextIndex();
+    if (corruptIndex >= snapshotIndex) {
+      return false;
+    }
+    if (requireNonNull(files.floorKey(snapshotIndex)) == file.getFirstIndex()) {
+      LogFile suffix = file.copyIntactSuffix(snapshotIndex);
+      if (suffix == null) {
+        return false;
+      }
+      files.put(snapshotIndex, suffix);
+    }
+    LOG.warn(
+        "Dropping the corrupt entry {} in {}, which the snapshot covers", corruptIndex, directory);
+    while (files.headMap(snapshotIndex, true).size() > 1) {
+      deleteFile(files.firstKey());
+    }
+    lastEntry = null;
+    configurations.clear();
+    terms.clear();
+    appendedBytes.set(0);
+    return true;
   }
 
   /** Returns the bytes found when the log was opened plus those appended since. */

@@ -3,11 +3,13 @@ package dev.convoy.cluster.raft;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
+import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -44,7 +46,11 @@ final class RecoveryGate {
   void catchUp(RecoveryDecision.Start start, List<String> corruptFiles) throws IOException {
     Map<Integer, ReplicaStatus> replies = new HashMap<>(start.replies());
     if (!corruptFiles.isEmpty() && !start.isLogSuspect()) {
-      repair.repairFiles(disk.getSnapshots(), corruptFiles, listPeersWithFiles(replies));
+      Map<Integer, SqlException> failures =
+          repair.repairFiles(disk.getSnapshots(), corruptFiles, listPeersWithFiles(replies));
+      if (!corruptFiles.isEmpty()) {
+        excludeFailedPeers(replies, failures);
+      }
     }
     if (!corruptFiles.isEmpty()) {
       discardDamagedData(replies, start.minSourcePosition(), corruptFiles);
@@ -60,6 +66,30 @@ final class RecoveryGate {
     }
     // The source may have received entries of a later term since the poll.
     disk.getVotes().forbidVotesThrough(disk.getLastPosition().term(), host.getLocalNodeId());
+  }
+
+  /**
+   * Removes the failed peers from {@code replies}. Throws the failure of one that is ahead of all
+   * intact peers, because it may have committed entries that they lack.
+   */
+  static void excludeFailedPeers(
+      Map<Integer, ReplicaStatus> replies, Map<Integer, SqlException> failures) {
+    LogPosition intactPosition =
+        findSource(
+                Maps.filterEntries(
+                    replies,
+                    reply ->
+                        !failures.containsKey(reply.getKey())
+                            && reply.getValue().phase() != Phase.DAMAGED))
+            .map(reply -> reply.getValue().lastPosition())
+            .orElse(LogPosition.START);
+    failures.forEach(
+        (peerId, failure) -> {
+          if (intactPosition.isBefore(
+              Objects.requireNonNull(replies.remove(peerId)).lastPosition())) {
+            throw failure;
+          }
+        });
   }
 
   private static List<Integer> listPeersWithFiles(Map<Integer, ReplicaStatus> replies) {

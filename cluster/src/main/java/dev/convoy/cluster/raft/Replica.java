@@ -455,8 +455,7 @@ public final class Replica<S extends ReplicatedState> {
    * A failed metadata replica has promised only what it has synced. A shard needs no such proof,
    * because it can be fenced.
    */
-  private @Nullable CleanShutdown describeIntactState(RunningReplica<S> stopped, ReplicaDisk disk)
-      throws IOException {
+  private @Nullable CleanShutdown describeIntactState(RunningReplica<S> stopped, ReplicaDisk disk) {
     if (stopped.hasMissedEra()) {
       return describeShutdown(stopped, List.of());
     }
@@ -464,9 +463,8 @@ public final class Replica<S extends ReplicatedState> {
       return null;
     }
     long incarnation = host.getMembership().getIncarnation();
-    return disk.findSyncedPosition()
-        .map(position -> new CleanShutdown(incarnation, stopped.getTerm(), position, List.of()))
-        .orElse(null);
+    LogPosition position = disk.getSyncedPosition().max(stopped.getNode().getSnapshotPosition());
+    return new CleanShutdown(incarnation, stopped.getTerm(), position, List.of());
   }
 
   private CleanShutdown describeShutdown(RunningReplica<S> stopped, List<Integer> peerIds) {

@@ -57,7 +57,9 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     this.hasPeers = hasPeers;
     snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     votes = new VoteFile(directory.resolve("vote"));
-    log = new RaftLog(directory.resolve(LOG_DIRECTORY), hasPeers);
+    long snapshotIndex =
+        snapshots.readManifest().map(manifest -> manifest.getId().getIndex()).orElse(0L);
+    log = new RaftLog(directory.resolve(LOG_DIRECTORY), hasPeers, snapshotIndex);
     try {
       alignLogWithSnapshot();
       log.removeUnsendableEntries(
@@ -85,17 +87,14 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
   }
 
   /**
-   * Returns the end of what is synced, also after JRaft has run and a write has failed. It is
-   * absent if the snapshot's manifest is corrupt.
+   * Returns the end of the synced log, or of the snapshot that JRaft started with, also after a
+   * write has failed. Reads no file.
    */
-  Optional<LogPosition> findSyncedPosition() throws IOException {
+  LogPosition getSyncedPosition() {
     long lastIndex = log.getLastLogIndex();
     // An empty log has term 0.
-    LogPosition logEnd = new LogPosition(log.getTerm(lastIndex), lastIndex);
-    return snapshots
-        .readManifest()
-        .map(ConfigurationEntry::getId)
-        .map(id -> logEnd.max(new LogPosition(id.getTerm(), id.getIndex())));
+    return new LogPosition(log.getTerm(lastIndex), lastIndex)
+        .max(new LogPosition(getTerm(getSnapshotIndex()), getSnapshotIndex()));
   }
 
   void saveCleanShutdown(CleanShutdown shutdown) throws IOException {

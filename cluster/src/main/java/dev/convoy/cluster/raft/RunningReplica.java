@@ -34,6 +34,9 @@ public final class RunningReplica<S extends ReplicatedState> {
   /** A local request passes no limit of the transport, but its entry must reach the peers. */
   private static final int MAX_COMMAND_BYTES = RaftLog.MAX_SENDABLE_BYTES - (1 << 20);
 
+  /** A replica refuses calls once a write to its log has taken this many stall timeouts. */
+  private static final int REFUSAL_TIMEOUT_FACTOR = 20;
+
   private static final int TICKS_PER_DISK_PROBE = 5;
   private static final long APPLY_TIMEOUT_MILLIS = 200;
   private static final long CAPACITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -328,6 +331,10 @@ public final class RunningReplica<S extends ReplicatedState> {
     // Each call would keep a thread waiting for the node's lock.
     if (disk.getVotes().isSaveOverdue(stallTimeout)) {
       return fail("cannot save its vote in");
+    }
+    // Answers to heartbeats would keep a leader from stepping down, although it cannot commit.
+    if (disk.getLog().isWriteOverdue(stallTimeout.multipliedBy(REFUSAL_TIMEOUT_FACTOR))) {
+      return fail("cannot write the log of");
     }
     return CompletableFuture.completedFuture(call)
         .thenComposeAsync(this::dispatch, selectExecutor(call));

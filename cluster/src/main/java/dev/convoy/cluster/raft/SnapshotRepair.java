@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -23,26 +24,24 @@ record SnapshotRepair(
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotRepair.class);
 
   /**
-   * Removes the repaired files from {@code corruptFiles}. If some remain, it throws the failure of
-   * any peer, which may have them or may be damaged too.
+   * Removes the repaired files from {@code corruptFiles}. Returns the failures by peer id: such a
+   * peer may have the remaining files, or may be damaged too.
    */
-  void repairFiles(
+  Map<Integer, SqlException> repairFiles(
       SnapshotDirectory snapshots, List<String> corruptFiles, Collection<Integer> peerIds)
       throws IOException {
-    SqlException peerFailure = null;
+    Map<Integer, SqlException> failures = new HashMap<>();
     for (int peerId : peerIds) {
       DurableFiles.createDirectory(temporaryDirectory);
       try {
         repairFromPeer(snapshots, corruptFiles, peerId);
       } catch (SqlException e) {
-        peerFailure = e;
+        failures.put(peerId, e);
       } finally {
         DurableFiles.deleteDirectory(temporaryDirectory);
       }
     }
-    if (peerFailure != null && !corruptFiles.isEmpty()) {
-      throw peerFailure;
-    }
+    return failures;
   }
 
   private void repairFromPeer(SnapshotDirectory snapshots, List<String> corruptFiles, int peerId)

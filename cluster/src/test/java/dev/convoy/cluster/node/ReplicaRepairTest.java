@@ -3,12 +3,17 @@ package dev.convoy.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.node.FileCorruptionTest.Damage;
 import dev.convoy.cluster.raft.RecoveryProtocol;
 import dev.convoy.cluster.raft.UncommittedEntries;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,15 +125,51 @@ final class ReplicaRepairTest {
   }
 
   @Test
-  void resumesAfterAFailedMetadataWriteWhileAMemberIsDown() throws IOException {
+  void copiesIntactReplicaAlthoughAnotherPeerCannotSendFiles() {
+    try (TestCluster cluster = startCluster(3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      long rowCount = accounts.insertUntilLogsAreTruncated(2, 0);
+      cluster.stop(2);
+      corruptSnapshot(cluster);
+      // Afterwards, the snapshot of node 4 lacks the corrupt file.
+      for (int count = 0; count < 2; count++) {
+        List<Path> manifests = cluster.listFiles(4, MANIFEST);
+        for (; manifests.containsAll(cluster.listFiles(4, MANIFEST)); rowCount += 10) {
+          accounts.commitInsert(1, rowCount, rowCount + 10);
+        }
+      }
+      cluster.decorateTransports(
+          transport ->
+              Reflection.newProxy(
+                  Transport.class,
+                  (_, method, arguments) ->
+                      method.getName().equals("call")
+                              && arguments[0].equals(3)
+                              && ((Endpoint<?, ?>) arguments[1]).name().equals("raft.readFile")
+                          ? CompletableFuture.failedFuture(
+                              new SqlException(SqlState.IO_ERROR, "the disk of node 3 has failed"))
+                          : method.invoke(transport, arguments)));
+      cluster.start(2);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(2).size()).isEqualTo(rowCount);
+    }
+  }
+
+  /** Without the whole directory, the snapshot is unreadable too. */
+  @ParameterizedTest
+  @ValueSource(strings = {"replicas/metadata/log", "replicas/metadata"})
+  void resumesAfterAFailedMetadataWriteWhileAMemberIsDown(String failedPath) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       cluster.stopCleanly(3);
+      long rowCount = 0;
+      for (; cluster.listFiles(2, "replicas/metadata/snapshot/snapshot_.*").isEmpty(); rowCount++) {
+        accounts.commitInsert(1, rowCount, rowCount + 1);
+      }
       // The open files stay writable, and the next truncation of the log fails.
-      Path log = cluster.getDirectory(2).resolve("replicas/metadata/log");
+      Path log = cluster.getDirectory(2).resolve(failedPath);
       Path movedLog = Files.move(log, directory.resolve("moved-log"));
       Files.createFile(log);
-      long rowCount = 0;
       while (cluster.getNode(2).getState() == NodeState.UP) {
         long id = rowCount++;
         var _ = catchThrowable(() -> accounts.commitInsert(1, id, id + 1));

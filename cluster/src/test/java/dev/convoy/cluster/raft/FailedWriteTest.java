@@ -33,7 +33,7 @@ final class FailedWriteTest {
     log = ((ReplicaDisk) node.getOptions().getServiceFactory()).getLog();
     CompletableFuture<Void> writerPaused = new CompletableFuture<>();
     node.handleAppendEntriesRequest(
-        createAppend(LogPosition.START, 1),
+        createAppend(node, LogPosition.START, 1),
         new RpcRequestClosure(null) {
           @Override
           public void sendResponse(Message response) {
@@ -52,24 +52,24 @@ final class FailedWriteTest {
 
   @Test
   void acknowledgesDuplicateOfSyncedEntry() throws Exception {
-    assertThat(isDuplicateAcknowledged(createAppend(new LogPosition(1, 1), 1))).isTrue();
+    assertThat(isDuplicateAcknowledged(createAppend(node, new LogPosition(1, 1), 1))).isTrue();
   }
 
   @Test
   void acknowledgesDuplicateAfterTruncation() throws Exception {
-    assertThat(isDuplicateAcknowledged(createAppend(LogPosition.START, 2))).isTrue();
+    assertThat(isDuplicateAcknowledged(createAppend(node, LogPosition.START, 2))).isTrue();
   }
 
   @Test
   void rejectsDuplicateAfterFailedWrite() throws Exception {
     log.close();
-    assertThat(isDuplicateAcknowledged(createAppend(new LogPosition(1, 1), 1))).isFalse();
+    assertThat(isDuplicateAcknowledged(createAppend(node, new LogPosition(1, 1), 1))).isFalse();
   }
 
   @Test
   void rejectsDuplicateAfterFailedTruncation() throws Exception {
     log.close();
-    assertThat(isDuplicateAcknowledged(createAppend(LogPosition.START, 2))).isFalse();
+    assertThat(isDuplicateAcknowledged(createAppend(node, LogPosition.START, 2))).isFalse();
   }
 
   private boolean isDuplicateAcknowledged(AppendEntriesRequest request) throws Exception {
@@ -84,7 +84,7 @@ final class FailedWriteTest {
         && response.getSuccess();
   }
 
-  private AppendEntriesRequest createAppend(LogPosition previous, long term) {
+  static AppendEntriesRequest createAppend(JRaftNode node, LogPosition previous, long term) {
     return AppendEntriesRequest.newBuilder()
         .setGroupId(node.getGroupId())
         .setServerId(PeerIds.toPeerId(1).toString())

@@ -12,18 +12,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** The replica of node 2 in a new group of three. No peer answers it, and no timer fires. */
+/** The replica of node 2 in a new group of three. No peer answers it. */
 final class IsolatedFollower implements AutoCloseable {
   private final RaftHost host;
   private final Replica<MetadataState> replica;
 
+  /** No timer fires. */
   IsolatedFollower(Path directory) throws IOException {
+    this(directory, Duration.ofHours(1));
+  }
+
+  IsolatedFollower(Path directory, Duration electionTimeout) throws IOException {
     host =
         new RaftHost(
             createSilentTransport(),
             createMembership(),
             directory,
-            Duration.ofHours(1),
+            electionTimeout,
             Thread::startVirtualThread);
     replica = host.openReplica(0, MetadataState.FACTORY);
     Futures.pollWhile(

@@ -84,6 +84,39 @@ final class RaftLogTest {
   }
 
   @Test
+  void keepsEntriesAfterCorruptionThatSnapshotCovers() throws IOException {
+    byte[] content = writeBatches(1, 3, 1);
+    Path file = getFile();
+    for (int offset = 0; offset < 2 * content.length / 5; offset++) {
+      byte[] corrupt = content.clone();
+      corrupt[offset] ^= 1;
+      // A remaining copy of the suffix is the state after a crash during the previous repair.
+      if (offset % 3 != 2) {
+        Files.delete(getFile());
+      }
+      Files.write(file, corrupt);
+      RaftLog log = new RaftLog(directory, offset % 2 == 0, 3);
+      assertThat(LongStream.rangeClosed(2, 6).map(log::getTerm))
+          .containsExactly(0L, 1L, 1L, 1L, 0L);
+      assertThat(log.getEntry(4).getId().getIndex()).isEqualTo(4);
+      log.close();
+      assertThat(readLastIndex(false)).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void detectsCorruptionOnBothSidesOfSnapshot() throws IOException {
+    byte[] content = writeBatches(1, 1, 1, 1, 1);
+    content[0] ^= 1;
+    content[content.length / 2] ^= 1;
+    Files.write(getFile(), content);
+    for (long snapshotIndex : new long[] {3, 2}) {
+      assertThatThrownBy(() -> new RaftLog(directory, false, snapshotIndex))
+          .hasMessageContaining("is corrupt");
+    }
+  }
+
+  @Test
   void keepsTermOfUnreadableEntryAndFailsNextWrite() throws IOException {
     RaftLog log = new RaftLog(directory, true);
     log.append(createEntries(1, 1, 3, 10));
