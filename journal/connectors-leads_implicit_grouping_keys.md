@@ -15,3 +15,9 @@ casts to `numeric` (binder-7).
 **Test.** `implicit_grouping_keys.slt`.
 
 **Cost.** None.
+
+**cursors-3, cursors-4.** A third tester showed that matching every cast gave XX000 for `||`, and wrong NULLs for casts that only Convoy adds, and for `NOT BETWEEN`.
+Now only casts of integers, and of dates that are arguments, are matched.
+
+**Open.** Other implicit parts are computed from their column, as the SQL standard has it: about 40 of that tester's 1,870 queries differ, and each did in 1ab9eb4e.
+A full fix needs PostgreSQL's own catalog of operators. `known-issues/connectors-leads_implicit_text_cast.slt` shows one.

@@ -48,6 +48,11 @@ final class ExpressionBinder {
    * column.
    */
   Expression bindTerm(Term term) {
+    return bindTerm(term, term);
+  }
+
+  /** {@code construct} is {@code term}, or the negation that PostgreSQL expands together with it. */
+  private Expression bindTerm(Term term, Term construct) {
     Cancellation.checkCancellation();
     Block block = scope.block();
     if (!block.clause.allowsAggregates() || block.isInAggregate) {
@@ -56,7 +61,7 @@ final class ExpressionBinder {
     Column key = block.grouping.findKeyBySyntax(term);
     return key != null
         ? key
-        : new ImplicitKeys(block.grouping, term)
+        : new ImplicitKeys(context.factory, block.grouping, construct)
             .replaceKeys(context.parameters.inferTypes(translateTerm(term)));
   }
 
@@ -108,6 +113,7 @@ final class ExpressionBinder {
             operands.stream().map(operand -> bindCondition(isAnd ? "AND" : "OR", operand)).toList();
         yield isAnd ? new And(conditions) : new Or(conditions);
       }
+      case Term.Negation(Term.Between between) -> new Not(bindTerm(between, term));
       case Term.Negation(Term operand) -> new Not(bindCondition("NOT", operand));
       case Term.NullTest test -> comparisons.bindNullTest(test);
       case Term.BooleanTest(Term operand, Boolean expected) -> {

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Cast;
@@ -15,7 +16,7 @@ import java.util.Optional;
  * Finds the grouping keys in the parts that PostgreSQL adds to a term: the comparisons of BETWEEN,
  * and implicit casts.
  */
-record ImplicitKeys(Grouping grouping, Term term) {
+record ImplicitKeys(ExpressionFactory factory, Grouping grouping, Term term) {
   /** Returns {@code value}, to which {@code term} binds, with the columns of those keys. */
   Expression replaceKeys(Expression value) {
     Expression replaced = grouping.replaceKey(value);
@@ -38,11 +39,14 @@ record ImplicitKeys(Grouping grouping, Term term) {
                             ? findCastKey(operand, SqlType.TEXT).orElse(operand)
                             : replaceCast(operand))
             .toList();
-    return operands.equals(value.getOperands()) ? value : value.withOperands(operands);
+    if (operands.equals(value.getOperands())) {
+      return value;
+    }
+    return isConcatenation ? factory.createCall("||", operands) : value.withOperands(operands);
   }
 
   private Expression replaceCast(Expression operand) {
-    if (!(operand instanceof Cast cast) || cast.isExplicit() || hasMixedOperator(cast)) {
+    if (!(operand instanceof Cast cast) || cast.isExplicit() || !isAddedByPostgres(cast)) {
       return operand;
     }
     return findCastKey(cast.operand(), cast.type())
@@ -55,13 +59,15 @@ record ImplicitKeys(Grouping grouping, Term term) {
     return Optional.of(grouping.replaceKey(cast)).filter(key -> !key.equals(cast));
   }
 
-  /** Returns whether PostgreSQL needs no such cast, because its operator takes both types. */
-  private boolean hasMixedOperator(Cast cast) {
+  /**
+   * Returns whether PostgreSQL is known to add {@code cast} too. Its operators take mixed integers
+   * and mixed times, and it converts strings and modifiers in other places.
+   */
+  private boolean isAddedByPostgres(Cast cast) {
     SqlType source = cast.operand().type();
-    return !(term instanceof Term.FunctionCall || term instanceof Term.CaseWhen)
-        && (cast.type().isInteger()
-            || source.kind() == TypeKind.REAL
-            || source.kind() == TypeKind.DATE
-            || source.kind() == TypeKind.TIMESTAMP);
+    boolean isArgument = term instanceof Term.FunctionCall || term instanceof Term.CaseWhen;
+    return source.isInteger()
+        ? isArgument || !cast.type().isInteger()
+        : isArgument && source.kind() == TypeKind.DATE;
   }
 }
