@@ -71,6 +71,19 @@ final class KnownIssueTest {
     }
   }
 
+  /** The rest of binder-10. With an INSERT, even of no rows, the commit fails with 40001. */
+  @Test
+  void missesAWriteBesideAnEmptyClientCopy() throws SQLException {
+    try (SqlClient copier = new SqlClient(cluster.connect(1));
+        SqlClient writer = new SqlClient(cluster.connect(2))) {
+      writer.execute("CREATE TABLE empty_source (id integer)");
+      copier.execute("BEGIN; TABLE empty_source");
+      writer.execute("INSERT INTO empty_source VALUES (1)");
+      copier.execute("TRUNCATE empty_source; COMMIT");
+      assertThat(writer.queryRows("TABLE empty_source")).isEmpty();
+    }
+  }
+
   /** K69. PostgreSQL stops at the first statement. */
   @Test
   void reportsADuplicateKeyForTheLastStatementOfABatch() throws SQLException {
