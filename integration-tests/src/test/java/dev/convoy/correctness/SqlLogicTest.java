@@ -6,6 +6,7 @@ import dev.convoy.testing.PlanVariant;
 import dev.convoy.testing.Resources;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.io.File;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -41,28 +42,9 @@ final class SqlLogicTest {
   }
 
   static Stream<Arguments> listRuns() {
-    return Stream.of(
-            "subquery_traps",
-            "reported_faults",
-            "reported_faults_2",
-            "conditional_evaluation",
-            "type_resolution",
-            "single_values",
-            "staging",
-            "range_correlation",
-            "lookups",
-            "reports",
-            "regular_expressions",
-            "binding",
-            "range_frames",
-            "recursion",
-            "rewrite_semantics",
-            "calendar_limits",
-            "object_names",
-            "repeated_subplans",
-            "unreached_errors",
-            "protecting_conditions",
-            "subquery_edge_cases")
+    return Stream.of(new File("src/test/resources/sqllogic").list())
+        .sorted()
+        .map(fileName -> fileName.replace(".slt", ""))
         .flatMap(
             name ->
                 Stream.concat(

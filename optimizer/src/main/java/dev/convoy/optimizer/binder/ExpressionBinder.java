@@ -51,7 +51,9 @@ final class ExpressionBinder {
     return bindTerm(term, term);
   }
 
-  /** {@code construct} is {@code term}, or the negation that PostgreSQL expands together with it. */
+  /**
+   * {@code construct} is {@code term}, or the negation that PostgreSQL expands together with it.
+   */
   private Expression bindTerm(Term term, Term construct) {
     Cancellation.checkCancellation();
     Block block = scope.block();

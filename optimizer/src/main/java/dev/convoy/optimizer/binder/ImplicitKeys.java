@@ -1,7 +1,7 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Expression;
