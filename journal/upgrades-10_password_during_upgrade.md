@@ -16,4 +16,4 @@ The replay includes the uncommitted end of the log, because no replica knows its
 
 **Test.** `SecurityTest.refusesTheReplacedPasswordAfterAnUpgrade`; `FirstReleaseDirectoryTest.readsThePropertiesOfAClosedReplica` for the files of both releases.
 
-**Cost.** A node with credentials replays the metadata log twice at each start, until it has been `up` once.
+**Cost.** A node with credentials replays the metadata log twice at each start; see [nonces-2](nonces-2_password_changed_before_stop.md).

@@ -224,10 +224,14 @@ class SecurityTest {
   @Order(Integer.MAX_VALUE - 1)
   @Timeout(180)
   void acceptsOnlyTheChangedPasswordWithoutTheMetadataGroup() throws Exception {
+    Path copy = directory.resolve("node-1/administrator-password");
+    while (Files.notExists(copy)) {
+      Thread.sleep(200);
+    }
+    Files.copy(copy, directory.resolve("outdated-password"));
     try (SqlClient client = connect("require", "convoy", readPassword())) {
       client.execute("ALTER ROLE convoy PASSWORD 'changed'");
     }
-    Path copy = directory.resolve("node-1/administrator-password");
     for (int count = 0; count < 100 && !hasChangedPassword(copy); count++) {
       Thread.sleep(200);
     }
@@ -246,6 +250,14 @@ class SecurityTest {
   void refusesTheReplacedPasswordAfterAnUpgrade() throws Exception {
     stopNodes();
     Files.delete(directory.resolve("node-1/administrator-password"));
+    startNode(1);
+    assertThat(fetchMetrics(readPassword())).endsWith("401");
+    assertThat(fetchMetrics("changed")).endsWith("200");
+
+    // The node has stopped before it refreshed its copy.
+    stopNodes();
+    Files.copy(
+        directory.resolve("outdated-password"), directory.resolve("node-1/administrator-password"));
     startNode(1);
     assertThat(fetchMetrics(readPassword())).endsWith("401");
     assertThat(fetchMetrics("changed")).endsWith("200");

@@ -48,18 +48,18 @@ public final class AdministratorPassword implements AutoCloseable {
   /** What a data directory says about the password before its node starts. */
   public static final class InitialState {
     private final Path file;
-    private final boolean hasFile;
+    private final boolean isFileCurrent;
     private final boolean hasJoinedCluster;
     private final SavedPassword password;
 
-    /** Earlier releases saved no copy, so the node's metadata replica replaces a missing one. */
+    /** The metadata replica is ahead of the copy after an upgrade, or a stop just after a change. */
     public InitialState(Path dataDirectory) throws IOException {
       file = dataDirectory.resolve("administrator-password");
       Optional<SavedPassword> copy =
           DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, SavedPassword.class));
-      hasFile = copy.isPresent();
       hasJoinedCluster = NodeDirectory.hasTopology(dataDirectory);
-      password = copy.or(() -> readFromReplica(dataDirectory)).orElse(UNKNOWN);
+      password = selectNewest(Stream.concat(copy.stream(), readFromReplica(dataDirectory).stream()));
+      isFileCurrent = copy.equals(Optional.of(password));
     }
 
     private static Optional<SavedPassword> readFromReplica(Path dataDirectory) {
@@ -82,13 +82,13 @@ public final class AdministratorPassword implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("administrator-password").factory());
   private volatile SavedPassword saved;
-  private boolean hasFile;
+  private boolean isFileCurrent;
 
   public AdministratorPassword(Cluster cluster, Transport transport, InitialState initial) {
     this.cluster = cluster;
     this.transport = transport;
     file = initial.file;
-    hasFile = initial.hasFile;
+    isFileCurrent = initial.isFileCurrent;
     hasJoinedCluster = initial.hasJoinedCluster;
     saved = initial.password;
     transport.registerHandler(READ, (_, _) -> CompletableFuture.completedFuture(saved));
@@ -106,9 +106,7 @@ public final class AdministratorPassword implements AutoCloseable {
     Map<Integer, SavedPassword> replies =
         NodeCalls.callNodes(transport, members.listNodeIds(), READ, _ -> new Request());
     SavedPassword newest =
-        Stream.concat(Stream.of(saved), replies.values().stream())
-            .max(Comparator.comparingLong(SavedPassword::version))
-            .orElseThrow();
+selectNewest(Stream.concat(Stream.of(saved), replies.values().stream()));
     if (newest.equals(UNKNOWN)
         && hasJoinedCluster
         && Collections.disjoint(replies.keySet(), members.metadataNodeIds())) {
@@ -117,6 +115,10 @@ public final class AdministratorPassword implements AutoCloseable {
           "this node cannot check the password until it reaches a member of the metadata group");
     }
     return Optional.ofNullable(newest.storedForm()).map(PasswordVerifier::parse);
+  }
+
+  private static SavedPassword selectNewest(Stream<SavedPassword> passwords) {
+    return passwords.max(Comparator.comparingLong(SavedPassword::version)).orElse(UNKNOWN);
   }
 
   private static SavedPassword extractPassword(long version, AccessCatalog catalog) {
@@ -140,9 +142,9 @@ public final class AdministratorPassword implements AutoCloseable {
     }
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
       SavedPassword current = extractPassword(snapshot.getVersion(), AccessCatalog.of(snapshot));
-      if (!hasFile || !Objects.equals(current.storedForm(), saved.storedForm())) {
+      if (!isFileCurrent || !Objects.equals(current.storedForm(), saved.storedForm())) {
         DurableFiles.writeFile(file, RecordCodec.encode(current));
-        hasFile = true;
+        isFileCurrent = true;
       }
       saved = current;
     } catch (IOException | RuntimeException failure) {
