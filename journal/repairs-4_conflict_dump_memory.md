@@ -7,7 +7,7 @@ Bug repairs-4, found by an independent tester (a model). It is a regression of t
 **Cause.** `InsertPipeline` merged up to 24 MiB into one statement, whatever the node's memory. The server reserves about 300 MB to parse that.
 
 **Fix.** After 53200, `DumpedRows` rolls the table back and repeats it with statements of 1 MiB, through the staging table of upgrades-9.
-The first fix halved the statements in up to 12 attempts; a table of 165 MB fit with no length.
+If that fails, it halves the statements, down to 1 MiB. The first fix did only this, and a table of 165 MB fit with no length.
 Lower fixed limits would have reintroduced upgrades-9 on many shards.
 
 **Test.** `ConflictDumpMemoryTest`.

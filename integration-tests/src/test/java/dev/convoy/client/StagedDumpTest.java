@@ -45,12 +45,45 @@ final class StagedDumpTest {
         SqlClient client = cluster.connectAs(1, "convoy")) {
       client.execute(
           "CREATE TABLE notes (id integer PRIMARY KEY, note text, source text DEFAULT 'a;b'); INSERT INTO notes VALUES (0, 'stored', 'client')");
+      client.execute(
+          """
+          ALTER TABLE notes ADD loaded_at timestamptz DEFAULT now();
+          ALTER TABLE notes ADD is_imported boolean;
+          ALTER TABLE notes ALTER is_imported SET DEFAULT current_user IN ('convoy', 'etl')""");
       assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
           .contains((ROW_COUNT - 1) + " rows loaded");
       assertThat(
               client.queryRows(
                   "SELECT length(note), source, count(*) FROM notes GROUP BY 1, 2 ORDER BY 1"))
           .containsExactly("6|client|1", "4096|a;b|" + (ROW_COUNT - 1));
+      assertThat(
+              client.queryValue(
+                  "SELECT count(is_imported), count(DISTINCT loaded_at) FROM notes WHERE id > 0"))
+          .isEqualTo((ROW_COUNT - 1) + "|1");
+    }
+  }
+
+  /** The longest statement exceeds the node's memory, and a staged load would need SELECT. */
+  @Test
+  void importsWithOnlyTheInsertPrivilege() throws IOException, SQLException {
+    int rowCount = 200_000;
+    Path dump = directory.resolve("loads.sql");
+    try (Writer writer = Files.newBufferedWriter(dump)) {
+      for (int id = 0; id < rowCount; id++) {
+        writer.write(
+            "INSERT INTO public.loads VALUES (%d, %d, '%032d') ON CONFLICT DO NOTHING;\n"
+                .formatted(id, id, id));
+      }
+    }
+    try (TestCluster cluster = new TestCluster(1, 16, "--memory", "512m");
+        SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute(
+          "CREATE TABLE loads (id integer PRIMARY KEY, weight integer, note text); CREATE USER loader; GRANT INSERT ON loads TO loader");
+      assertThat(
+              TransferCommands.runCommand(cluster, "import", dump, "--user", "loader")
+                  .getCheckedOutput())
+          .contains(rowCount + " rows loaded");
+      assertThat(client.queryValue("SELECT count(*) FROM loads")).isEqualTo("" + rowCount);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.convoy.cli.transfer;
 
 import static dev.convoy.cli.transfer.DumpSyntax.unquoteName;
 
+import com.google.common.collect.Sets;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,6 +41,15 @@ record DumpedRows(
   private static final Set<String> SIZE_LIMIT_STATES =
       Set.of(SqlState.OUT_OF_MEMORY.getCode(), SqlState.PROGRAM_LIMIT_EXCEEDED.getCode());
 
+  /** The failures of a staged load that a direct one may avoid. */
+  private static final Set<String> STAGING_LIMIT_STATES =
+      Sets.union(
+          SIZE_LIMIT_STATES,
+          Set.of(
+              SqlState.INSUFFICIENT_PRIVILEGE.getCode(),
+              SqlState.FEATURE_NOT_SUPPORTED.getCode(),
+              SqlState.UNIQUE_VIOLATION.getCode()));
+
   /** Captures the column list, which may be empty, and the rows. */
   private static final Pattern INSERT_PARTS =
       DumpSyntax.compilePattern(
@@ -56,30 +67,69 @@ record DumpedRows(
         table, table, sections.stream().mapToLong(Section::length).sum(), this);
   }
 
-  /** Repeats the load through a staging table if its statements do not fit in one transaction. */
+  /**
+   * If the statements do not fit in one transaction, repeats the load through a staging table. If
+   * that fails too, and the node lacked memory, repeats the transaction with shorter statements.
+   */
   @Override
   public long writeRows(Client client, ProgressBar progress) throws SQLException, IOException {
-    client.execute("BEGIN");
-    try (InsertPipeline pipeline = new InsertPipeline(client, /* commitsEachStatement= */ false)) {
-      return writeSections(client, SchemaFormatter.qualifyName(table), pipeline, progress);
-    } catch (SQLException failure) {
-      if (!SIZE_LIMIT_STATES.contains(String.valueOf(failure.getSQLState()))
-          || sections.stream().anyMatch(section -> section.copyClause() != null)) {
-        throw failure;
+    long maxStatementLength = InsertPipeline.MAX_STATEMENT_LENGTH;
+    SQLException sizeFailure = null;
+    while (true) {
+      client.execute("BEGIN");
+      InsertPipeline pipeline = InsertPipeline.createInTransaction(client, maxStatementLength);
+      try (pipeline) {
+        return writeSections(client, null, pipeline, progress);
+      } catch (SQLException failure) {
+        if (!SIZE_LIMIT_STATES.contains(String.valueOf(failure.getSQLState()))
+            || sections.stream().anyMatch(section -> section.copyClause() != null)) {
+          throw failure;
+        }
+        client.execute("ROLLBACK");
+        if (sizeFailure == null) {
+          StagingTable staging = new StagingTable(table, new SuppliedColumns(existingColumns));
+          try {
+            return writeStagedRows(client, staging, progress);
+          } catch (SQLException stagingFailure) {
+            if (!STAGING_LIMIT_STATES.contains(String.valueOf(stagingFailure.getSQLState()))) {
+              throw stagingFailure;
+            }
+            staging.dropTable(client);
+            // After 53200, MemoryRetry repeats the load without concurrent jobs.
+            sizeFailure =
+                new SQLException(
+                    failure.getMessage()
+                        + "; through a temporary table: "
+                        + stagingFailure.getMessage(),
+                    SqlState.OUT_OF_MEMORY.getCode().equals(failure.getSQLState())
+                        ? failure.getSQLState()
+                        : stagingFailure.getSQLState(),
+                    stagingFailure);
+          }
+        }
+        OptionalLong reducedLength = pipeline.computeReducedStatementLength();
+        if (reducedLength.isEmpty()
+            || !SqlState.OUT_OF_MEMORY.getCode().equals(failure.getSQLState())) {
+          throw sizeFailure;
+        }
+        maxStatementLength = reducedLength.getAsLong();
       }
     }
-    client.execute("ROLLBACK");
-    StagingTable staging = new StagingTable(table);
+  }
+
+  private long writeStagedRows(Client client, StagingTable staging, ProgressBar progress)
+      throws SQLException, IOException {
     staging.createTable(client);
-    try (InsertPipeline pipeline = new InsertPipeline(client, /* commitsEachStatement= */ true)) {
-      var _ = writeSections(client, staging.getQuotedName(), pipeline, progress);
+    try (InsertPipeline pipeline = InsertPipeline.createWithAutocommit(client)) {
+      var _ = writeSections(client, staging, pipeline, progress);
       return staging.copyToTarget(
           client, !existingColumns.isEmpty() && !pipeline.hasRowWithoutConflictClause());
     }
   }
 
+  /** Writes to {@code staging} or, if that is null, to the table itself. */
   private long writeSections(
-      Client client, String quotedTarget, InsertPipeline pipeline, ProgressBar progress)
+      Client client, @Nullable StagingTable staging, InsertPipeline pipeline, ProgressBar progress)
       throws SQLException, IOException {
     long rowCount = 0;
     for (Section section : sections) {
@@ -92,8 +142,10 @@ record DumpedRows(
       try (InputStream input = progress.trackInput(openSection(section))) {
         rowCount +=
             copyClause == null
-                ? runInserts(pipeline, quotedTarget, new DumpScanner(input))
-                : client.copyIn("COPY " + quotedTarget + " " + copyClause, input::transferTo);
+                ? runInserts(pipeline, staging, new DumpScanner(input))
+                : client.copyIn(
+                    "COPY " + SchemaFormatter.qualifyName(table) + " " + copyClause,
+                    input::transferTo);
       }
     }
     return rowCount;
@@ -107,10 +159,11 @@ record DumpedRows(
   }
 
   /** Runs the statements of {@code pg_dump --inserts}, merging neighbours with the same columns. */
-  private long runInserts(InsertPipeline pipeline, String quotedTarget, DumpScanner scanner)
+  private long runInserts(
+      InsertPipeline pipeline, @Nullable StagingTable staging, DumpScanner scanner)
       throws IOException, SQLException {
     try {
-      addInserts(pipeline, quotedTarget, scanner);
+      addInserts(pipeline, staging, scanner);
       return pipeline.finishInserts();
     } catch (BatchUpdateException failure) {
       // The driver's message quotes the whole statement.
@@ -118,8 +171,11 @@ record DumpedRows(
     }
   }
 
-  private void addInserts(InsertPipeline pipeline, String quotedTarget, DumpScanner scanner)
+  private void addInserts(
+      InsertPipeline pipeline, @Nullable StagingTable staging, DumpScanner scanner)
       throws IOException, SQLException {
+    String quotedTarget =
+        staging == null ? SchemaFormatter.qualifyName(table) : staging.getQuotedName();
     Map<String, DumpValueChecker> checkers = new HashMap<>();
     for (var statement = scanner.readStatement();
         statement != null;
@@ -150,6 +206,9 @@ record DumpedRows(
       }
       String prefix = "INSERT INTO " + quotedTarget + " " + columnList + " VALUES ";
       String suffix = rows.endsWith(CONFLICT_CLAUSE) ? CONFLICT_CLAUSE : "";
+      if (staging != null) {
+        staging.suppliedColumns().checkInsert(prefix + rows);
+      }
       pipeline.addRows(prefix, rows.substring(0, rows.length() - suffix.length()), suffix);
     }
   }

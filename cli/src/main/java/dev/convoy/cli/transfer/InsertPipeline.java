@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
@@ -17,27 +18,40 @@ final class InsertPipeline implements AutoCloseable {
   private static final int PIPELINE_LENGTH = 32 << 20;
 
   /** Keeps a statement below the server's limit of 32 MiB for a message. */
-  private static final int MAX_STATEMENT_LENGTH = 24 << 20;
+  static final int MAX_STATEMENT_LENGTH = 24 << 20;
 
   /** Keeps a statement below the server's limit of 2,000,000 tokens. */
   private static final int MAX_PUNCTUATION_COUNT = 500_000;
 
   private final Client client;
+  private final long maxStatementLength;
   private final boolean commitsEachStatement;
   private final Statement pipeline;
   private final StringBuilder statement = new StringBuilder();
   private String prefix = "";
   private String conflictClause = "";
   private long statementByteCount;
+  private long longestConflictStatementLength;
   private boolean hasRowWithoutConflictClause;
   private long punctuationCount;
   private long pipelinedLength;
   private long rowCount;
   private int shardCount;
 
-  /** With {@code commitsEachStatement}, statements stay short and run one at a time. */
-  InsertPipeline(Client client, boolean commitsEachStatement) throws SQLException {
+  static InsertPipeline createInTransaction(Client client, long maxStatementLength)
+      throws SQLException {
+    return new InsertPipeline(client, maxStatementLength, /* commitsEachStatement= */ false);
+  }
+
+  /** Its statements stay short, and run one at a time. */
+  static InsertPipeline createWithAutocommit(Client client) throws SQLException {
+    return new InsertPipeline(client, STATEMENT_LENGTH, /* commitsEachStatement= */ true);
+  }
+
+  private InsertPipeline(Client client, long maxStatementLength, boolean commitsEachStatement)
+      throws SQLException {
     this.client = client;
+    this.maxStatementLength = maxStatementLength;
     this.commitsEachStatement = commitsEachStatement;
     pipeline = client.connection().createStatement();
     pipeline.setEscapeProcessing(false);
@@ -76,6 +90,15 @@ final class InsertPipeline implements AutoCloseable {
     return insertedRowCount;
   }
 
+  /**
+   * Returns a {@code maxStatementLength} that halves the longest statement with a conflict clause,
+   * or nothing if none was merged beyond {@link #STATEMENT_LENGTH}.
+   */
+  OptionalLong computeReducedStatementLength() {
+    long length = Math.min(maxStatementLength, longestConflictStatementLength);
+    return length > STATEMENT_LENGTH ? OptionalLong.of(length / 2) : OptionalLong.empty();
+  }
+
   boolean hasRowWithoutConflictClause() {
     return hasRowWithoutConflictClause;
   }
@@ -88,12 +111,11 @@ final class InsertPipeline implements AutoCloseable {
   private boolean isStatementFull(int addedByteCount) throws SQLException {
     long byteCount = statementByteCount + addedByteCount;
     return byteCount > STATEMENT_LENGTH
-        && (commitsEachStatement
-            || conflictClause.isEmpty()
+        && (conflictClause.isEmpty()
             || punctuationCount > MAX_PUNCTUATION_COUNT
             || byteCount
                 > Math.min(
-                    MAX_STATEMENT_LENGTH,
+                    maxStatementLength,
                     (long) CONFLICT_STATEMENT_LENGTH_PER_SHARD * getShardCount()));
   }
 
@@ -107,6 +129,9 @@ final class InsertPipeline implements AutoCloseable {
   private void queueStatement() throws SQLException {
     pipeline.addBatch(statement + conflictClause);
     pipelinedLength += statement.length();
+    if (!conflictClause.isEmpty()) {
+      longestConflictStatementLength = Math.max(longestConflictStatementLength, statementByteCount);
+    }
     statement.setLength(0);
     statementByteCount = 0;
     punctuationCount = 0;

@@ -12,9 +12,10 @@ import java.util.stream.Collectors;
 
 /**
  * A temporary table with the defaults and keys of {@code targetName}. It collects the rows of many
- * transactions, which the target then receives in one.
+ * transactions, which the target then receives in one. The target computes the defaults again,
+ * because they can depend on the transaction.
  */
-record StagingTable(String targetName) {
+record StagingTable(String targetName, SuppliedColumns suppliedColumns) {
   String getQuotedName() {
     return quoteName("convoy_staging_" + targetName);
   }
@@ -28,12 +29,23 @@ record StagingTable(String targetName) {
       throw new SQLException(
           "table " + targetName + " was dropped", SqlState.UNDEFINED_TABLE.getCode());
     }
-    String statement =
-        DefinitionUpgrade.splitStatements(definitions.getFirst().getFirst()).getFirst();
+    List<String> statements = DefinitionUpgrade.splitStatements(definitions.getFirst().getFirst());
     client.execute(
         "CREATE TEMPORARY TABLE "
             + getQuotedName()
-            + statement.substring(("CREATE TABLE " + quoteName(targetName)).length()));
+            + statements.getFirst().substring(("CREATE TABLE " + quoteName(targetName)).length()));
+    for (String alteration : statements.subList(1, statements.size())) {
+      client.execute(
+          "ALTER TABLE "
+              + getQuotedName()
+              + alteration.substring(("ALTER TABLE " + qualifyName(targetName)).length()));
+    }
+  }
+
+  /** Also rolls back a failed {@link #copyToTarget}. */
+  void dropTable(Client client) throws SQLException {
+    client.execute("ROLLBACK");
+    client.execute("DISCARD TEMP");
   }
 
   /** Copies the rows to the target in a transaction that stays open, and returns their count. */
@@ -53,10 +65,14 @@ record StagingTable(String targetName) {
                             + qualifyName(targetName)
                             + " stored WHERE ",
                         ")"));
+    String columns =
+        suppliedColumns.getNames().stream()
+            .map(name -> quoteName(name))
+            .collect(Collectors.joining(", "));
     client.execute("BEGIN");
     return Sql.executeStatement(
         client.connection(),
-        "INSERT INTO %s SELECT * FROM %s staged%s"
-            .formatted(qualifyName(targetName), getQuotedName(), filter));
+        "INSERT INTO %s (%s) SELECT %s FROM %s staged%s"
+            .formatted(qualifyName(targetName), columns, columns, getQuotedName(), filter));
   }
 }

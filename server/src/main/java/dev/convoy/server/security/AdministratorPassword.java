@@ -52,13 +52,16 @@ public final class AdministratorPassword implements AutoCloseable {
     private final boolean hasJoinedCluster;
     private final SavedPassword password;
 
-    /** The metadata replica is ahead of the copy after an upgrade, or a stop just after a change. */
+    /**
+     * The metadata replica is ahead of the copy after an upgrade, or a stop just after a change.
+     */
     public InitialState(Path dataDirectory) throws IOException {
       file = dataDirectory.resolve("administrator-password");
       Optional<SavedPassword> copy =
           DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, SavedPassword.class));
       hasJoinedCluster = NodeDirectory.hasTopology(dataDirectory);
-      password = selectNewest(Stream.concat(copy.stream(), readFromReplica(dataDirectory).stream()));
+      password =
+          selectNewest(Stream.concat(copy.stream(), readFromReplica(dataDirectory).stream()));
       isFileCurrent = copy.equals(Optional.of(password));
     }
 
@@ -105,8 +108,7 @@ public final class AdministratorPassword implements AutoCloseable {
     ClusterStatus members = cluster.getKnownMembers();
     Map<Integer, SavedPassword> replies =
         NodeCalls.callNodes(transport, members.listNodeIds(), READ, _ -> new Request());
-    SavedPassword newest =
-selectNewest(Stream.concat(Stream.of(saved), replies.values().stream()));
+    SavedPassword newest = selectNewest(Stream.concat(Stream.of(saved), replies.values().stream()));
     if (newest.equals(UNKNOWN)
         && hasJoinedCluster
         && Collections.disjoint(replies.keySet(), members.metadataNodeIds())) {
