@@ -41,10 +41,7 @@ public final class NodeDirectory implements AutoCloseable {
       throws IOException {
     this.directory = directory;
     this.admittedProcesses = admittedProcesses;
-    DurableFiles.createDirectory(directory);
-    lockChannel =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockChannel = openLockFile(directory);
     try {
       if (lockChannel.tryLock() == null) {
         throw new IOException("another process is using it");
@@ -102,8 +99,20 @@ public final class NodeDirectory implements AutoCloseable {
     return Files.exists(directory.resolve("topology"));
   }
 
-  /** Replays the metadata replica in {@code directory}, whose node must not be running. */
-  public static Optional<StoredMetadata> readMetadata(Path directory) {
+  /** Replays the metadata replica in {@code directory}, unless another process has locked it. */
+  public static Optional<StoredMetadata> readMetadata(Path directory) throws IOException {
+    try (FileChannel channel = openLockFile(directory)) {
+      return channel.tryLock() == null ? Optional.empty() : readLockedMetadata(directory);
+    }
+  }
+
+  private static FileChannel openLockFile(Path directory) throws IOException {
+    DurableFiles.createDirectory(directory);
+    return FileChannel.open(
+        directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  private static Optional<StoredMetadata> readLockedMetadata(Path directory) {
     return StoredMetadata.readFrom(
         directory
             .resolve(REPLICA_DIRECTORY)
@@ -115,7 +124,7 @@ public final class NodeDirectory implements AutoCloseable {
     Witness.Evidence evidence = readEvidence();
     // If only the replica has a cluster id, the evidence was lost, and the addresses must suffice.
     Set<Long> nonces =
-        readMetadata(directory)
+        readLockedMetadata(directory)
             .filter(metadata -> metadata.clusterId() == 0 || evidence.knowledge().clusterId() != 0)
             .map(StoredMetadata::registrationNonces)
             .orElse(Set.of());

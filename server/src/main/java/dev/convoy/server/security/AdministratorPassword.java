@@ -65,7 +65,7 @@ public final class AdministratorPassword implements AutoCloseable {
       isFileCurrent = copy.equals(Optional.of(password));
     }
 
-    private static Optional<SavedPassword> readFromReplica(Path dataDirectory) {
+    private static Optional<SavedPassword> readFromReplica(Path dataDirectory) throws IOException {
       return NodeDirectory.readMetadata(dataDirectory)
           .map(stored -> extractPassword(stored.version(), new AccessCatalog(stored.properties())));
     }
