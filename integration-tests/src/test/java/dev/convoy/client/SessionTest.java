@@ -184,6 +184,16 @@ class SessionTest {
   }
 
   @Test
+  void acceptsOnlyTheSetConfigCallOfAsyncpg() throws SQLException {
+    String query = "SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new";
+    assertThat(first.queryRows(query)).containsExactly("off|off");
+    first.assertFails("0A000", "SELECT set_config('jit', 'on', false)");
+    first.assertFails("0A000", "SELECT 1 FROM (SELECT set_config('timezone', 'UTC', false)) s");
+    first.execute("BEGIN; SET LOCAL jit = on");
+    first.assertFails("0A000", query);
+  }
+
+  @Test
   void endsLocalSettingsWithTheTransaction() throws SQLException {
     first.execute(
         "SET TIME ZONE 'Europe/Berlin'; BEGIN READ ONLY; SET LOCAL TIME ZONE 'Asia/Tokyo'");

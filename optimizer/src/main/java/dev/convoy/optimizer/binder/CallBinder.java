@@ -89,6 +89,10 @@ final class CallBinder {
   }
 
   Expression bindScalarCall(String name, List<Expression> arguments) {
+    // Checked here, because a call whose result is not read is never evaluated.
+    if (name.equals("set_config") && arguments.size() == 3 && !disablesJit(arguments)) {
+      throw SqlException.createUnsupported("PostgreSQL's function set_config");
+    }
     Optional<SqlFunction> function = context.functions.findFunction(name, arguments.size());
     if (function.isPresent()) {
       return expandFunction(name, function.get(), arguments);
@@ -123,6 +127,13 @@ final class CallBinder {
       throw SqlException.createUnsupported("the JSON function " + name);
     }
     return context.factory.createCall(name.equals("position") ? "strpos" : name, arguments);
+  }
+
+  private static boolean disablesJit(List<Expression> arguments) {
+    return arguments.get(0) instanceof Constant(_, String name)
+        && name.equals("jit")
+        && arguments.get(1) instanceof Constant(_, String value)
+        && value.equals("off");
   }
 
   Expression expandFunction(String name, SqlFunction function, List<Expression> arguments) {

@@ -10,6 +10,9 @@ CREATE FUNCTION current_setting(text, boolean) RETURN
   (SELECT max(setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));
 CREATE FUNCTION current_setting(text) RETURN
   convoy_require(current_setting($1, true), 'UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"');
+-- asyncpg calls set_config('jit', 'off', false) before it reads types. The binder refuses other names and values.
+CREATE FUNCTION set_config(text, text, boolean) RETURN
+  convoy_require(nullif(current_setting($1), 'on'), 'FEATURE_NOT_SUPPORTED', 'set_config cannot change parameter "jit": use SET jit = off');
 CREATE FUNCTION current_schemas(boolean) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
 CREATE FUNCTION pg_reload_conf() RETURN true;
 CREATE FUNCTION pg_is_in_recovery() RETURN false;

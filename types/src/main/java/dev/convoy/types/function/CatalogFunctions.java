@@ -98,6 +98,7 @@ final class CatalogFunctions {
     return Stream.of(
             SqlState.UNDEFINED_OBJECT,
             SqlState.UNDEFINED_TABLE,
+            SqlState.FEATURE_NOT_SUPPORTED,
             SqlState.INVALID_CATALOG_NAME,
             SqlState.INVALID_SCHEMA_NAME)
         .filter(state -> state.name().equals(name))
