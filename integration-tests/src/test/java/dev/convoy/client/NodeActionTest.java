@@ -26,6 +26,25 @@ final class NodeActionTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "WITH calls AS (SELECT %s FROM %s) SELECT * FROM calls",
+        "SELECT %s FROM %s UNION ALL SELECT false",
+        "SELECT id FROM %2$s WHERE %1$s",
+        "SELECT id FROM (SELECT id FROM %2$s WHERE %1$s) calls",
+        "SELECT id FROM %2$s GROUP BY id HAVING %1$s"
+      })
+  void refusesLimitUnlessAnAggregateReadsAllCalls(String template) throws SQLException {
+    String query = template.formatted("pg_terminate_backend(id)", "generate_series(-2, -1) id");
+    try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy")) {
+      client.assertFails("0A000", query + " LIMIT 1");
+      String count = "SELECT count(*) FROM (" + query + ") counted";
+      assertThat(client.queryValue(count + " LIMIT 100")).isEqualTo(client.queryValue(count));
+      client.assertFails("0A000", count + " LIMIT 0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "SELECT count(%s) FILTER (WHERE is_chosen) FROM %s",
         "SELECT count(%s) FILTER (WHERE is_chosen) OVER () FROM %s",
         "SELECT CASE WHEN is_chosen THEN %s END FROM %s",

@@ -91,11 +91,8 @@ final class SelectBinder {
       return inferParameterTypes(select, query, isPrinted);
     }
     Expression where = scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where());
-    // PostgreSQL applies both before the call, which would here be made for the other rows too.
-    if (block.readsSideEffect
-        && (query.limit() != null || context.deferredValues.containsDeferredValue(where))) {
-      throw SqlException.createUnsupported(
-          "LIMIT, or a subquery in WHERE, above a function with a side effect");
+    if (block.readsSideEffect && context.deferredValues.containsDeferredValue(where)) {
+      throw createSideEffectFailure("a subquery in WHERE");
     }
     builder.addFilter(where);
     if (!select.groupBy().isEmpty() || select.having() != null) {
@@ -114,6 +111,17 @@ final class SelectBinder {
     List<Expression> values = new ArrayList<>(items.getAllValues());
     Expression count = bindRowCount("LIMIT", query.limit());
     Expression offset = bindRowCount("OFFSET", query.offset());
+    if (Expressions.hasSideEffect(where) || Expressions.hasSideEffect(having)) {
+      context.sideEffectCount++;
+      block.readsSideEffect = true;
+    }
+    boolean allowsRow =
+        count instanceof Constant(_, Object limit) && (limit == null || (Long) limit > 0);
+    if (block.readsSideEffect
+        && !count.equals(NO_LIMIT)
+        && !(allowsRow && block.grouping.isAggregated() && select.groupBy().isEmpty())) {
+      throw createSideEffectFailure("LIMIT");
+    }
 
     if (block.grouping.isAggregated()) {
       block.groupingSetCalls.addToPlan(builder, null);
@@ -124,10 +132,7 @@ final class SelectBinder {
               .toList());
       builder.addFilter(having);
     }
-    boolean keepsFirstRow =
-        count instanceof Constant(_, Object limit)
-            && (limit == null || (Long) limit > 0)
-            && offset.equals(NO_LIMIT);
+    boolean keepsFirstRow = allowsRow && offset.equals(NO_LIMIT);
     if (usage == QueryBinder.Usage.EXISTENCE_TEST && keepsFirstRow && block.setCalls.isEmpty()) {
       return new Relation(builder.getPlan(), List.of(), List.of(), List.of());
     }
@@ -220,6 +225,13 @@ final class SelectBinder {
     Column column = builder.computeColumn(values.get(index));
     values.set(index, column);
     return column;
+  }
+
+  /**
+   * PostgreSQL applies {@code restriction} before the call, which here would be made for all rows.
+   */
+  private static SqlException createSideEffectFailure(String restriction) {
+    return SqlException.createUnsupported(restriction + " above a function with a side effect");
   }
 
   /** Adds a filter that is always true and reads {@code item}, so that it is not pruned. */
