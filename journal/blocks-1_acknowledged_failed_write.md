@@ -1,6 +1,6 @@
 # A follower acknowledged an entry whose write had failed
 
-Bug blocks-1, found by an independent tester (a model).
+Bugs blocks-1 (the metadata log) and blocks-2 (the log of a shard), found by an independent tester (a model).
 
 **Symptom.** Node 3 lagged. A log write on node 2 blocked for a second and then failed, and a TCP reset made leader 1 send the entry again meanwhile.
 `COMMIT` succeeded with the entry on one disk. After node 1 was killed, the others served without the row.
