@@ -3,6 +3,7 @@ package dev.convoy.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,6 +13,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class KnownRestoreIssueTest {
+  /** The rest of repairs-2. The role had chosen the value itself, and could raise it. */
+  @Test
+  void makesAnOwnSettingALimit(@TempDir Path directory) throws Exception {
+    Files.writeString(
+        directory.resolve("manifest.properties"),
+        """
+        format=2
+        snapshot_version=9
+        part_count=0
+        statement_count=1
+        statement.0=CREATE ROLE "packer" INHERIT LOGIN; ALTER ROLE "packer" SET statement_timeout = '5min'
+        statement.0.kind=role
+        statement.0.table=
+        """);
+    try (TestCluster cluster = new TestCluster(1, 1)) {
+      TransferCommands.runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+      try (SqlClient packer = cluster.connectAs(1, "packer")) {
+        packer.assertFails("42501", "SET statement_timeout = '6min'");
+      }
+    }
+  }
+
   /** A known issue: journal/K59_restore_limits.md. Once it is fixed, expect the row instead. */
   @Test
   void refusesARowAboveTheLimit(@TempDir Path directory) throws Exception {
