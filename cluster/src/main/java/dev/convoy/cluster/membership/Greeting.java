@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param topology null if the receiver had that version at its last greeting
  * @param registrationNonces see {@link Witness.Evidence}; a sender that has a cluster id sends them
  *     only with {@code topology}
+ * @param hasReachedLeader whether a metadata leader has answered the sender's current process
  */
 public record Greeting(
     long incarnation,
@@ -25,4 +26,5 @@ public record Greeting(
     Map<Integer, LogPosition> storedPositions,
     long topologyVersion,
     @Nullable Topology topology,
-    Set<Long> registrationNonces) {}
+    Set<Long> registrationNonces,
+    boolean hasReachedLeader) {}

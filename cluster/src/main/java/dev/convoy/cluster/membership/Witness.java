@@ -205,7 +205,8 @@ public final class Witness {
         getStoredPositions(),
         current.version(),
         includesTopology ? current : null,
-        includesTopology || knowledge.clusterId() == 0 ? registrationNonces : Set.of());
+        includesTopology || knowledge.clusterId() == 0 ? registrationNonces : Set.of(),
+        isMarkVerified);
   }
 
   /** Throws XX001, and learns nothing, if the sender belongs to another cluster. */
@@ -287,22 +288,27 @@ public final class Witness {
   }
 
   /**
-   * Returns whether at least half of the metadata members in this node's topology, without the
-   * retired ones, have reported the cluster id of {@code greeting}. A single member may be running
-   * on another cluster's directory.
+   * Returns whether this node may adopt the cluster id of {@code greeting}:
+   * its metadata group has elected a leader, or half of the members in this node's topology have
+   * reported it. That topology may be stale, and list members that were replaced.
    */
   private boolean recordReportedClusterId(int senderId, Greeting greeting) {
-    if (greeting.topology() == null) {
+    Topology other = greeting.topology();
+    if (other == null) {
       return false;
     }
     ClusterKnowledge reported = greeting.knowledge();
     reportedClusterIds.put(senderId, reported.clusterId());
+    List<Integer> memberIds = getTopology().metadataGroup().nodeIds();
+    // A single member elects itself, and a group shrinks to one only by retiring the others.
+    boolean isForeignGroup =
+        memberIds.size() > 1
+            && other.metadataGroup().nodeIds().size() == 1
+            && reported.retiredIds().size() < memberIds.size() - 1;
     List<Long> clusterIds =
-        getTopology().metadataGroup().nodeIds().stream()
-            .filter(nodeId -> !reported.retiredIds().contains(nodeId))
-            .map(nodeId -> reportedClusterIds.getOrDefault(nodeId, 0L))
-            .toList();
-    return 2 * Collections.frequency(clusterIds, reported.clusterId()) >= clusterIds.size();
+        memberIds.stream().map(nodeId -> reportedClusterIds.getOrDefault(nodeId, 0L)).toList();
+    return (greeting.hasReachedLeader() && !isForeignGroup)
+        || 2 * Collections.frequency(clusterIds, reported.clusterId()) >= clusterIds.size();
   }
 
   /**
@@ -373,7 +379,9 @@ public final class Witness {
           "they have %d and %d shards".formatted(local.getShardCount(), other.getShardCount()));
     }
     List<Integer> unknownIds = listUnknownNodeIds(other, local);
-    if (greeting.knowledge().clusterId() != 0 && hasSavedTopology && !unknownIds.isEmpty()) {
+    // A metadata group in a later era may have lost the entries that added those nodes.
+    boolean mayHaveLostEntries = greeting.knowledge().metadataFloor().era() > 0;
+    if (greeting.knowledge().clusterId() != 0 && hasSavedTopology && !mayHaveLostEntries && !unknownIds.isEmpty()) {
       // This node would join as a new one, and delete its replicas as if they had moved.
       return Optional.of("the other cluster has never had the nodes " + unknownIds);
     }

@@ -8,6 +8,7 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.placement.InitialPlacement;
+import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.transport.Transport;
@@ -41,14 +42,14 @@ final class ForeignMemberTest {
   void adoptsTheClusterIdOfTheMajority() {
     Topology topology = createTopology(3, 6);
     Witness dataNode = createWitness(topology, Witness.Evidence.NONE);
-    Greeting foreign = createLeaderGreeting(topology.withVersion(9), FOREIGN_CLUSTER_ID);
+    Greeting foreign = createLeaderlessGreeting(topology.withVersion(9), FOREIGN_CLUSTER_ID);
     dataNode.acceptGreeting(1, foreign);
     dataNode.acceptGreeting(1, foreign);
     dataNode.acceptGreeting(5, foreign);
-    dataNode.acceptGreeting(2, createLeaderGreeting(topology, OWN_CLUSTER_ID));
+    dataNode.acceptGreeting(2, createLeaderlessGreeting(topology, OWN_CLUSTER_ID));
     assertRefusesForeignLeader(dataNode);
 
-    dataNode.acceptGreeting(3, createLeaderGreeting(topology, OWN_CLUSTER_ID));
+    dataNode.acceptGreeting(3, createLeaderlessGreeting(topology, OWN_CLUSTER_ID));
     assertThat(dataNode.getKnowledge().clusterId()).isEqualTo(OWN_CLUSTER_ID);
     assertThatThrownBy(() -> dataNode.acceptGreeting(1, foreign))
         .hasMessageContaining("different clusters");
@@ -64,13 +65,59 @@ final class ForeignMemberTest {
     assertThat(dataNode.getKnowledge().clusterId()).isEqualTo(OWN_CLUSTER_ID);
   }
 
+  @Test
+  void waitsForNoReplacedMember() {
+    Topology topology = createTopology(3, 6);
+    Topology replaced =
+        topology.withGroup(Topology.METADATA_GROUP_ID, ReplicaSet.createStable(List.of(3, 5, 6)));
+    for (int senderId : replaced.metadataGroup().nodeIds()) {
+      Witness dataNode = createWitness(topology, Witness.Evidence.NONE);
+      dataNode.acceptGreeting(senderId, createLeaderGreeting(replaced, OWN_CLUSTER_ID));
+      assertThat(dataNode.getKnowledge().clusterId()).isEqualTo(OWN_CLUSTER_ID);
+      assertThat(dataNode.getTopology()).isEqualTo(replaced);
+    }
+  }
+
+  @Test
+  void ignoresTheRetiredIdsOfAForeignMember() {
+    Topology topology = createTopology(3, 6);
+    Witness dataNode = createWitness(topology, Witness.Evidence.NONE);
+    dataNode.acceptGreeting(1, createLeaderlessGreeting(topology.withoutNode(2), FOREIGN_CLUSTER_ID));
+    assertRefusesForeignLeader(dataNode);
+  }
+
+  @Test
+  void ignoresAForeignMemberThatElectsItself() {
+    Witness dataNode = createWitness(createTopology(3, 6), Witness.Evidence.NONE);
+    dataNode.acceptGreeting(1, createLeaderGreeting(createTopology(1, 6), FOREIGN_CLUSTER_ID));
+    assertRefusesForeignLeader(dataNode);
+  }
+
+  @Test
+  void joinsAClusterThatLostTheAdditionOfANode() {
+    Witness survivor = createMember(createTopology(3, 4), OWN_CLUSTER_ID);
+    survivor.abandonNode(1);
+    survivor.abandonNode(2);
+    survivor.observeMark(3, 3, createMark(OWN_CLUSTER_ID));
+    Witness dataNode = createWitness(createTopology(3, 5).withVersion(9), Witness.Evidence.NONE);
+    dataNode.acceptGreeting(3, survivor.createGreeting(DATA_NODE_ID));
+    assertThat(dataNode.getKnowledge().clusterId()).isEqualTo(OWN_CLUSTER_ID);
+  }
+
   /** Without a leader's reply, a node cannot register, and so opens and deletes no shard. */
   private static void assertRefusesForeignLeader(Witness dataNode) {
     assertThatThrownBy(() -> dataNode.observeMark(DATA_NODE_ID, 1, createMark(FOREIGN_CLUSTER_ID)))
         .hasMessageContaining("no cluster id");
   }
 
-  private static Greeting createLeaderGreeting(Topology topology, long clusterId) {
+  /** The sender has read {@code clusterId} from its directory, and has reached no leader. */
+  private static Greeting createLeaderlessGreeting(Topology topology, long clusterId) {
+    Witness previous = createMember(topology, clusterId);
+    previous.observeMark(1, 1, createMark(clusterId));
+    return createWitness(topology, previous.captureEvidence()).createGreeting(DATA_NODE_ID);
+  }
+
+  static Greeting createLeaderGreeting(Topology topology, long clusterId) {
     Witness leader = createMember(topology, clusterId);
     leader.observeMark(1, 1, createMark(clusterId));
     return leader.createGreeting(DATA_NODE_ID);
@@ -84,7 +131,7 @@ final class ForeignMemberTest {
     return createWitness(topology, Witness.Evidence.NONE.withRegistrationNonces(Set.of(nonce)));
   }
 
-  private static Witness createWitness(Topology topology, Witness.Evidence evidence) {
+  static Witness createWitness(Topology topology, Witness.Evidence evidence) {
     return new Witness(
         1,
         evidence,
@@ -92,7 +139,7 @@ final class ForeignMemberTest {
             Reflection.newProxy(Transport.class, (_, _, _) -> null), topology, List.of()));
   }
 
-  private static Topology createTopology(int memberCount, int nodeCount) {
+  static Topology createTopology(int memberCount, int nodeCount) {
     List<NodeDescriptor> nodes =
         IntStream.rangeClosed(1, nodeCount)
             .mapToObj(

@@ -1,11 +1,13 @@
 package dev.convoy.cluster.membership;
 
 import static dev.convoy.cluster.membership.UnidentifiedDirectoryTest.createWitness;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.convoy.cluster.placement.Topology;
 import org.junit.jupiter.api.Test;
 
-/** A known issue of the README. The test fails once it is gone. */
+/** Known issues of the README. Each test fails once its issue is gone. */
 final class KnownDirectoryIssueTest {
   /** upgrades-6. The directory has no metadata replica, and so no registration nonces. */
   @Test
@@ -14,5 +16,17 @@ final class KnownDirectoryIssueTest {
     assertThatCode(() -> createWitness("a", "b", "c").acceptGreeting(3, foreign.createGreeting(1)))
         .as("it is refused: remove its known issue from README.md")
         .doesNotThrowAnyException();
+  }
+
+  /** nonces-3. The only metadata member runs on the directory of a cluster with equal node ids. */
+  @Test
+  void adoptsTheIdOfAForeignClusterThatHasALeader() {
+    long foreignClusterId = 8;
+    Topology topology = ForeignMemberTest.createTopology(1, 4);
+    Witness dataNode = ForeignMemberTest.createWitness(topology, Witness.Evidence.NONE);
+    dataNode.acceptGreeting(1, ForeignMemberTest.createLeaderGreeting(topology, foreignClusterId));
+    assertThat(dataNode.getKnowledge().clusterId())
+        .as("it is refused: remove its known issue from README.md")
+        .isEqualTo(foreignClusterId);
   }
 }
