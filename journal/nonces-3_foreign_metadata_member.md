@@ -9,15 +9,17 @@ The one-node group elected itself first. Its topology placed no shard on the dat
 **Fix.** A node opens and deletes shards only after it has registered, which needs the cluster id. `Witness` has three more rules for adopting one:
 
 - The cluster must list, or have retired, every node of the directory's topology. A node therefore cannot join as a new one with old replicas.
-- At least half of the metadata members in the directory's topology must report the id. Retired ones do not count, or a node that starts after their replacement would wait forever.
+- The sender [has reached a metadata leader](acks-1_replaced_metadata_members.md), or at least half of the metadata members in the directory's topology report the id.
 - A node with an id or nonces takes no topology with unknown nodes from a sender that has neither. Otherwise the foreign member would pass the first rule with the data nodes' own topology.
 
 The test also showed that a greeting with another cluster id was refused only after its nonces had been adopted. The ids are now compared first.
 
 A check in `LocalReplicas` alone was not built: a node that has joined the wrong cluster receives its shards in the next rebalance, which overwrites the replicas that the check kept.
 
-**Open.** The id of a foreign directory is adopted if such directories are on half of the metadata members, as with a single member, and their cluster had all the same node ids.
+**Open.** The id is still adopted if the foreign directories can elect a leader or are on half of the metadata members, as with a single member. Their cluster must have the same shard count,
+a common address, and either all the same node ids or [a metadata recovery in its past](acks-3_nodes_lost_with_metadata.md). A 0.1.0 data node stores nothing else that `Witness` can compare.
+`KnownDirectoryIssueTest.adoptsTheIdOfAForeignClusterThatHasALeader` shows it.
 
 **Test.** `ForeignMemberTest`. Three tests in which one member's greeting identified a data node now send a second member's greeting too.
 
-**Cost.** At its first start after 0.1.0, a data node waits for the second of three members.
+**Cost.** At its first start after 0.1.0, a data node waits for a leader or for the second of three members.

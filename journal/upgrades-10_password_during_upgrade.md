@@ -12,7 +12,7 @@ one writes it only while it is `up`.
 A node that has joined a cluster, has neither a copy nor a replica, and reaches no metadata member answers 503 to every password.
 At first there was only a manual upgrade step, which left the hole open for operators who skipped it.
 
-The replay includes the uncommitted end of the log, because no replica knows its commit index before an election. So an `ALTER ROLE` whose outcome is unknown counts until the node is `up`.
+The replay includes the uncommitted end of the log, because no replica knows its commit index before an election. So an `ALTER ROLE` whose outcome is unknown counts until the node is `up`, [except on the leader that proposed it](acks-4_uncommitted_password.md).
 
 **Test.** `SecurityTest.refusesTheReplacedPasswordAfterAnUpgrade`; `FirstReleaseDirectoryTest.readsThePropertiesOfAClosedReplica` for the files of both releases.
 

@@ -104,8 +104,20 @@ final class MetadataLeader {
       monitor.recordRegistration(registration.node().nodeId());
     }
     return command instanceof MetadataCommand.CommitBatch batch
-        ? pacer.submit(batch, state.getTopology().nodes().size())
+        ? commitBatch(batch)
         : propose(command);
+  }
+
+  /** The positions saved around a role change tell {@link StoredMetadata} whether it committed. */
+  private CompletableFuture<MetadataReply> commitBatch(MetadataCommand.CommitBatch batch) {
+    int nodeCount = state.getTopology().nodes().size();
+    if (batch.requests().stream().noneMatch(CommitRequest::hasRoleChange)) {
+      return pacer.submit(batch, nodeCount);
+    }
+    return replica
+        .saveCommittedPosition(getMark().position())
+        .thenCompose(_ -> pacer.submit(batch, nodeCount))
+        .thenCompose(reply -> replica.saveCommittedPosition(getMark().position()).thenApply(_ -> reply));
   }
 
   private CompletableFuture<MetadataReply> propose(MetadataCommand command) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.StoredReplica;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
@@ -8,12 +9,14 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node's own metadata replica contains, including the uncommitted end of its log. An upgrade
- * reads from it what earlier releases did not save separately, before the group has a leader.
+ * What a node's own metadata replica contains, before the group has a leader. That includes the end
+ * of its log, which may be uncommitted, but no role change that this node has proposed as the last
+ * leader and not acknowledged.
  *
  * @param clusterId 0 if only release 0.1.0 has written to the replica
  * @param registrationNonces the random values of the gateways' registrations
@@ -35,10 +38,13 @@ public record StoredMetadata(
         state.restore(snapshot.get());
       }
       Set<Long> nonces = new HashSet<>(state.listRegistrationNonces());
+      long maxIndex = computeMaxReplayIndex(replica);
       replica.readCommands(
           (bytes, position) -> {
             MetadataCommand command = RecordCodec.decode(bytes, MetadataCommand.class);
-            var _ = state.apply(command, position);
+            if (position.index() <= maxIndex) {
+              var _ = state.apply(command, position);
+            }
             if (command instanceof MetadataCommand.RegisterGateway registration) {
               nonces.add(registration.nonce());
             }
@@ -55,5 +61,16 @@ public record StoredMetadata(
       LOG.warn("Cannot read the metadata replica in {}: {}", directory, e.toString());
       return Optional.empty();
     }
+  }
+
+  /** A command of a later term shows that the next leader has kept the entries before it. */
+  private static long computeMaxReplayIndex(StoredReplica replica) throws IOException {
+    Optional<LogPosition> committed = replica.findCommittedPosition();
+    if (committed.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    AtomicLong lastTerm = new AtomicLong();
+    replica.readCommands((_, position) -> lastTerm.set(position.term()));
+    return lastTerm.get() == committed.get().term() ? committed.get().index() : Long.MAX_VALUE;
   }
 }

@@ -182,6 +182,11 @@ public final class RunningReplica<S extends ReplicatedState> {
         : LogPosition.START;
   }
 
+  /** Saves {@code position} for {@link StoredReplica#findCommittedPosition}. */
+  public CompletableFuture<Void> saveCommittedPosition(LogPosition position) {
+    return CompletableFuture.runAsync(() -> disk.saveCommittedPosition(position), host.getExecutor());
+  }
+
   /**
    * Appends {@code command} and returns the state's reply. After a failure it may still be applied.
    */

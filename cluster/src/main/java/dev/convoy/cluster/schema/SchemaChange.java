@@ -32,7 +32,10 @@ public sealed interface SchemaChange {
     }
   }
 
-  record SetProperty(String key, @Nullable String value) implements SchemaChange {}
+  record SetProperty(String key, @Nullable String value) implements SchemaChange {
+    /** The properties that a node reads from its closed replica, to check passwords. */
+    public static final String ROLE_KEY_PREFIX = "role/";
+  }
 
   /**
    * {@code table} detects a concurrent change. An index that is not ready is built after the

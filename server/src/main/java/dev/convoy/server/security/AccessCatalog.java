@@ -2,6 +2,7 @@ package dev.convoy.server.security;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlException;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
  * area.
  */
 public record AccessCatalog(Map<String, String> properties) {
-  static final String ROLE_KEY_PREFIX = "role/";
+  static final String ROLE_KEY_PREFIX = SchemaChange.SetProperty.ROLE_KEY_PREFIX;
   static final String SETTINGS_KEY = "settings";
 
   /** The parameter values of all roles, by name. Stored. */

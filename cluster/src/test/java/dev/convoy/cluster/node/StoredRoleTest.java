@@ -1,0 +1,75 @@
+package dev.convoy.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.Transaction;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The roles that a former metadata leader reads from its closed replica. */
+final class StoredRoleTest {
+  private static final String ROLE_KEY = "role/convoy";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsAChangeThatReachedNoFollower(boolean hasEarlierChange) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 1)) {
+      int leaderId = cluster.getNode(1).getStatus().metadataLeaderId();
+      ClusterNode leader = cluster.getNode(leaderId);
+      if (hasEarlierChange) {
+        beginRoleChange(leader, "current").commit();
+      }
+      Transaction transaction = beginRoleChange(leader, "discarded");
+      cluster.isolate(leaderId);
+      CompletableFuture<?> commit =
+          CompletableFuture.supplyAsync(transaction::commit, Thread::startVirtualThread);
+      // A leader that steps down first does not log the change.
+      TestCluster.waitUntil(
+          "the change is logged or refused",
+          () ->
+              commit.isDone()
+                  || leader.getState() != NodeState.UP
+                  || cluster.listFiles(leaderId, ".*metadata/log/.+").stream()
+                      .anyMatch(file -> containsText(file, "discarded")));
+      cluster.stop(leaderId);
+      assertThat(NodeDirectory.readMetadata(cluster.getDirectory(leaderId)).orElseThrow().properties())
+          .doesNotContainEntry(ROLE_KEY, "discarded");
+    }
+  }
+
+  @Test
+  void readsTheLastAcknowledgedChange() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
+      beginRoleChange(cluster.getNode(1), "replaced").commit();
+      beginRoleChange(cluster.getNode(1), "current").commit();
+      cluster.stop(1);
+      assertThat(NodeDirectory.readMetadata(cluster.getDirectory(1)).orElseThrow().properties())
+          .containsEntry(ROLE_KEY, "current");
+    }
+  }
+
+  private static Transaction beginRoleChange(ClusterNode node, String value) {
+    Transaction transaction = node.beginTransaction(IsolationLevel.READ_COMMITTED);
+    transaction.setProperty(ROLE_KEY, value);
+    return transaction;
+  }
+
+  private static boolean containsText(Path file, String text) {
+    try {
+      return Files.readString(file, StandardCharsets.ISO_8859_1).contains(text);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}
