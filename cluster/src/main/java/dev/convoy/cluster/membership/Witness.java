@@ -288,9 +288,9 @@ public final class Witness {
   }
 
   /**
-   * Returns whether this node may adopt the cluster id of {@code greeting}:
-   * its metadata group has elected a leader, or half of the members in this node's topology have
-   * reported it. That topology may be stale, and list members that were replaced.
+   * Returns whether this node may adopt the cluster id of {@code greeting}: its metadata group has
+   * elected a leader, or half of the members in this node's topology have reported it. That
+   * topology may be stale, and list members that were replaced.
    */
   private boolean recordReportedClusterId(int senderId, Greeting greeting) {
     Topology other = greeting.topology();
@@ -381,7 +381,10 @@ public final class Witness {
     List<Integer> unknownIds = listUnknownNodeIds(other, local);
     // A metadata group in a later era may have lost the entries that added those nodes.
     boolean mayHaveLostEntries = greeting.knowledge().metadataFloor().era() > 0;
-    if (greeting.knowledge().clusterId() != 0 && hasSavedTopology && !mayHaveLostEntries && !unknownIds.isEmpty()) {
+    if (greeting.knowledge().clusterId() != 0
+        && hasSavedTopology
+        && !mayHaveLostEntries
+        && !unknownIds.isEmpty()) {
       // This node would join as a new one, and delete its replicas as if they had moved.
       return Optional.of("the other cluster has never had the nodes " + unknownIds);
     }

@@ -32,8 +32,10 @@ public record CommitRequest(
 
   boolean hasRoleChange() {
     return schemaChanges.stream()
-        .anyMatch(change -> change instanceof SchemaChange.SetProperty property
-            && property.key().startsWith(SchemaChange.SetProperty.ROLE_KEY_PREFIX));
+        .anyMatch(
+            change ->
+                change instanceof SchemaChange.SetProperty property
+                    && property.key().startsWith(SchemaChange.SetProperty.ROLE_KEY_PREFIX));
   }
 
   /**

@@ -117,7 +117,8 @@ final class MetadataLeader {
     return replica
         .saveCommittedPosition(getMark().position())
         .thenCompose(_ -> pacer.submit(batch, nodeCount))
-        .thenCompose(reply -> replica.saveCommittedPosition(getMark().position()).thenApply(_ -> reply));
+        .thenCompose(
+            reply -> replica.saveCommittedPosition(getMark().position()).thenApply(_ -> reply));
   }
 
   private CompletableFuture<MetadataReply> propose(MetadataCommand command) {

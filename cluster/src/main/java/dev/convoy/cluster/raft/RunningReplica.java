@@ -184,7 +184,8 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   /** Saves {@code position} for {@link StoredReplica#findCommittedPosition}. */
   public CompletableFuture<Void> saveCommittedPosition(LogPosition position) {
-    return CompletableFuture.runAsync(() -> disk.saveCommittedPosition(position), host.getExecutor());
+    return CompletableFuture.runAsync(
+        () -> disk.saveCommittedPosition(position), host.getExecutor());
   }
 
   /**

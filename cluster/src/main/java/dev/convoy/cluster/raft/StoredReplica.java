@@ -45,7 +45,8 @@ public final class StoredReplica {
 
   /** Returns the highest position passed to {@link RunningReplica#saveCommittedPosition}. */
   public Optional<LogPosition> findCommittedPosition() throws IOException {
-    return DurableFiles.readFile(committedPositionFile).map(bytes -> RecordCodec.decode(bytes, LogPosition.class));
+    return DurableFiles.readFile(committedPositionFile)
+        .map(bytes -> RecordCodec.decode(bytes, LogPosition.class));
   }
 
   /**

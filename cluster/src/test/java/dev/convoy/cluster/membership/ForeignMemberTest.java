@@ -82,7 +82,8 @@ final class ForeignMemberTest {
   void ignoresTheRetiredIdsOfAForeignMember() {
     Topology topology = createTopology(3, 6);
     Witness dataNode = createWitness(topology, Witness.Evidence.NONE);
-    dataNode.acceptGreeting(1, createLeaderlessGreeting(topology.withoutNode(2), FOREIGN_CLUSTER_ID));
+    dataNode.acceptGreeting(
+        1, createLeaderlessGreeting(topology.withoutNode(2), FOREIGN_CLUSTER_ID));
     assertRefusesForeignLeader(dataNode);
   }
 

@@ -26,7 +26,8 @@ final class KnownStoredMetadataIssueTest {
         TestCluster.waitUntil("the evidence is saved", () -> Files.exists(file));
         evidenceByDirectory.put(cluster.getDirectory(nodeId), Files.readAllBytes(file));
       }
-      try (Transaction transaction = cluster.getNode(1).beginTransaction(IsolationLevel.READ_COMMITTED)) {
+      try (Transaction transaction =
+          cluster.getNode(1).beginTransaction(IsolationLevel.READ_COMMITTED)) {
         transaction.setProperty("role/convoy", "changed");
         transaction.commit();
       }

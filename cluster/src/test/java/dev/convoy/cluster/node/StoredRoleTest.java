@@ -43,7 +43,8 @@ final class StoredRoleTest {
                   || cluster.listFiles(leaderId, ".*metadata/log/.+").stream()
                       .anyMatch(file -> containsText(file, "discarded")));
       cluster.stop(leaderId);
-      assertThat(NodeDirectory.readMetadata(cluster.getDirectory(leaderId)).orElseThrow().properties())
+      assertThat(
+              NodeDirectory.readMetadata(cluster.getDirectory(leaderId)).orElseThrow().properties())
           .doesNotContainEntry(ROLE_KEY, "discarded");
     }
   }

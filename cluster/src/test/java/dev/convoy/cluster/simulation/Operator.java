@@ -45,7 +45,8 @@ final class Operator {
                 peer ->
                     peer.witness.acceptGreeting(
                         process.nodeId,
-                        new Greeting(1, List.of(), retirement, Map.of(), 0, null, Set.of(), false)));
+                        new Greeting(
+                            1, List.of(), retirement, Map.of(), 0, null, Set.of(), false)));
           } else {
             process.witness.abandonNode(lostId);
             greetAll(process).forEach(NodeProcess::saveEvidence);
