@@ -20,6 +20,8 @@ A check in `LocalReplicas` alone was not built: a node that has joined the wrong
 a common address, and either all the same node ids or [a metadata recovery in its past](acks-3_nodes_lost_with_metadata.md). A 0.1.0 data node stores nothing else that `Witness` can compare.
 `KnownDirectoryIssueTest.adoptsTheIdOfAForeignClusterThatHasALeader` shows it.
 
+A running node can also take the foreign id into its `Admission`, and then refuses the peers of its own cluster. A restart of all nodes without the wrong directory ends that.
+
 **Test.** `ForeignMemberTest`. Three tests in which one member's greeting identified a data node now send a second member's greeting too.
 
 **Cost.** At its first start after 0.1.0, a data node waits for a leader or for the second of three members.
