@@ -32,6 +32,7 @@ class StoredLayoutTest {
           "cluster.raft.CleanShutdown",
           "cluster.raft.SnapshotIdentity$Identity",
           "cluster.raft.StoredSuccessors",
+          "cluster.schema.LostRewrites",
           "cluster.schema.RetainedSnapshot",
           "cluster.shard.ShardEntry",
           "server.security.AccessCatalog$DefaultSettings",

@@ -112,6 +112,13 @@ public sealed interface ShardCommand {
   record ReconcileTables(Set<Long> tableIds, long lossVersion) implements ShardCommand {}
 
   /**
+   * A {@link DropTable} that takes effect only if one of {@code successorIds} has a commit.
+   * Otherwise the shard has lost the rewrite of {@code tableId}, and keeps its rows for the repair.
+   */
+  record DropRewrittenTable(long tableId, long version, List<Long> successorIds)
+      implements ShardCommand {}
+
+  /**
    * Forgets a table in which the leader found no row at {@code resolvedVersion}, unless it has a
    * later commit or a pending row. No drop is logged for a table whose creation was rolled back.
    */

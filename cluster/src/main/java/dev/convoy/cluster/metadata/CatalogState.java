@@ -3,6 +3,7 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.schema.DamagedCopies;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -67,6 +68,10 @@ final class CatalogState {
     limitStatistics(catalogIndex);
   }
 
+  Schema getSchema() {
+    return schema;
+  }
+
   Map<String, String> getProperties() {
     return schema.properties();
   }
@@ -112,6 +117,9 @@ final class CatalogState {
     if (request.requiredTables() != null) {
       request.requiredTables().forEach(this::requireTable);
     }
+    request.tableChanges().forEach(change -> requireNoPendingRepair(newSchema, change.tableId()));
+    droppedIds.forEach(tableId -> requireNoPendingRepair(newSchema, tableId));
+    droppedIds.addAll(LostRewrites.listReleasedSourceIds(schema, request.schemaChanges()));
     if (!request.schemaChanges().stream().allMatch(SchemaChange.RequireCopying.class::isInstance)) {
       schema = newSchema;
       schemaIndex = index;
@@ -131,6 +139,15 @@ final class CatalogState {
     }
     droppedIds.forEach(tables::remove);
     return droppedIds;
+  }
+
+  /** The repair would take a shard with a later commit for one that has the rewrite. */
+  private static void requireNoPendingRepair(Schema newSchema, long tableId) {
+    if (LostRewrites.isRepairPending(newSchema, tableId)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access to a table whose rows are being restored after a loss of data");
+    }
   }
 
   private void requireTable(CommitRequest.RequiredTable table) {

@@ -191,15 +191,27 @@ final class CommitLog {
    *
    * @param survivors the commits whose prepares have all survived; absent if the log is intact
    * @param tableIds the tables and indexes of the catalog, whose drops may be among lost entries
+   * @param sourceDrops replace all other drops of their tables
    */
-  ShardEntry createLossEntry(int shardId, Optional<List<Outcome>> survivors, Set<Long> tableIds) {
+  ShardEntry createLossEntry(
+      int shardId,
+      Optional<List<Outcome>> survivors,
+      Set<Long> tableIds,
+      List<ShardCommand.DropRewrittenTable> sourceDrops) {
     Shard shard = shards.get(shardId);
-    List<ShardCommand.DropTable> unloggedDrops = listUnloggedDrops(shard);
+    List<Long> sourceIds =
+        sourceDrops.stream().map(ShardCommand.DropRewrittenTable::tableId).toList();
+    List<ShardCommand.DropTable> unloggedDrops =
+        listUnloggedDrops(shard).stream()
+            .filter(drop -> !sourceIds.contains(drop.tableId()))
+            .toList();
     Set<Long> knownIds = new HashSet<>(tableIds);
+    knownIds.addAll(sourceIds);
     // A table that was dropped again must get the version of the second drop.
     unloggedDrops.forEach(drop -> knownIds.add(drop.tableId()));
     List<ShardCommand> commands = new ArrayList<>(unloggedDrops);
     commands.addFirst(new ShardCommand.ReconcileTables(knownIds, shard.lossVersion));
+    commands.addAll(sourceDrops);
     // With a base of 0, the shard's own resolved version decides which of the outcomes it lacks.
     Resolution resolution =
         new Resolution(0, version, survivors.orElseGet(() -> List.copyOf(shard.outcomes)));

@@ -15,7 +15,9 @@ import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
 import dev.convoy.cluster.schema.LostColumns;
+import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.TableRewrite;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
@@ -65,6 +67,7 @@ public final class MetadataState implements ReplicatedState {
   private final CommitLog commitLog = new CommitLog();
   private final CatalogState catalog = new CatalogState();
   private final OutcomeArchive archive = new OutcomeArchive(commitLog);
+  private final RewriteArchive rewrites = new RewriteArchive();
   private final Lineage lineage = new Lineage();
   private @Nullable Topology topology;
   private long index;
@@ -75,7 +78,8 @@ public final class MetadataState implements ReplicatedState {
       EpochTable.Image epochs,
       CommitLog.Image commitLog,
       CatalogState.Image catalog,
-      @Appended OutcomeArchive.@Nullable Image archive) {}
+      @Appended OutcomeArchive.@Nullable Image archive,
+      @Appended @Nullable Map<Long, List<TableRewrite>> rewrites) {}
 
   @Override
   public MetadataReply apply(byte[] command, LogPosition position) {
@@ -134,8 +138,10 @@ public final class MetadataState implements ReplicatedState {
       }
       case MetadataCommand.BeginTerm term -> beginTerm(term);
       case MetadataCommand.CheckEvidence evidence -> checkEvidence(evidence);
-      case MetadataCommand.ReleaseOutcomes(var resolvedVersions) ->
-          resolvedVersions.forEach(archive::releaseEntries);
+      case MetadataCommand.ReleaseOutcomes(var resolvedVersions) -> {
+        resolvedVersions.forEach(archive::releaseEntries);
+        resolvedVersions.forEach(rewrites::releaseEntries);
+      }
       case MetadataCommand.RecordSurvivingLog(int shardId, LogPosition end) ->
           archive.retainSurvivors(shardId, end);
       case MetadataCommand.AllocateEra _ -> {
@@ -253,6 +259,7 @@ public final class MetadataState implements ReplicatedState {
     List<Long> droppedTableIds = catalog.commit(request, commitLog.getVersion() + 1, index);
     commitLog.commit(request, droppedTableIds, index);
     archive.addCommit(request);
+    rewrites.addCommit(request, commitLog.getVersion(), droppedTableIds);
     return new MetadataReply.Committed(commitLog.getVersion());
   }
 
@@ -261,6 +268,7 @@ public final class MetadataState implements ReplicatedState {
     archive.acceptLoss(shardIds.stream().filter(id -> !commitLog.isLossPending(id)).toList());
     commitLog.acceptLoss(shardIds, index);
     commitChanges(catalog.planRepairs(shardIds));
+    commitChanges(rewrites.planRepairs(catalog.getSchema(), shardIds));
   }
 
   private void commitChanges(List<SchemaChange> changes) {
@@ -401,7 +409,12 @@ public final class MetadataState implements ReplicatedState {
     return commitLog.isLossPending(shardId)
         ? Optional.of(
             commitLog.createLossEntry(
-                shardId, archive.findSurvivors(shardId), catalog.getTableIds()))
+                shardId,
+                archive.findSurvivors(shardId),
+                catalog.getTableIds(),
+                LostRewrites.listAll(catalog.getSchema()).stream()
+                    .flatMap(lost -> lost.listSourceDrops().stream())
+                    .toList()))
         : commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue);
   }
 
@@ -439,7 +452,8 @@ public final class MetadataState implements ReplicatedState {
             epochs.capture(),
             commitLog.capture(),
             catalog.capture(),
-            archive.capture());
+            archive.capture(),
+            rewrites.captureImage());
     Lineage.Image lineageImage = lineage.capture();
     // The mark identifies the content; each file has a checksum of its own.
     String checksum = index + "-" + Long.toHexString(lineage.getMark().termId());
@@ -473,6 +487,7 @@ public final class MetadataState implements ReplicatedState {
     commitLog.restore(image.commitLog());
     catalog.restore(image.catalog());
     archive.restore(image.archive());
+    rewrites.restoreImage(image.rewrites());
   }
 
   private static byte[] readIntactFile(Path file) throws IOException {

@@ -17,6 +17,7 @@ import dev.convoy.cluster.gateway.IndexBuildWorker;
 import dev.convoy.cluster.gateway.NullabilityRepair;
 import dev.convoy.cluster.gateway.ReplicatedTableRepair;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
+import dev.convoy.cluster.gateway.RewriteRepair;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.RemoteScanService;
 import dev.convoy.cluster.membership.Witness;
@@ -248,6 +249,7 @@ public final class ClusterNode implements Cluster {
         "table-repair",
         COMPACTION_INTERVAL,
         _ -> {
+          new RewriteRepair(gateway, shards).repairTables();
           new ReplicatedTableRepair(gateway).repairTables();
           new NullabilityRepair(gateway).repairTables();
         });

@@ -52,6 +52,7 @@ public final class ShardClient {
         ShardProtocol.RESERVE,
         ShardProtocol.BULK_APPEND,
         ShardProtocol.MEASURE,
+        ShardProtocol.FIND_COMMIT,
         ShardProtocol.SUMMARIZE);
   }
 
@@ -201,6 +202,20 @@ public final class ShardClient {
         TIMEOUT,
         attempt ->
             attempt.send(ShardProtocol.MEASURE, new ShardProtocol.Measure(shardId), REPLY_TIMEOUT));
+  }
+
+  /**
+   * Returns whether one of {@code tableIds} has a resolved commit, once {@code token} is readable.
+   */
+  public CompletableFuture<Boolean> hasCommitInTables(
+      int shardId, ReadToken token, List<Long> tableIds) {
+    ShardProtocol.FindCommit request = new ShardProtocol.FindCommit(shardId, token, tableIds);
+    return leaders
+        .callQueued(
+            shardId,
+            TIMEOUT,
+            attempt -> attempt.send(ShardProtocol.FIND_COMMIT, request, REPLY_TIMEOUT))
+        .thenApply(ShardProtocol.CommitPresence::isPresent);
   }
 
   /** Returns the size of the encoded rows that {@code command} inserts. */

@@ -5,6 +5,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import java.util.List;
 
 /** The requests that a shard's leader serves. */
 final class ShardProtocol {
@@ -21,6 +22,9 @@ final class ShardProtocol {
   static final Endpoint<Measure, ShardSize> MEASURE =
       new Endpoint<>("shard.measure", TrafficClass.BULK, Measure.class, ShardSize.class);
 
+  static final Endpoint<FindCommit, CommitPresence> FIND_COMMIT =
+      new Endpoint<>("shard.findCommit", TrafficClass.BULK, FindCommit.class, CommitPresence.class);
+
   private ShardProtocol() {}
 
   /**
@@ -32,6 +36,10 @@ final class ShardProtocol {
   record Reserve(int shardId, long ticketId, int byteCount) {}
 
   record Reserved() {}
+
+  record FindCommit(int shardId, ReadToken token, List<Long> tableIds) {}
+
+  record CommitPresence(boolean isPresent) {}
 
   record Measure(int shardId) {}
 

@@ -77,6 +77,17 @@ public final class ShardService {
               () -> new ShardSize(request.shardId(), store.measureTableBytes()), summaryExecutor);
         });
     transport.registerHandler(
+        ShardProtocol.FIND_COMMIT,
+        (_, request) -> {
+          RunningReplica<ShardState> leader = getLeader(request.shardId());
+          return awaitToken(request.shardId(), leader, request.token())
+              .thenApplyAsync(
+                  _ ->
+                      new ShardProtocol.CommitPresence(
+                          leader.getState().getStore().hasCommitInTables(request.tableIds())),
+                  summaryExecutor);
+        });
+    transport.registerHandler(
         ShardProtocol.SUMMARIZE,
         (_, request) -> {
           ReplicaStore store = getLeader(request.shardId()).getState().getStore();
@@ -110,10 +121,15 @@ public final class ShardService {
   /** As {@link #openShard}. The future is complete at once unless the replica is behind. */
   public CompletableFuture<TableReader> openShardAsync(int shardId, ReadToken token) {
     RunningReplica<ShardState> replica = getRunning(shardId);
+    return awaitToken(shardId, replica, token)
+        .thenApply(_ -> replica.getState().createReader(token));
+  }
+
+  private static CompletableFuture<Void> awaitToken(
+      int shardId, RunningReplica<ShardState> replica, ReadToken token) {
     return replica
         .awaitApplied(token.position())
-        .thenCompose(_ -> awaitBaseVersion(shardId, replica.getState().getStore(), token))
-        .thenApply(_ -> replica.getState().createReader(token));
+        .thenCompose(_ -> awaitBaseVersion(shardId, replica.getState().getStore(), token));
   }
 
   /** While a loss is pending, the token's position does not cover the entry of its base version. */

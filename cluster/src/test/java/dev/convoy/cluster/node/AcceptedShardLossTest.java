@@ -3,11 +3,9 @@ package dev.convoy.cluster.node;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
-import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.ShardEntry;
@@ -191,37 +189,6 @@ final class AcceptedShardLossTest {
     }
   }
 
-  /** The known issue survivors-5 of the README. The last assertion is expected to fail. */
-  @Test
-  void emptiesATableWhoseRewriteTheSurvivorMissed() {
-    try (TestCluster cluster = startCluster()) {
-      Accounts original = Accounts.create(cluster, "accounts");
-      original.commitInsert(1, 0, 10);
-      stopCurrentSurvivor(cluster);
-      try (Transaction transaction = original.begin(1)) {
-        transaction.dropUnchangedTable(original.table());
-        new Accounts(cluster, transaction.createTable(original.table()))
-            .insert(transaction, 0, 10, _ -> 0);
-        transaction.commit();
-      }
-      abandonMajority(cluster);
-      cluster.acceptDataLoss(1);
-      Accounts recovered;
-      try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
-        recovered =
-            new Accounts(
-                cluster, snapshot.getCatalog().findTable("public", "accounts").orElseThrow());
-      }
-      waitUntil("the shard is readable", () -> catchThrowable(() -> recovered.read(1)) == null);
-      int rowCount = recovered.read(1).size();
-
-      assertThatThrownBy(
-              () -> assertThat(rowCount).isEqualTo(10),
-              "it passes: remove its known issue from README.md")
-          .isInstanceOf(AssertionError.class);
-    }
-  }
-
   /** Applies {@code decorator} to the calls of the nodes that start from now on. */
   private static void decorateReplies(
       TestCluster cluster, String endpointName, UnaryOperator<CompletableFuture<?>> decorator) {
@@ -238,12 +205,12 @@ final class AcceptedShardLossTest {
                 }));
   }
 
-  private static void waitUntilResolved(TestCluster cluster) {
+  static void waitUntilResolved(TestCluster cluster) {
     waitUntil(
         "the commits are resolved", () -> cluster.sumMetric("convoy_unresolved_outcomes") == 0);
   }
 
-  private static void stopCurrentSurvivor(TestCluster cluster) {
+  static void stopCurrentSurvivor(TestCluster cluster) {
     // A restart makes the replica copy and sync what it lacks.
     cluster.stop(4);
     cluster.start(4);
@@ -271,7 +238,7 @@ final class AcceptedShardLossTest {
     return accounts;
   }
 
-  private static void abandonMajority(TestCluster cluster) {
+  static void abandonMajority(TestCluster cluster) {
     cluster.stop(2, 3);
     cluster.start(4);
     var _ = cluster.getNode(1).abandonNode(2);

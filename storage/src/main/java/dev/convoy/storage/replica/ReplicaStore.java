@@ -136,6 +136,13 @@ public final class ReplicaStore implements AutoCloseable {
     return result;
   }
 
+  /** See {@link ReplicaState#hasCommitInTables}. */
+  public boolean hasCommitInTables(List<Long> tableIds) {
+    synchronized (commandLock) {
+      return state.hasCommitInTables(tableIds);
+    }
+  }
+
   /** See {@link ReplicaState#forgetRejections}. */
   public void forgetRejections() {
     synchronized (commandLock) {

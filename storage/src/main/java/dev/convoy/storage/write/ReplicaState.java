@@ -90,6 +90,11 @@ public final class ReplicaState {
       }
       case ShardCommand.ReconcileTables(var tableIds, long lossVersion) ->
           reconcileTables(tableIds, lossVersion);
+      case ShardCommand.DropRewrittenTable(long tableId, long version, var successorIds) -> {
+        if (hasCommitInTables(successorIds)) {
+          return apply(new ShardCommand.DropTable(tableId, version));
+        }
+      }
       case ShardCommand.RemoveEmptyTable removal -> applyRemoval(removal);
       case ShardCommand.Compact compact -> applyCompact(compact);
     }
@@ -297,14 +302,25 @@ public final class ReplicaState {
     // A table without a commit before the loss may belong to a transaction that is creating it.
     tables.forEach(
         (tableId, table) -> {
-          long commitVersion = table.getLastCommitVersion();
-          // The checkpoint of an earlier release has no commit versions.
-          boolean isCommitted = commitVersion > 0 || table.hasCommittedRows();
-          if (!tableIds.contains(tableId) && isCommitted && commitVersion <= lossVersion) {
+          if (!tableIds.contains(tableId)
+              && hasCommit(table)
+              && table.getLastCommitVersion() <= lossVersion) {
             dropVersions.putIfAbsent(tableId, lossVersion);
           }
         });
     removeDroppedTables();
+  }
+
+  /** Returns whether one of {@code tableIds} has a resolved commit. */
+  public boolean hasCommitInTables(List<Long> tableIds) {
+    return tableIds.stream()
+        .flatMap(id -> findTable(id).stream())
+        .anyMatch(ReplicaState::hasCommit);
+  }
+
+  private static boolean hasCommit(StoredTable table) {
+    // The checkpoint of an earlier release has no commit versions.
+    return table.getLastCommitVersion() > 0 || table.hasCommittedRows();
   }
 
   private void removeDroppedTables() {

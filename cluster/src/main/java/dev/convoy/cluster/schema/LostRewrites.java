@@ -1,0 +1,89 @@
+package dev.convoy.cluster.schema;
+
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.types.io.RecordCodec;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The consecutive rewrites of one table that {@code lostShardIds} may lack after an accepted loss.
+ * They are a property of the catalog until the table is repaired, and no other commit may change
+ * its rows meanwhile.
+ */
+public record LostRewrites(List<TableRewrite> rewrites, List<Integer> lostShardIds) {
+  private static final String PROPERTY_PREFIX = "lost-rewrites/";
+
+  public static String getPropertyKey(long tableId) {
+    return PROPERTY_PREFIX + tableId;
+  }
+
+  public static boolean isRepairPending(Schema schema, long tableId) {
+    return schema.properties().containsKey(getPropertyKey(tableId));
+  }
+
+  public static Optional<LostRewrites> findForTable(Schema schema, long tableId) {
+    return readProperty(schema, getPropertyKey(tableId));
+  }
+
+  /** Returns the ids of the sources whose repairs {@code changes} complete. */
+  public static List<Long> listReleasedSourceIds(Schema schema, List<SchemaChange> changes) {
+    List<Long> sourceIds = new ArrayList<>();
+    for (SchemaChange change : changes) {
+      if (change instanceof SchemaChange.SetProperty(String key, String value)
+          && value == null
+          && key.startsWith(PROPERTY_PREFIX)) {
+        readProperty(schema, key).stream()
+            .flatMap(lost -> lost.rewrites().stream())
+            .forEach(rewrite -> sourceIds.add(rewrite.source().tableId()));
+      }
+    }
+    return sourceIds;
+  }
+
+  private static Optional<LostRewrites> readProperty(Schema schema, String key) {
+    return Optional.ofNullable(schema.properties().get(key))
+        .map(value -> RecordCodec.decode(Base64.getDecoder().decode(value), LostRewrites.class));
+  }
+
+  public static List<LostRewrites> listAll(Schema schema) {
+    return schema.tables().values().stream()
+        .flatMap(table -> findForTable(schema, table.tableId()).stream())
+        .toList();
+  }
+
+  /** Returns the id that the table has in the catalog. */
+  public long getTableId() {
+    return rewrites.getLast().target().tableId();
+  }
+
+  /** Returns the ids of the targets of {@code rewrite} and of the later rewrites. */
+  public List<Long> listSuccessorIds(TableRewrite rewrite) {
+    return rewrites.stream()
+        .dropWhile(other -> other.source().tableId() != rewrite.source().tableId())
+        .map(other -> other.target().tableId())
+        .toList();
+  }
+
+  /** Returns the commands that replace the drops of the sources in a loss entry. */
+  public List<ShardCommand.DropRewrittenTable> listSourceDrops() {
+    return rewrites.stream()
+        .map(
+            rewrite ->
+                new ShardCommand.DropRewrittenTable(
+                    rewrite.source().tableId(), rewrite.version(), listSuccessorIds(rewrite)))
+        .toList();
+  }
+
+  public SchemaChange planAddition(List<Integer> addedShardIds) {
+    LostRewrites extended =
+        new LostRewrites(
+            rewrites,
+            Stream.concat(lostShardIds.stream(), addedShardIds.stream()).distinct().toList());
+    return new SchemaChange.SetProperty(
+        getPropertyKey(getTableId()),
+        Base64.getEncoder().encodeToString(RecordCodec.encode(extended)));
+  }
+}

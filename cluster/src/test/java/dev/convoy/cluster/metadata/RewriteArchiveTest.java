@@ -1,0 +1,97 @@
+package dev.convoy.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.placement.InitialPlacement;
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.schema.LostRewrites;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.storage.TransactionId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RewriteArchiveTest {
+  private static final TableDescriptor SOURCE =
+      new TableDescriptor(
+          1, "public", "t", List.of(), TableDistribution.SHARDED, 0, List.of(), List.of());
+  private static final long TARGET_ID = 2;
+  private static final String KEY = LostRewrites.getPropertyKey(TARGET_ID);
+  private static final MetadataCommand LOSS = new MetadataCommand.AcceptShardLoss(List.of(0));
+
+  private MetadataState state = new MetadataState();
+  private boolean isEarlierRelease;
+  private long index;
+  private long epoch;
+
+  @Test
+  void rejectsWritesBetweenTheLossAndTheRepair(@TempDir Path directory) throws IOException {
+    commitRewrite();
+    assertThat(state.getProperties()).isEmpty();
+    assertThat(commitWrite()).isEqualTo(new MetadataReply.Committed(2));
+    var _ = state.capture().writeTo(directory);
+    state = new MetadataState();
+    state.restore(directory);
+    applyCommand(LOSS);
+
+    assertThat(commitWrite()).isInstanceOf(MetadataReply.Rejected.class);
+    assertThat(commitWrite(new SchemaChange.SetProperty(KEY, null)))
+        .isInstanceOf(MetadataReply.Committed.class);
+    assertThat(commitWrite()).isInstanceOf(MetadataReply.Committed.class);
+  }
+
+  @Test
+  void forgetsARewriteThatEveryReplicaHasResolved() {
+    commitRewrite();
+    applyCommand(new MetadataCommand.ReleaseOutcomes(Map.of(0, 1L)));
+    applyCommand(LOSS);
+
+    assertThat(state.getProperties()).isEmpty();
+  }
+
+  @Test
+  void addsNoVersionToTheLogOfAnEarlierRelease() {
+    isEarlierRelease = true;
+    commitRewrite();
+    applyCommand(LOSS);
+
+    assertThat(commitWrite()).isEqualTo(new MetadataReply.Committed(3));
+  }
+
+  private void commitRewrite() {
+    NodeDescriptor node = new NodeDescriptor(1, "host", 1, List.of(NodeRole.values()));
+    applyCommand(
+        new MetadataCommand.Initialize(InitialPlacement.createTopology(List.of(node), 2, 1)));
+    epoch =
+        ((MetadataReply.Registered) applyCommand(new MetadataCommand.RegisterGateway(node, 1)))
+            .epoch();
+    commitWrite(
+        new SchemaChange.CreateTable(SOURCE),
+        new SchemaChange.DropTable(SOURCE, 0),
+        new SchemaChange.CreateTable(SOURCE.withTableId(TARGET_ID)));
+  }
+
+  private MetadataReply commitWrite(SchemaChange... changes) {
+    CommitRequest request =
+        new CommitRequest(
+            new TransactionId(epoch, index),
+            List.of(new CommitRequest.Participant(0, new LogPosition(1, index), 0)),
+            List.of(new CommitRequest.TableChange(TARGET_ID, 1, 0)),
+            List.of(changes),
+            isEarlierRelease ? null : List.of());
+    MetadataReply reply =
+        applyCommand(new MetadataCommand.CommitBatch(epoch, index, List.of(request)));
+    return ((MetadataReply.BatchResults) reply).results().getFirst();
+  }
+
+  private MetadataReply applyCommand(MetadataCommand command) {
+    return state.apply(command, new LogPosition(1, ++index));
+  }
+}

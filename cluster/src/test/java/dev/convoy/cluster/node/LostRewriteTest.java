@@ -1,0 +1,245 @@
+package dev.convoy.cluster.node;
+
+import static dev.convoy.cluster.node.AcceptedShardLossTest.abandonMajority;
+import static dev.convoy.cluster.node.AcceptedShardLossTest.stopCurrentSurvivor;
+import static dev.convoy.cluster.node.AcceptedShardLossTest.waitUntilResolved;
+import static dev.convoy.cluster.node.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.ShardFunction;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Node 1 is the metadata group and the gateway. Of both shards, only node 4 survives. */
+final class LostRewriteTest {
+  private static final int ROW_COUNT = 40;
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster =
+        new TestCluster(directory, 4, 2, 3, Duration.ofHours(1), TestCluster::listSeparateRoles);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void repeatsTheRewritesThatTheSurvivorMissed() {
+    Accounts once = createTable("once", TableDistribution.SHARDED);
+    Accounts twice = createTable("twice", TableDistribution.SHARDED);
+    Accounts replicated = createTable("replicated", TableDistribution.REPLICATED);
+    Accounts truncated = createTable("truncated", TableDistribution.SHARDED);
+    Map<Long, Long> expected = once.read(1);
+    stopCurrentSurvivor(cluster);
+    var _ = rewriteTable(once);
+    var _ = rewriteTable(rewriteTable(twice));
+    var _ = rewriteTable(replicated);
+    TableDescriptor replacement = rewriteTable(truncated).table();
+    try (Transaction transaction = truncated.begin(1)) {
+      var _ = transaction.truncateTable(replacement);
+      transaction.commit();
+    }
+    waitUntilResolved(cluster);
+    acceptLoss();
+
+    assertThat(readTable("once")).hasSize(ROW_COUNT).isEqualTo(expected);
+    assertThat(readTable("twice")).isEqualTo(expected);
+    assertThat(readTable("truncated")).isEmpty();
+    TableDescriptor repaired = awaitTable("replicated");
+    try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+      assertThat(cluster.scanTable(snapshot, repaired, List.of(0))).hasSize(2 * ROW_COUNT);
+    }
+    waitUntil("the source is deleted", () -> once.read(1).isEmpty());
+  }
+
+  @Test
+  void restoresNoRowsThatWereDeletedAfterASurvivingRewrite() throws IOException {
+    Accounts original = createTable("accounts", TableDistribution.SHARDED);
+    // This snapshot holds the horizon below the drop of the source.
+    try (Snapshot _ = cluster.getNode(3).acquireSnapshot()) {
+      // The rewrite stays in the archive while one replica lacks it.
+      cluster.stop(2);
+      Accounts rewritten = rewriteTable(original);
+      try (Transaction transaction = rewritten.begin(1)) {
+        LongStream.range(0, ROW_COUNT).forEach(id -> rewritten.delete(transaction, id));
+        transaction.commit();
+      }
+      waitUntilResolved(cluster);
+      // Only a loss of metadata includes shards that keep their majority.
+      cluster.stop(1);
+      cluster.backUpDisk(1);
+      cluster.start(1);
+      var _ = awaitTable("accounts");
+      var _ = createTable("others", TableDistribution.SHARDED).read(3);
+      cluster.stop(1);
+      cluster.restoreDisk(1);
+      cluster.start(1);
+      waitUntil(
+          "the loss is accepted",
+          () ->
+              catchThrowable(() -> assertThat(cluster.getNode(3).acceptDataLoss()).isNotEmpty())
+                  == null);
+
+      assertThat(readTable("accounts")).isEmpty();
+    }
+  }
+
+  @Test
+  void restoresOnlyTheRowsOfTheShardThatLacksARewriteOfTheShardKey() {
+    Accounts original = createTable("accounts", TableDistribution.SHARDED);
+    TableDescriptor source = original.table();
+    try (Transaction transaction = original.begin(1)) {
+      transaction.dropUnchangedTable(source);
+      Accounts target =
+          new Accounts(
+              cluster,
+              transaction.createTable(
+                  new TableDescriptor(
+                      0,
+                      source.schema(),
+                      source.name(),
+                      source.columns(),
+                      source.distribution(),
+                      1,
+                      List.of(),
+                      List.of())));
+      for (int shardId = 0; shardId < 2; shardId++) {
+        for (long id = 0; id < ROW_COUNT; id++) {
+          if (computeShardId(computeBalance(id)) == shardId) {
+            target.insert(transaction, id, id + 1, LostRewriteTest::computeBalance);
+          }
+        }
+        transaction.flush();
+        if (shardId == 0) {
+          stopCurrentSurvivor(cluster);
+        }
+      }
+      transaction.commit();
+    }
+    acceptLoss();
+
+    // The rows that moved from shard 0 to shard 1 are lost.
+    assertThat(readTable("accounts").keySet())
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, ROW_COUNT)
+                .filter(id -> computeShardId(id) == 1 || computeShardId(computeBalance(id)) == 0)
+                .boxed()
+                .toList());
+  }
+
+  /** The known issue survivors-5 of the README. The last assertion is expected to fail. */
+  @Test
+  void copiesRowsThatViolateTheNewPrimaryKeyToASeparateTable() {
+    Accounts original = Accounts.create(cluster, "accounts");
+    TableDescriptor source = original.table();
+    original.commitInsert(1, 0, 2);
+    stopCurrentSurvivor(cluster);
+    try (Transaction transaction = original.begin(1)) {
+      original.delete(transaction, 1);
+      transaction.dropUnchangedTable(source);
+      new Accounts(
+              cluster,
+              transaction.createTable(
+                  new TableDescriptor(
+                      0,
+                      source.schema(),
+                      source.name(),
+                      source.columns(),
+                      source.distribution(),
+                      1,
+                      List.of(1),
+                      List.of())))
+          .insert(transaction, 0, 1, _ -> 0);
+      transaction.commit();
+    }
+    acceptLoss();
+
+    Map<Long, Long> rows = readTable("accounts");
+    try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+      TableDescriptor recovered = snapshot.getCatalog().getTables().getLast();
+      assertThat(recovered.name()).startsWith("recovered_rows_");
+      assertThat(new Accounts(cluster, recovered).read(snapshot)).containsOnlyKeys(0L, 1L);
+    }
+    assertThatThrownBy(
+            () -> assertThat(rows).hasSize(1), "it passes: remove its known issue from README.md")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static long computeBalance(long id) {
+    return id + 1000;
+  }
+
+  private static int computeShardId(long key) {
+    BatchBuilder keys = new BatchBuilder(List.of(SqlType.BIGINT));
+    keys.appendValues(List.of(key));
+    return ShardFunction.getShards(keys.toBatch().getVector(0), 2)[0];
+  }
+
+  private Accounts createTable(String name, TableDistribution distribution) {
+    Accounts accounts = Accounts.create(cluster, name, distribution);
+    try (Transaction transaction = accounts.begin(1)) {
+      accounts.insert(transaction, 0, ROW_COUNT, LostRewriteTest::computeBalance);
+      transaction.commit();
+    }
+    return accounts;
+  }
+
+  private Accounts rewriteTable(Accounts source) {
+    try (Transaction transaction = source.begin(1)) {
+      transaction.dropUnchangedTable(source.table());
+      Accounts target = new Accounts(cluster, transaction.createTable(source.table()));
+      target.insert(transaction, 0, ROW_COUNT, LostRewriteTest::computeBalance);
+      transaction.commit();
+      return target;
+    }
+  }
+
+  private void acceptLoss() {
+    abandonMajority(cluster);
+    // Each call accepts only the losses that have been reported so far.
+    waitUntil(
+        "both shards are readable",
+        () -> {
+          var _ = catchThrowable(cluster.getNode(1)::acceptDataLoss);
+          try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+            TableDescriptor table = snapshot.getCatalog().getTables().getFirst();
+            return catchThrowable(() -> cluster.scanTable(snapshot, table, List.of(0))) == null;
+          }
+        });
+  }
+
+  private TableDescriptor findTable(String name) {
+    try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+      return snapshot.getCatalog().findTable("public", name).orElseThrow();
+    }
+  }
+
+  private TableDescriptor awaitTable(String name) {
+    waitUntil("the table is repaired", () -> catchThrowable(() -> findTable(name)) == null);
+    return findTable(name);
+  }
+
+  private Map<Long, Long> readTable(String name) {
+    return new Accounts(cluster, awaitTable(name)).read(1);
+  }
+}
