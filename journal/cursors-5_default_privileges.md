@@ -7,3 +7,6 @@ For the owner, the global scope now changes only `revokedOwnerPrivileges`, and t
 Separate scopes for other grantees need a second stored list, and were not built: for them, a `REVOKE` in either scope removes the privilege.
 
 Test: `OwnerPrivilegeTest`. Cost: a default grant of a role to itself that a released build stored counts as one `IN SCHEMA public`, because its scope was not recorded.
+
+Open (swaps-5): after a default `REVOKE ALL` from the owner, its new tables have no privilege. PostgreSQL takes the empty list for the built-in default, and 1ab9eb4e ignored the statement.
+Convoy does what the statement says, and the owner can grant them again. `known-issues/cursors-5_*.slt` show both differences.

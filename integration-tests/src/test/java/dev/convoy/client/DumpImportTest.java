@@ -150,6 +150,19 @@ class DumpImportTest {
     }
   }
 
+  @Test
+  void loadsADumpThatStartsWithAnInsert() throws Exception {
+    client.execute("CREATE TABLE dumped (note text)");
+    importDump(
+            """
+            -- PostgreSQL database dump
+            INSERT INTO public.dumped VALUES ('x');
+            -- PostgreSQL database dump complete
+            """)
+        .getCheckedOutput();
+    assertThat(client.queryRows("TABLE dumped")).containsExactly("x");
+  }
+
   static Stream<Arguments> listUnclearDumps() {
     String rows = "COPY public.dumped (note) FROM stdin;\nx\n\\.\n";
     return Stream.of(

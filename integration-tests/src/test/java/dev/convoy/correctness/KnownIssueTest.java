@@ -84,6 +84,19 @@ final class KnownIssueTest {
     }
   }
 
+  /** swaps-2. The copy has every row. */
+  @Test
+  void failsASwapAfterTheTruncationOfAnotherTable() throws SQLException {
+    try (SqlClient copier = new SqlClient(cluster.connect(1));
+        SqlClient writer = new SqlClient(cluster.connect(2))) {
+      writer.execute("CREATE TABLE swap_settings (id integer); CREATE TABLE swap_events (id integer)");
+      copier.execute("BEGIN; TABLE swap_settings");
+      writer.execute("TRUNCATE swap_settings; INSERT INTO swap_events VALUES (1)");
+      copier.execute("CREATE TABLE swap_copy AS TABLE swap_events; DROP TABLE swap_events");
+      copier.assertFails("40001", "ALTER TABLE swap_copy RENAME TO swap_events; COMMIT");
+    }
+  }
+
   /** K69. PostgreSQL stops at the first statement. */
   @Test
   void reportsADuplicateKeyForTheLastStatementOfABatch() throws SQLException {

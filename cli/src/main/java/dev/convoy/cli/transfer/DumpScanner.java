@@ -38,14 +38,18 @@ final class DumpScanner implements Closeable {
   // The text that ends the open quote, or null outside quotes.
   private @Nullable String closingQuote;
 
+  private final boolean isWholeFile;
   private boolean lacksTrailer;
 
   DumpScanner(Path path) throws IOException {
-    this(Files.newInputStream(path));
+    input = Files.newInputStream(path);
+    isWholeFile = true;
   }
 
+  /** {@code input} is a section of a dump. */
   DumpScanner(InputStream input) {
     this.input = input;
+    isWholeFile = false;
   }
 
   /** Returns the next statement, without comments. pg_dump ends each at the end of a line. */
@@ -81,7 +85,7 @@ final class DumpScanner implements Closeable {
       throw new IllegalArgumentException(
           "the file ends within the statement " + sql.toString().lines().findFirst().orElse(""));
     }
-    if (lacksTrailer) {
+    if (isWholeFile && lacksTrailer) {
       throw new IllegalArgumentException(
           "the file is truncated: it lacks the last comment, \"" + HEADER_COMMENT + " complete\"");
     }

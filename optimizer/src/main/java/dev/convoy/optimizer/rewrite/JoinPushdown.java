@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.expression.IsNull;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -130,6 +131,10 @@ final class JoinPushdown {
       for (Expression conjunct : protectedConjuncts) {
         leftConjuncts.addAll(
             context.simplifier.simplifyToConjuncts(Predicates.createTrueOrFailing(conjunct)));
+        // The copy hides that the conjunct rejects NULLs, which reduces outer joins.
+        Expressions.getColumns(conjunct).stream()
+            .filter(column -> Nullability.rejectsNull(conjunct, Set.of(column)))
+            .forEach(column -> leftConjuncts.add(new Not(new IsNull(column))));
       }
       // A comparison with an uncorrelated value joins the condition, where it becomes a runtime
       // filter.
