@@ -89,7 +89,8 @@ final class KnownIssueTest {
   void failsASwapAfterTheTruncationOfAnotherTable() throws SQLException {
     try (SqlClient copier = new SqlClient(cluster.connect(1));
         SqlClient writer = new SqlClient(cluster.connect(2))) {
-      writer.execute("CREATE TABLE swap_settings (id integer); CREATE TABLE swap_events (id integer)");
+      writer.execute(
+          "CREATE TABLE swap_settings (id integer); CREATE TABLE swap_events (id integer)");
       copier.execute("BEGIN; TABLE swap_settings");
       writer.execute("TRUNCATE swap_settings; INSERT INTO swap_events VALUES (1)");
       copier.execute("CREATE TABLE swap_copy AS TABLE swap_events; DROP TABLE swap_events");

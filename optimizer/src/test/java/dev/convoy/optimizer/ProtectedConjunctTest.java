@@ -18,7 +18,9 @@ class ProtectedConjunctTest {
         WHERE cost / weight_kg > 5""";
     BoundQuery query = (BoundQuery) TestPlanner.createForCluster().catalog().bindStatement(sql);
     assertThat(query.plan().toString()).contains("FULL");
-    assertThat(LogicalRewriter.rewrite(query.plan(), query.ids(), EvaluationContext.DEFAULT).toString())
+    assertThat(
+            LogicalRewriter.rewrite(query.plan(), query.ids(), EvaluationContext.DEFAULT)
+                .toString())
         .doesNotContain("FULL");
   }
 }

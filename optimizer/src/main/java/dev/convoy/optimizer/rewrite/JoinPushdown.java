@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.expression.IsNull;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -10,6 +9,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Nullability;
 import dev.convoy.plan.expression.Or;
