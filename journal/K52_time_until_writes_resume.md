@@ -25,6 +25,9 @@ The machine's load varied, so these runs do not measure the fix's gain. In the g
 
 On an otherwise idle machine, e2f88df0 passed 21 faults with that seed, and its longest gap was 2.3 s.
 
+At 63f97bd9, four concurrent checks of 75 faults (seeds 31001 to 31006) ran at a load average of up to 189 on 32 cores. Their only violations were two gaps, of 3.1 and 4.3 s, in two clusters
+within 15 s of each other. They were not traced.
+
 The exception had hidden the split votes. It stays, because starvation also makes a leader step down when its only follower answers late; one of the three gaps began so.
 
 **Test.** `CrossedPreVotesTest`.
