@@ -32,6 +32,18 @@ replica hide the loss of its accepted retry. A later write of the blocked transa
 
 **Cost.** Two new checkpoint entries. The chunks of an uncertain write stay until its transaction ends or writes to that table again. [Layouts can differ](D21_layouts_after_upgrade.md) afterwards.
 
-**Still open.** A contested prepare locks nothing. Suppose that a wrongly replayed delete was still open when the old build stopped, and a new transaction changes that row before the sweep, which takes up to 4 s.
-If the replica then becomes the leader while the new transaction is open, it accepts a second change of the row, and the table fails with XX001 once both commit (`KnownReplayIssueTest.lacksALockOfThePreviousLeader`).
-The first prepare of this release could abort all pending transactions of earlier ones. That was not built: one entry with a stale resolution would then abort a committed transaction, in any upgrade.
+## New transactions met different locks
+
+A contested prepare locks nothing. Suppose that a wrongly replayed delete was still open when the old build stopped, and a new transaction changed that row before the sweep, which takes up to 4 s.
+One replica then blocked that change, and the others stored it. If the first one led the shard, it accepted a second change of the row after the sweep, and the table could fail with XX001.
+
+**Fix.** An entry with a prepare of this release first applies its resolution, and then aborts the pending transactions of earlier releases. All replicas then have the same locks.
+
+That aborts no commit. Nodes of different releases refuse each other, and a gateway reads a view before a transaction's first write, so the resolution has every commit of the earlier release.
+An entry without a resolution, or one that the shard refuses as incomplete, aborts nothing. No entry of a released build triggers the rule.
+
+**Rejected.** A contested prepare could lock its rows. But two that wait for one row would then block each other.
+
+**Test.** `UpgradedShardTest`.
+
+**Cost.** One more checkpoint entry for each such transaction.

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The README's known issues of a follower that has replayed and accepted an update which a released
- * leader blocked. The last assertion of each test is expected to fail.
+ * The README's known issue of a follower that has replayed and accepted an update which a released
+ * leader blocked. The last assertion is expected to fail.
  */
 final class KnownReplayIssueTest {
   private static final TableDescriptor TABLE = createTable(List.of(), List.of(), SqlType.BIGINT);
@@ -49,19 +49,6 @@ final class KnownReplayIssueTest {
   void closeShards() {
     leader.close();
     follower.close();
-  }
-
-  @Test
-  void lacksALockOfThePreviousLeader() {
-    assertThat(leader.prepare(leader.begin(), TABLE, List.of(), 1))
-        .isEqualTo(CommandResult.ACCEPTED);
-    leader.abort(blocked);
-    leader.log.forEach(follower::apply);
-
-    CommandResult result = follower.prepare(leader.begin(), TABLE, List.of(), 1);
-    assertThatThrownBy(
-            () -> assertThat(result).isInstanceOf(CommandResult.Blocked.class), PASS_MESSAGE)
-        .isInstanceOf(AssertionError.class);
   }
 
   @Test

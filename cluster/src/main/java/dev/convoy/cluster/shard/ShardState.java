@@ -109,6 +109,10 @@ public final class ShardState implements ReplicatedState {
       }
       return new ShardReply.Incomplete();
     }
+    if (isPrepareAfterUpgrade(entry)) {
+      // Replicas can disagree about their locks, which must not decide a prepare of this release.
+      store.abortEarlierReleaseTransactions();
+    }
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand shardCommand : entry.commands()) {
       CommandResult result = store.apply(shardCommand);
@@ -118,6 +122,20 @@ public final class ShardState implements ReplicatedState {
       results.add(result);
     }
     return new ShardReply.Applied(position, store.getResolvedVersion(), results);
+  }
+
+  /**
+   * Returns whether {@code entry} has a prepare of this release, and so a resolution with every
+   * commit of earlier ones: releases never run in one cluster, and a gateway reads a view before a
+   * transaction's first write.
+   */
+  private static boolean isPrepareAfterUpgrade(ShardEntry entry) {
+    return entry.resolution().version() > 0
+        && entry.commands().stream()
+            .anyMatch(
+                command ->
+                    command instanceof ShardCommand.Prepare prepare
+                        && !prepare.isFromEarlierRelease());
   }
 
   /**

@@ -67,6 +67,8 @@ public final class Checkpoint implements AutoCloseable {
             new TreeMap<>(state.dropVersions),
             List.copyOf(state.compactionJobs)));
     state.transactions.forEach(this::captureTransaction);
+    state.earlierReleaseTransactions.forEach(
+        id -> leadingEntries.add(new ManifestEntry.EarlierRelease(id)));
     tables =
         state.tables.values().stream()
             .map(

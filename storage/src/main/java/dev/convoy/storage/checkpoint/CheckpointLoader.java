@@ -93,9 +93,14 @@ public final class CheckpointLoader {
         transaction.markCounts.putAll(stored.markCounts());
         transaction.rowBytesByStatement.putAll(
             requireNonNullElse(stored.rowBytesByStatement(), Map.of()));
-        // The replicas of an earlier release could disagree about a delete.
-        transaction.hasUncertainWrite = stored.rowBytesByStatement() == null;
+        if (stored.rowBytesByStatement() == null) {
+          state.earlierReleaseTransactions.add(stored.id());
+          // The replicas of an earlier release could disagree about a delete.
+          transaction.hasUncertainWrite = true;
+        }
       }
+      case ManifestEntry.EarlierRelease marker ->
+          state.earlierReleaseTransactions.add(marker.transaction());
       case ManifestEntry.Uncertainty uncertainty -> {
         TransactionState transaction = state.getOrCreateTransaction(uncertainty.transaction());
         transaction.hasUncertainWrite = true;

@@ -55,6 +55,9 @@ sealed interface ManifestEntry {
   record Uncertainty(TransactionId transaction, Map<Long, Integer> retriableWriteNumbers)
       implements ManifestEntry {}
 
+  /** The transaction has a prepare of an earlier release. */
+  record EarlierRelease(TransactionId transaction) implements ManifestEntry {}
+
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}
 
   /** The entries up to the next table belong to this one. */

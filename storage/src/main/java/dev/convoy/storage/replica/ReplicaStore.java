@@ -150,6 +150,13 @@ public final class ReplicaStore implements AutoCloseable {
     }
   }
 
+  /** See {@link ReplicaState#abortEarlierReleaseTransactions}. */
+  public void abortEarlierReleaseTransactions() {
+    synchronized (commandLock) {
+      state.abortEarlierReleaseTransactions();
+    }
+  }
+
   /** The caller ensures that this replica has applied every prepare that {@code snapshot} sees. */
   public TableReader createReader(ReadSnapshot snapshot) {
     return (request, task) -> state.startScan(snapshot, request, task);

@@ -50,6 +50,9 @@ public final class ReplicaState {
   public final Map<TransactionId, TransactionState> transactions = new ConcurrentHashMap<>();
   public final Map<Long, Long> dropVersions = new TreeMap<>();
 
+  /** Includes every pending transaction that has a prepare of an earlier release. */
+  public final Set<TransactionId> earlierReleaseTransactions = new HashSet<>();
+
   /** The logged compactions that are not finished, in log order. */
   public final Deque<CompactionJob> compactionJobs = new ArrayDeque<>();
 
@@ -77,6 +80,9 @@ public final class ReplicaState {
   public CommandResult apply(ShardCommand command) {
     switch (command) {
       case ShardCommand.Prepare prepare -> {
+        if (prepare.isFromEarlierRelease()) {
+          earlierReleaseTransactions.add(prepare.transaction());
+        }
         return new PrepareExecution(this, prepare, findOrCreateTransaction(prepare.transaction()))
             .applyPrepare();
       }
@@ -138,6 +144,12 @@ public final class ReplicaState {
         .forEach(
             transaction ->
                 transaction.rejectedWrites.values().removeIf(write -> !write.isStored()));
+  }
+
+  /** Call only once every commit of an earlier release is resolved. */
+  public void abortEarlierReleaseTransactions() {
+    List.copyOf(earlierReleaseTransactions)
+        .forEach(id -> applyOutcome(new Outcome(id, Outcome.ABORTED)));
   }
 
   /** Keeps {@code prepare} until the outcome of its transaction, which is pending from now on. */
@@ -218,6 +230,7 @@ public final class ReplicaState {
     // A transaction that is pending below the resolved version consists of late duplicates.
     boolean isCommit = outcome.isCommitted() && outcome.version() > resolvedVersion;
     rejectedTransactions.remove(outcome.transaction());
+    earlierReleaseTransactions.remove(outcome.transaction());
 
     TransactionState transaction = transactions.get(outcome.transaction());
     if (transaction == null && isCommit) {
