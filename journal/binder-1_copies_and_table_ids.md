@@ -19,7 +19,20 @@ It also noticed an insert only by its rows, and a replacement only by the name t
 - The catalog stores the version at which a copy replaced a table, and refuses writes on earlier snapshots. Both components are appended, so older entries replay as before.
 
 **Rejected, without trying.** Counting every query before a drop, truncation or replacement is simpler. But `count(*)` before `TRUNCATE`, or before the rotation of a log table, would never commit beside steady writes.
-Those have the same statements as an empty copy for which the client sends no insert, so that is not checked either: `TRUNCATE` deletes the concurrent row and a rotation leaves it in the old table, as in PostgreSQL.
+Those have the same statements as an empty copy for which the client sends no insert.
+
+**Empty copies.** Measured with a query of an empty table, then `TRUNCATE` or two renames, and no insert:
+
+| The concurrent insert arrives | PostgreSQL 15 | Convoy at first | Convoy now |
+|---|---|---|---|
+| Between the query and the schema change | Deleted, or left in the old table | The same | 40001 for the copy |
+| Between the schema change and `COMMIT` | Waits, and reaches the new table | Deleted, or left in the old table | 40001 for the copy |
+
+A query of an empty table now always counts as a copy. Steady inserts cannot starve that transaction, because its retry finds rows. The catalog's estimated
+row count tells whether a table is empty: a commit refreshes it whenever the count leaves or reaches 0.
+
+Open: a query that selects none of a table's rows, with no later write, still behaves as in the third column (`KnownIssueTest.missesAWriteBesideAnEmptyClientCopy`).
+Counting it would starve a client that checks for the table with `WHERE false` before `TRUNCATE`. As the first row shows, such a copy is unsafe in PostgreSQL too.
 
 **Test.** `TableReplacementTest`; 21 of its 53 cases failed before.
 

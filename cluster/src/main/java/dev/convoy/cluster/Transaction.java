@@ -62,12 +62,14 @@ public interface Transaction extends AutoCloseable {
   /**
    * Records that the current statement returns rows of {@code table} to the client. A later
    * {@linkplain #recordInsert insert} into another table makes that a {@linkplain #recordCopy
-   * copy}, and so does dropping {@code table} and reusing its name.
+   * copy}, and so does dropping {@code table} and reusing its name. A read of an empty table is
+   * always a copy.
    */
   void recordRead(TableDescriptor table);
 
   /**
-   * Records that the current statement inserts into or updates {@code tableId}, even with 0 rows.
+   * Records that the current statement writes {@code tableId}, even with 0 rows. An update or a
+   * delete counts as an insert, because each can bring a copy up to date.
    */
   void recordInsert(long tableId);
 

@@ -71,30 +71,19 @@ final class KnownIssueTest {
     }
   }
 
-  /** The rest of binder-10. With an INSERT, even of no rows, the commit fails with 40001. */
+  /**
+   * The rest of binder-10, as in PostgreSQL. With an INSERT, even of no rows, the commit fails with
+   * 40001.
+   */
   @Test
   void missesAWriteBesideAnEmptyClientCopy() throws SQLException {
     try (SqlClient copier = new SqlClient(cluster.connect(1));
         SqlClient writer = new SqlClient(cluster.connect(2))) {
-      writer.execute("CREATE TABLE empty_source (id integer)");
-      copier.execute("BEGIN; TABLE empty_source");
+      writer.execute("CREATE TABLE empty_source AS SELECT 0 AS id");
+      copier.execute("BEGIN; SELECT id FROM empty_source WHERE id > 0");
       writer.execute("INSERT INTO empty_source VALUES (1)");
       copier.execute("TRUNCATE empty_source; COMMIT");
       assertThat(writer.queryRows("TABLE empty_source")).isEmpty();
-    }
-  }
-
-  /** swaps-2. The copy has every row. */
-  @Test
-  void failsASwapAfterTheTruncationOfAnotherTable() throws SQLException {
-    try (SqlClient copier = new SqlClient(cluster.connect(1));
-        SqlClient writer = new SqlClient(cluster.connect(2))) {
-      writer.execute(
-          "CREATE TABLE swap_settings (id integer); CREATE TABLE swap_events (id integer)");
-      copier.execute("BEGIN; TABLE swap_settings");
-      writer.execute("TRUNCATE swap_settings; INSERT INTO swap_events VALUES (1)");
-      copier.execute("CREATE TABLE swap_copy AS TABLE swap_events; DROP TABLE swap_events");
-      copier.assertFails("40001", "ALTER TABLE swap_copy RENAME TO swap_events; COMMIT");
     }
   }
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -188,6 +189,77 @@ final class TableReplacementTest {
         "INSERT INTO replaced VALUES (3); CREATE TABLE replaced_old AS SELECT 1 AS id");
     replacer.execute("COMMIT");
     assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM replaced_copy WHERE id NOT IN (TABLE replaced);" + SWAP,
+        "DELETE FROM replaced_copy WHERE NOT EXISTS (TABLE replaced);" + RENAME_OLD + RENAME_COPY,
+        "DELETE FROM replaced_copy USING replaced WHERE replaced.id = replaced_copy.id; TRUNCATE replaced",
+        "TABLE replaced; DELETE FROM replaced_copy WHERE id <> 1;" + RENAME_OLD + RENAME_COPY
+      })
+  void failsAReplacementThatADeletePrepared(String replacement) throws SQLException {
+    writer.execute(LOAD_COPY + "INSERT INTO replaced_copy VALUES (2), (3)");
+    replacer.execute("BEGIN;" + replacement);
+    writer.execute(INSERT);
+    replacer.assertFails("40001", "COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+    replacer.execute("BEGIN;" + replacement + "; COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM replaced, TRUNCATE replaced",
+    "TRUNCATE replaced, TRUNCATE replaced",
+    "DELETE FROM replaced," + RENAME_OLD + CREATE,
+    "TRUNCATE replaced," + CREATE_COPY + RENAME_OLD + RENAME_COPY
+  })
+  void failsAReplacementAfterAQueryOfAnEmptyTable(String deletion, String replacement)
+      throws SQLException {
+    writer.execute("ANALYZE replaced");
+    writer.execute(deletion);
+    replacer.execute("BEGIN; TABLE replaced;" + replacement);
+    writer.execute(INSERT);
+    replacer.assertFails("40001", "COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactly("2");
+
+    replacer.execute("BEGIN; TABLE replaced;" + replacement);
+    writer.execute(INSERT);
+    replacer.execute("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"TRUNCATE replaced_moved", "ALTER TABLE replaced_moved ALTER id SET NOT NULL"})
+  void commitsASwapAfterTheReplacementOfAnotherTable(String change) throws SQLException {
+    writer.execute("CREATE TABLE replaced_moved (id integer)");
+    replacer.execute("BEGIN; TABLE replaced_moved");
+    writer.execute(INSERT + change);
+    replacer.execute(COPY + SWAP + "COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+
+    replacer.execute("BEGIN; TABLE replaced_moved;" + COPY);
+    writer.execute(INSERT + "TRUNCATE replaced_moved");
+    replacer.execute(SWAP);
+    replacer.assertFails("40001", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        REWRITE
+            + "DROP TABLE replaced_moved; ALTER TABLE replaced RENAME TO replaced_moved;"
+            + CREATE,
+        "INSERT INTO replaced_moved TABLE replaced; DROP TABLE replaced"
+      })
+  void failsACopyWhoseSourceMovedToAnExistingName(String change) throws SQLException {
+    writer.execute("CREATE TABLE replaced_moved (id integer)");
+    replacer.execute("BEGIN;" + COPY);
+    writer.execute(INSERT + change);
+    replacer.execute(
+        "DROP TABLE replaced_moved; ALTER TABLE replaced_copy RENAME TO replaced_moved");
+    replacer.assertFails("40001", "COMMIT");
   }
 
   @Test

@@ -232,7 +232,7 @@ final class GatewayTransaction implements Transaction {
         .catalog()
         .schema()
         .findTable(tableId)
-        .ifPresent(table -> tableRequirements.recordCopy(table, getView().version()));
+        .ifPresent(table -> tableRequirements.recordCopy(table, getView()));
   }
 
   @Override
@@ -242,7 +242,7 @@ final class GatewayTransaction implements Transaction {
     Optional.ofNullable(committedSchema.tables().get(new Schema.Name(table.schema(), table.name())))
         .filter(committed -> committed.tableId() == table.tableId())
         .or(() -> committedSchema.findTable(table.tableId()))
-        .ifPresent(committed -> tableRequirements.recordRead(committed, getView().version()));
+        .ifPresent(committed -> tableRequirements.recordRead(committed, getView()));
   }
 
   @Override

@@ -20,6 +20,9 @@ final class TableOrigins {
   /** The id before all rewrites and truncations, by later id. */
   private final Map<Long, Long> tableOriginIds = new ConcurrentHashMap<>();
 
+  /** The committed tables at the transaction's first read. */
+  private volatile @Nullable Map<Schema.Name, TableDescriptor> initialTables;
+
   /**
    * A committed table that the transaction drops, truncates or replaces.
    *
@@ -32,6 +35,20 @@ final class TableOrigins {
       boolean deletesRows,
       boolean reassignsName,
       @Nullable Long replacementId) {}
+
+  /** Only the first call has an effect. */
+  void recordInitialTables(Schema committedSchema) {
+    if (initialTables == null) {
+      initialTables = committedSchema.tables();
+    }
+  }
+
+  /** Returns whether the removed table had the same id and name at the first read. */
+  boolean isInitialTable(Removal removal) {
+    Map<Schema.Name, TableDescriptor> tables = initialTables;
+    TableDescriptor table = tables == null ? null : tables.get(removal.name());
+    return table != null && table.tableId() == removal.tableId();
+  }
 
   void recordRewrite(long oldTableId, long newTableId) {
     rowOriginIds.put(newTableId, getRowOriginId(oldTableId));

@@ -3,6 +3,7 @@ package dev.convoy.cluster.gateway;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.convoy.cluster.gateway.TableOrigins.Removal;
+import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -24,6 +25,9 @@ final class TableRequirements {
   /** Each table as the client first read it, by id. No rollback undoes a read. */
   private final Map<Long, RequiredTable> readTables;
 
+  /** The keys of {@link #readTables} whose table had no rows at that read. */
+  private final Set<Long> emptyReadIds;
+
   /** The keys of {@link #readTables} that precede an insert into another table. */
   private final Set<Long> copiedReadIds = ConcurrentHashMap.newKeySet();
 
@@ -33,16 +37,22 @@ final class TableRequirements {
   private final TableOrigins origins;
 
   TableRequirements(TableOrigins origins) {
-    this(origins, new ConcurrentHashMap<>());
+    this(origins, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
   }
 
-  private TableRequirements(TableOrigins origins, Map<Long, RequiredTable> readTables) {
+  private TableRequirements(
+      TableOrigins origins, Map<Long, RequiredTable> readTables, Set<Long> emptyReadIds) {
     this.origins = origins;
     this.readTables = readTables;
+    this.emptyReadIds = emptyReadIds;
   }
 
-  void recordRead(TableDescriptor table, long snapshotVersion) {
-    readTables.putIfAbsent(table.tableId(), RequiredTable.of(table, snapshotVersion));
+  void recordRead(TableDescriptor table, ClusterView view) {
+    origins.recordInitialTables(view.catalog().schema());
+    if (readTables.putIfAbsent(table.tableId(), RequiredTable.of(table, view.version())) == null
+        && view.isTableEmpty(table.tableId())) {
+      emptyReadIds.add(table.tableId());
+    }
   }
 
   void recordInsert(long tableId) {
@@ -55,8 +65,9 @@ final class TableRequirements {
     writtenTables.putIfAbsent(table.tableId(), RequiredTable.ofWrite(table, snapshotVersion));
   }
 
-  void recordCopy(TableDescriptor table, long snapshotVersion) {
-    copiedTables.putIfAbsent(table.tableId(), RequiredTable.of(table, snapshotVersion));
+  void recordCopy(TableDescriptor table, ClusterView view) {
+    origins.recordInitialTables(view.catalog().schema());
+    copiedTables.putIfAbsent(table.tableId(), RequiredTable.of(table, view.version()));
   }
 
   /** Throws 40001 if {@code committedSchema} has dropped or replaced a written table. */
@@ -96,6 +107,9 @@ final class TableRequirements {
 
   /** Returns whether the client's read of {@code source} counts as a copy for {@code removal}. */
   private boolean isClientCopy(RequiredTable source, Removal removal) {
+    if (emptyReadIds.contains(source.tableId())) {
+      return true;
+    }
     boolean hasLaterInsert = copiedReadIds.contains(source.tableId());
     if (removal.deletesRows()) {
       // A client copies an empty result without any statement.
@@ -108,16 +122,20 @@ final class TableRequirements {
   /**
    * Returns the requirements that the removed tables which may hold the rows of {@code source} are
    * unchanged since the read. Once another transaction has dropped or replaced {@code source}, any
-   * table may hold them.
+   * table may hold them, except an initial one if a table still has the name of {@code source}.
    */
-  private static Stream<RequiredTable> requireSource(
+  private Stream<RequiredTable> requireSource(
       RequiredTable source,
       Schema committedSchema,
       List<Removal> removals,
       Predicate<Removal> isCopy) {
     boolean isDisplaced = isDroppedOrReplaced(source, committedSchema);
+    boolean hasSuccessor = committedSchema.tables().containsKey(source.name());
     return removals.stream()
-        .filter(removal -> isDisplaced || removal.tableId() == source.tableId())
+        .filter(
+            removal ->
+                removal.tableId() == source.tableId()
+                    || (isDisplaced && !(hasSuccessor && origins.isInitialTable(removal))))
         .filter(isCopy)
         .map(
             removal ->
@@ -134,7 +152,7 @@ final class TableRequirements {
   }
 
   TableRequirements createCopy() {
-    TableRequirements copy = new TableRequirements(origins, readTables);
+    TableRequirements copy = new TableRequirements(origins, readTables, emptyReadIds);
     copy.copiedReadIds.addAll(copiedReadIds);
     copy.targetIds.addAll(targetIds);
     copy.writtenTables.putAll(writtenTables);

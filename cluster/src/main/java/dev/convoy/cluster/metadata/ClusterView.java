@@ -43,6 +43,12 @@ public record ClusterView(
     return shards.getOrDefault(shardId, ShardView.EMPTY).position();
   }
 
+  /** Returns whether the table has no rows. Its estimated row count is 0 only then. */
+  public boolean isTableEmpty(long tableId) {
+    Supplier<TableStatistics> statistics = catalog.statistics().get(tableId);
+    return statistics == null || statistics.get().rowCount() == 0;
+  }
+
   public Resolution getResolution(int shardId) {
     ShardView shard = shards.getOrDefault(shardId, ShardView.EMPTY);
     return new Resolution(shard.resolvedVersion(), version, shard.outcomes());

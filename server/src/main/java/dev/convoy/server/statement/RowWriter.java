@@ -60,10 +60,8 @@ public record RowWriter(StatementContext context) {
     MemoryReservation reservation = resources.createReservation();
     DeferredRows updatedRows = new DeferredRows(resources);
     TableDescriptor table = write.table();
-    if (write.kind() != BoundStatement.WriteKind.DELETE) {
-      context.transaction().recordInsert(table.tableId());
-      recordCopies(table, write.query());
-    }
+    context.transaction().recordInsert(table.tableId());
+    recordCopies(table, write.query());
     int keyCount = write.getAddressColumnCount();
     int[] keyColumns = IntStream.range(0, keyCount).toArray();
     int rowEnd =
