@@ -19,7 +19,7 @@ JRaft's other paths after a failed write, as read in its source:
 | The leader's own append | The leader does not count itself. |
 | The save of a vote | No vote is granted or requested. |
 | An append before a vote | The vote gets no response. |
-| The save of a higher term in a running replica | Ignored. The recovery gate restores the term from peers or from the record of the shutdown. |
+| The save of a higher term in a running replica | Ignored. The replica now [refuses calls until it has saved the term](unsaved_term.md). |
 | An append before a heartbeat or probe | These succeed from memory, but the leader counts neither toward a commit. |
 | The save of a snapshot | The log is kept. |
 

@@ -160,6 +160,18 @@ final class JRaftNode extends NodeImpl implements LogView {
     }
   }
 
+  /** Saves {@code votes} again, unless the node has shut down and its successor owns the file. */
+  void retrySave(VoteFile votes) {
+    writeLock.lock();
+    try {
+      if (getNodeState().isActive()) {
+        var _ = votes.setTerm(votes.getTerm());
+      }
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
   /** Returns the configuration that elections use: the log's, the initial or a forced one. */
   Voters getVoters() {
     readLock.lock();

@@ -316,12 +316,20 @@ public final class RunningReplica<S extends ReplicatedState> {
     return blockedTickCount > 0 && blockedTickCount % TICKS_PER_DISK_PROBE == 0;
   }
 
-  /** A leader that this deposes campaigns again at once. */
+  /** A leader that this deposes campaigns again at once. Throws 57P03 if the term is unsaved. */
   void raiseTerm(long term) {
     boolean isDeposed = node.isLeader(false) && term > getTerm();
     node.raiseTerm(term);
     if (isDeposed) {
       node.expireLeader();
+    }
+    requireSavedTerm();
+  }
+
+  /** When JRaft steps down to a higher term, it only logs a failed save, and continues. */
+  private void requireSavedTerm() {
+    if (disk.getVotes().hasUnsavedTerm()) {
+      throw createUnavailable("cannot save its term in");
     }
   }
 
@@ -343,7 +351,12 @@ public final class RunningReplica<S extends ReplicatedState> {
       return fail("cannot write the log of");
     }
     return CompletableFuture.completedFuture(call)
-        .thenComposeAsync(this::dispatch, selectExecutor(call));
+        .thenComposeAsync(this::dispatch, selectExecutor(call))
+        .thenApply(
+            reply -> {
+              requireSavedTerm();
+              return reply;
+            });
   }
 
   /**
@@ -448,6 +461,9 @@ public final class RunningReplica<S extends ReplicatedState> {
   /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
   void tick(long maxLogBytes) {
     resignIfDiskStalled();
+    if (disk.getVotes().hasUnsavedTerm()) {
+      node.retrySave(disk.getVotes());
+    }
     if (appliedEra < Eras.getEra(getTerm())) {
       var _ = refreshAppliedEra();
     }

@@ -20,6 +20,11 @@ final class VoteFile implements RaftMetaStorage {
   private volatile long term;
   private volatile int votedNodeId;
   private volatile boolean isDirty;
+  private volatile long savedTerm;
+
+  /** The term of the last save that failed. */
+  private volatile long failedTerm;
+
   private volatile OptionalLong saveStartNanos = OptionalLong.empty();
 
   VoteFile(Path file) throws IOException {
@@ -28,6 +33,7 @@ final class VoteFile implements RaftMetaStorage {
     if (content.isPresent()) {
       term = content.get().getLong();
       votedNodeId = content.get().getInt();
+      savedTerm = term;
     }
   }
 
@@ -51,28 +57,42 @@ final class VoteFile implements RaftMetaStorage {
     return startNanos.isPresent() && System.nanoTime() - startNanos.getAsLong() > timeout.toNanos();
   }
 
+  /** Returns whether the save of a term has failed, and the file still has an earlier one. */
+  boolean hasUnsavedTerm() {
+    return failedTerm > savedTerm;
+  }
+
   private void save(long newTerm, int newVotedNodeId) throws IOException {
     // Peers in their recovery gate must learn of the term even if the write fails.
     term = newTerm;
     votedNodeId = newVotedNodeId;
     isDirty = true;
-    DurableFiles.writeFile(
-        file,
-        ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-            .putLong(newTerm)
-            .putInt(newVotedNodeId)
-            .array());
+    try {
+      DurableFiles.writeFile(
+          file,
+          ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+              .putLong(newTerm)
+              .putInt(newVotedNodeId)
+              .array());
+    } catch (IOException e) {
+      failedTerm = newTerm;
+      throw e;
+    }
+    savedTerm = newTerm;
     isDirty = false;
   }
 
   @Override
   public boolean setTermAndVotedFor(long newTerm, PeerId peerId) {
+    boolean isRetry = newTerm == term && hasUnsavedTerm();
     saveStartNanos = OptionalLong.of(System.nanoTime());
     try {
       save(newTerm, PeerIds.toNodeId(peerId));
       return true;
     } catch (IOException e) {
-      LOG.error("Cannot write {}: {}", file, e.toString());
+      if (!isRetry) {
+        LOG.error("Cannot write {}: {}", file, e.toString());
+      }
       return false;
     } finally {
       saveStartNanos = OptionalLong.empty();

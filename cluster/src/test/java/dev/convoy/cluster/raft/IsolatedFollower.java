@@ -51,6 +51,7 @@ final class IsolatedFollower implements AutoCloseable {
         (_, method, _) ->
             switch (method.getName()) {
               case "getLocalNodeId" -> 2;
+              case "isReachable" -> true;
               case "call" -> new CompletableFuture<>();
               case "registerHandler", "addDisconnectListener" -> null;
               default -> throw new UnsupportedOperationException(method.getName());
