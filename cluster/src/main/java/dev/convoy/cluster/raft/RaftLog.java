@@ -77,7 +77,7 @@ final class RaftLog implements LogStorage {
    *
    * @param isLossAllowed whether to drop everything from a corrupt record on, which peers then
    *     restore, instead of failing
-   * @param snapshotIndex the last entry of the snapshot; earlier records may be corrupt
+   * @param snapshotIndex the last entry of the snapshot; the records through it may be corrupt
    */
   RaftLog(Path directory, boolean isLossAllowed, long snapshotIndex) throws IOException {
     this.directory = directory;
@@ -105,11 +105,16 @@ final class RaftLog implements LogStorage {
       appendedBytes.addAndGet(file.getByteCount());
       lastIndex = file.getNextIndex() - 1;
       Long nextFileIndex = files.higherKey(file.getFirstIndex());
-      if (!isIntact || (nextFileIndex != null && nextFileIndex != lastIndex + 1)) {
-        if (removeCorruptPrefix(file, snapshotIndex)) {
-          loadFiles(snapshotIndex);
-          return;
-        }
+      boolean isCorrupt = !isIntact || (nextFileIndex != null && nextFileIndex != lastIndex + 1);
+      // Corruption in the last batch looks like a torn write. An intact entry at snapshotIndex
+      // remains, because its term shows whether the log continues the snapshot.
+      if ((isCorrupt || nextFileIndex == null)
+          && (removeCorruptPrefix(file, snapshotIndex)
+              || removeCorruptPrefix(file, snapshotIndex + 1))) {
+        loadFiles(snapshotIndex);
+        return;
+      }
+      if (isCorrupt) {
         if (!isLossAllowed) {
           throw new IOException(
               "entry "
@@ -128,25 +133,24 @@ final class RaftLog implements LogStorage {
   }
 
   /**
-   * Makes the log start after the corruption in {@code file}, and returns whether it could. The
-   * entry at {@code snapshotIndex} must remain, because it shows that the log continues the
-   * snapshot.
+   * Makes the log start after the corruption in {@code file}, at {@code keptIndex} or before, and
+   * returns whether it could.
    */
-  private boolean removeCorruptPrefix(LogFile file, long snapshotIndex) throws IOException {
+  private boolean removeCorruptPrefix(LogFile file, long keptIndex) throws IOException {
     long corruptIndex = file.getNextIndex();
-    if (corruptIndex >= snapshotIndex) {
+    if (corruptIndex >= keptIndex) {
       return false;
     }
-    if (requireNonNull(files.floorKey(snapshotIndex)) == file.getFirstIndex()) {
-      LogFile suffix = file.copyIntactSuffix(snapshotIndex);
+    if (requireNonNull(files.floorKey(keptIndex)) == file.getFirstIndex()) {
+      LogFile suffix = file.copyIntactSuffix(keptIndex);
       if (suffix == null) {
         return false;
       }
-      files.put(snapshotIndex, suffix);
+      files.put(keptIndex, suffix);
     }
     LOG.warn(
         "Dropping the corrupt entry {} in {}, which the snapshot covers", corruptIndex, directory);
-    while (files.headMap(snapshotIndex, true).size() > 1) {
+    while (files.headMap(keptIndex, true).size() > 1) {
       deleteFile(files.firstKey());
     }
     lastEntry = null;

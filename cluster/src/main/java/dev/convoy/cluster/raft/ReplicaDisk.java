@@ -165,8 +165,13 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
       requirePeers("the entries between " + snapshotPath + " and the log are missing");
     }
     LogEntry entry = log.getEntry(index);
-    if (log.getFirstLogIndex() != index + 1
-        && (entry == null || !entry.getId().equals(configuration.getId()))) {
+    // A log whose corrupt record at index was dropped may be one that the snapshot has replaced.
+    boolean continuesSnapshot =
+        log.getFirstLogIndex() == index + 1
+            ? log.getLastLogIndex() == index
+                || log.getTerm(index + 1) >= configuration.getId().getTerm()
+            : entry != null && entry.getId().equals(configuration.getId());
+    if (!continuesSnapshot) {
       log.clear(index + 1);
     }
     snapshotConfiguration = configuration;

@@ -110,7 +110,7 @@ final class RaftLogTest {
     content[0] ^= 1;
     content[content.length / 2] ^= 1;
     Files.write(getFile(), content);
-    for (long snapshotIndex : new long[] {3, 2}) {
+    for (long snapshotIndex : new long[] {1, 2}) {
       assertThatThrownBy(() -> new RaftLog(directory, false, snapshotIndex))
           .hasMessageContaining("is corrupt");
     }
