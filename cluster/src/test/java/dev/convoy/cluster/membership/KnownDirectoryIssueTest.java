@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.convoy.cluster.placement.Topology;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Known issues of the README. Each test fails once its issue is gone. */
 final class KnownDirectoryIssueTest {
@@ -18,11 +20,12 @@ final class KnownDirectoryIssueTest {
         .doesNotThrowAnyException();
   }
 
-  /** nonces-3. The only metadata member runs on the directory of a cluster with equal node ids. */
-  @Test
-  void adoptsTheIdOfAForeignClusterThatHasALeader() {
+  /** nonces-3. Member 1 runs on the directory of a cluster with equal node ids and a leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void adoptsTheIdOfAForeignClusterThatHasALeader(int memberCount) {
     long foreignClusterId = 8;
-    Topology topology = ForeignMemberTest.createTopology(1, 4);
+    Topology topology = ForeignMemberTest.createTopology(memberCount, 4);
     Witness dataNode = ForeignMemberTest.createWitness(topology, Witness.Evidence.NONE);
     dataNode.acceptGreeting(1, ForeignMemberTest.createLeaderGreeting(topology, foreignClusterId));
     assertThat(dataNode.getKnowledge().clusterId())

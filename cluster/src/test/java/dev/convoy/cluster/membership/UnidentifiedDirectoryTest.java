@@ -38,7 +38,6 @@ final class UnidentifiedDirectoryTest {
     Witness previous = createWitness("a", "b", "c");
     previous.acceptGreeting(1, member.createGreeting(3));
     previous.observeMark(3, 3, MARK);
-    member.observeMark(1, 1, MARK);
     member.acceptGreeting(3, previous.createGreeting(1));
 
     Witness foreign = createWitness("x", "y", "z");
@@ -46,10 +45,18 @@ final class UnidentifiedDirectoryTest {
         .hasMessageContaining("has not sent its topology");
 
     Witness restored = createWitness("a", "b", "c");
+    restored.markMetadataMember();
     member.acceptGreeting(3, restored.createGreeting(1));
     restored.acceptGreeting(1, member.createGreeting(3));
-    restored.acceptGreeting(2, member.createGreeting(3));
     assertThat(restored.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
+
+    // One member's greeting identifies a data node only after that member has reached a leader.
+    Witness dataNode = createWitness("a", "b", "c");
+    dataNode.acceptGreeting(1, member.createGreeting(3));
+    assertThat(dataNode.getKnowledge().clusterId()).isZero();
+    member.observeMark(1, 3, MARK);
+    dataNode.acceptGreeting(1, member.createGreeting(3));
+    assertThat(dataNode.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
   }
 
   @Test
@@ -58,7 +65,6 @@ final class UnidentifiedDirectoryTest {
     Witness leader = createWitness("x", "y", "c");
     leader.observeMark(1, 1, MARK);
     late.acceptGreeting(1, leader.createGreeting(3));
-    late.acceptGreeting(2, leader.createGreeting(3));
     late.observeMark(3, 1, MARK);
     assertThat(late.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
   }

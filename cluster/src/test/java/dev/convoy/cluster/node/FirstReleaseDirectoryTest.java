@@ -87,7 +87,6 @@ final class FirstReleaseDirectoryTest {
     Witness member = createWitness(extractDirectory(OWN_FIXTURE), TOPOLOGY);
     member.observeMark(1, 1, MARK);
     exchangeGreetings(dataNode, member);
-    dataNode.acceptGreeting(2, member.createGreeting(3));
     assertThat(dataNode.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
     assertThatThrownBy(() -> exchangeGreetings(foreign, dataNode))
         .hasMessageContaining("different clusters");

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
@@ -18,12 +19,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Recovers replicas from disk faults while no reachable peer is both intact and current. */
 final class ReplicaRepairTest {
   private static final String MANIFEST = "replicas/shard-0/snapshot/snapshot_.*/manifest";
+  private static final int RECORD_HEADER_BYTES = 20;
 
   @TempDir Path directory;
 
@@ -91,9 +94,15 @@ final class ReplicaRepairTest {
         cluster.waitUntilUp();
       }
       corruptSnapshot(cluster);
-      corruptRecentRecord(cluster.listFiles(3, "replicas/shard-0/log/.*").getLast());
+      corruptRecentRecord(cluster.listFiles(3, "replicas/shard-0/log/.*"), 5);
+      List<CompletableFuture<?>> verifications = recordCalls(cluster, "raft.verifyLog");
       cluster.start(2);
       cluster.waitUntilUp();
+      assertThat(verifications)
+          .anySatisfy(
+              reply ->
+                  assertThatThrownBy(() -> reply.getNow(null))
+                      .hasMessageContaining("cannot read entry"));
       assertThat(accounts.read(2).size()).isEqualTo(rowCount);
     }
   }
@@ -202,20 +211,41 @@ final class ReplicaRepairTest {
     }
   }
 
-  /** Flips a bit in one of the last entries, unless a snapshot has just replaced them. */
-  private static void corruptRecentRecord(Path logFile) throws IOException {
-    try (FileChannel channel = FileChannel.open(logFile, StandardOpenOption.WRITE)) {
-      byte[] bytes = Files.readAllBytes(logFile);
-      int length = bytes.length;
-      while (length > 0 && bytes[length - 1] == 0) {
-        length--;
-      }
-      int offset = length - 400;
-      if (offset >= 0) {
-        channel.write(ByteBuffer.wrap(new byte[] {(byte) (bytes[offset] ^ 1)}), offset);
-      }
-    } catch (NoSuchFileException _) {
-      // The snapshot has the entries.
+  /** Collects the replies of {@code endpointName} to the nodes that start from now on. */
+  private static List<CompletableFuture<?>> recordCalls(TestCluster cluster, String endpointName) {
+    List<CompletableFuture<?>> replies = new CopyOnWriteArrayList<>();
+    cluster.decorateTransports(
+        transport ->
+            Reflection.newProxy(
+                Transport.class,
+                (_, method, arguments) -> {
+                  Object result = method.invoke(transport, arguments);
+                  if (method.getName().equals("call")
+                      && ((Endpoint<?, ?>) arguments[1]).name().equals(endpointName)) {
+                    replies.add((CompletableFuture<?>) result);
+                  }
+                  return result;
+                }));
+    return replies;
+  }
+
+  /** Flips a bit in the first of the last {@code recordCount} records of {@code logFiles}. */
+  private static void corruptRecentRecord(List<Path> logFiles, int recordCount) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(logFiles.getLast()));
+    List<Integer> bodyOffsets = new ArrayList<>();
+    for (int offset = 0;
+        offset + RECORD_HEADER_BYTES < content.limit() && content.getInt(offset) > 0;
+        offset += RECORD_HEADER_BYTES + content.getInt(offset)) {
+      bodyOffsets.add(offset + RECORD_HEADER_BYTES);
+    }
+    if (bodyOffsets.size() < recordCount) {
+      corruptRecentRecord(
+          logFiles.subList(0, logFiles.size() - 1), recordCount - bodyOffsets.size());
+      return;
+    }
+    int offset = bodyOffsets.get(bodyOffsets.size() - recordCount);
+    try (FileChannel channel = FileChannel.open(logFiles.getLast(), StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {(byte) (content.get(offset) ^ 1)}), offset);
     }
   }
 
