@@ -8,6 +8,7 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Scan;
@@ -101,6 +102,12 @@ final class BindingContext {
   /** The right operands' columns for each result column of INTERSECT and EXCEPT. */
   final Map<Column, List<Column>> matchedColumns = new HashMap<>();
 
+  /** The numeric value of each compared constant that got another type, by identity. */
+  final IdentityHashMap<Expression, Constant> exactConstants = new IdentityHashMap<>();
+
+  /** The constants that were split off an array or an IN list, by identity. */
+  final Set<Expression> splitArrayElements = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** The results of explicit casts to a type with modifiers, by identity. */
   final Set<Expression> castResults = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -127,7 +134,8 @@ final class BindingContext {
     this.functions = functions;
     this.parameters = parameters;
     this.timeLiterals = new TimeLiterals(evaluation);
-    this.factory = new ExpressionFactory(evaluation, timeLiterals::recordValue);
+    this.factory =
+        new ExpressionFactory(evaluation, timeLiterals::recordValue, exactConstants::put);
   }
 
   void recordReference(Column column, Block owner) {

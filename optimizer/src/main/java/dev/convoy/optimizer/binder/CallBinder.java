@@ -170,7 +170,8 @@ final class CallBinder {
     return (block.clause == Clause.GROUP_BY ? block.groupingSetCalls : block.setCalls)
         .addCall(
             name,
-            coerceArguments(context, arguments, signature.argumentTypes()),
+            expressions.replaceArgumentCasts(
+                coerceArguments(context, arguments, signature.argumentTypes())),
             signature.resultType());
   }
 

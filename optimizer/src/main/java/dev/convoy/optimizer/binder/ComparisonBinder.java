@@ -6,10 +6,12 @@ import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
@@ -213,14 +215,18 @@ final class ComparisonBinder {
       operands.add(
           new Coalesce(
               List.of(
-                  context.factory.createComparison(
+                  compareOrderedField(
                       ComparisonOperator.NOT_EQUAL, left.get(index), right.get(index)),
                   Constant.TRUE)));
-      operands.add(
-          context.factory.createComparison(strictOperator, left.get(index), right.get(index)));
+      operands.add(compareOrderedField(strictOperator, left.get(index), right.get(index)));
     }
-    operands.add(context.factory.createComparison(operator, left.getLast(), right.getLast()));
+    operands.add(compareOrderedField(operator, left.getLast(), right.getLast()));
     return new Case(List.copyOf(operands));
+  }
+
+  private Expression compareOrderedField(
+      ComparisonOperator operator, Expression left, Expression right) {
+    return expressions.replaceOperandCasts(context.factory.createComparison(operator, left, right));
   }
 
   Expression bindNullTest(Term.NullTest test) {
@@ -281,8 +287,17 @@ final class ComparisonBinder {
               .toList();
       return matches.size() == 1 ? matches.getFirst() : new Or(matches);
     }
-    return context.factory.createInList(
-        operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
+    Expression test =
+        context.factory.createInList(
+            operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
+    List<Constant> constants =
+        test.getOperands().stream()
+            .flatMap(part -> part instanceof InList list ? list.values().stream() : Stream.empty())
+            .toList();
+    if (constants.size() > 1) {
+      context.splitArrayElements.addAll(constants);
+    }
+    return test;
   }
 
   /**
@@ -343,9 +358,10 @@ final class ComparisonBinder {
     // x op ALL s is NOT (x negated_op ANY s).
     String negatedSymbol = quantified.isAll() ? NEGATED_SYMBOLS.get(quantified.symbol()) : null;
     Expression test =
-        context.parameters.inferTypes(
-            compareRows(
-                Objects.requireNonNullElse(negatedSymbol, quantified.symbol()), left, right));
+        expressions.replaceOperandCasts(
+            context.parameters.inferTypes(
+                compareRows(
+                    Objects.requireNonNullElse(negatedSymbol, quantified.symbol()), left, right)));
     Column mark =
         context.deferredValues.addMarkSubquery(
             plan, quantified.isAll() && negatedSymbol == null ? new Not(test) : test);
@@ -357,7 +373,11 @@ final class ComparisonBinder {
     Expression array = expressions.bindTerm(quantified.right());
     ComparisonOperator operator = OPERATORS.get(quantified.symbol());
     if (operator != null) {
-      return context.factory.createQuantified(operator, quantified.isAll(), left, array);
+      Expression test = context.factory.createQuantified(operator, quantified.isAll(), left, array);
+      if ((test instanceof Not(Expression operand) ? operand : test) instanceof Comparison single) {
+        context.splitArrayElements.add(single.right());
+      }
+      return test;
     }
     boolean isNegated = quantified.symbol().startsWith("!");
     String prefix =

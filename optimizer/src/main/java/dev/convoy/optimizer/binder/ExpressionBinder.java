@@ -48,23 +48,42 @@ final class ExpressionBinder {
    * column.
    */
   Expression bindTerm(Term term) {
-    return bindTerm(term, term);
-  }
-
-  /**
-   * {@code construct} is {@code term}, or the negation that PostgreSQL expands together with it.
-   */
-  private Expression bindTerm(Term term, Term construct) {
     Cancellation.checkCancellation();
     Block block = scope.block();
     if (!block.clause.allowsAggregates() || block.isInAggregate) {
       return context.parameters.inferTypes(translateTerm(term));
     }
     Column key = block.grouping.findKeyBySyntax(term);
-    return key != null
-        ? key
-        : new ImplicitKeys(context.factory, block.grouping, construct)
-            .replaceKeys(context.parameters.inferTypes(translateTerm(term)));
+    if (key != null) {
+      return key;
+    }
+    Expression value = context.parameters.inferTypes(translateTerm(term));
+    ImplicitKeys keys = findImplicitKeys();
+    return keys == null ? block.grouping.replaceKey(value) : keys.replaceKeys(value);
+  }
+
+  private Expression replaceImplicitKeys(Expression part) {
+    ImplicitKeys keys = findImplicitKeys();
+    return keys == null ? part : keys.replaceKeys(part);
+  }
+
+  /** Replaces the grouping keys among the casts in {@code comparison}, which is part of a term. */
+  Expression replaceOperandCasts(Expression comparison) {
+    ImplicitKeys keys = findImplicitKeys();
+    return keys == null ? comparison : keys.replaceOperandCasts(comparison);
+  }
+
+  /** Replaces the grouping keys among the casts of a window or set-returning call. */
+  List<Expression> replaceArgumentCasts(List<Expression> arguments) {
+    ImplicitKeys keys = findImplicitKeys();
+    return keys == null ? arguments : arguments.stream().map(keys::replaceArgumentCast).toList();
+  }
+
+  private @Nullable ImplicitKeys findImplicitKeys() {
+    Block block = scope.block();
+    return block.clause.allowsAggregates() && !block.isInAggregate
+        ? block.grouping.getImplicitKeys()
+        : null;
   }
 
   List<Expression> bindTerms(List<Term> terms) {
@@ -115,14 +134,14 @@ final class ExpressionBinder {
             operands.stream().map(operand -> bindCondition(isAnd ? "AND" : "OR", operand)).toList();
         yield isAnd ? new And(conditions) : new Or(conditions);
       }
-      case Term.Negation(Term.Between between) -> new Not(bindTerm(between, term));
       case Term.Negation(Term operand) -> new Not(bindCondition("NOT", operand));
       case Term.NullTest test -> comparisons.bindNullTest(test);
       case Term.BooleanTest(Term operand, Boolean expected) -> {
         Expression condition = bindCondition("IS", operand);
         yield expected == null
             ? new IsNull(condition)
-            : new Coalesce(List.of(expected ? condition : new Not(condition), Constant.FALSE));
+            : new Coalesce(
+                List.of(expected ? condition : new Not(condition), KeyForms.BOOLEAN_TEST_DEFAULT));
       }
       case Term.NotDistinct test -> comparisons.bindNotDistinct(test);
       case Term.Between between -> comparisons.bindBetween(between);
@@ -234,7 +253,7 @@ final class ExpressionBinder {
 
   private Expression bindCast(Term operand, TypeName typeName) {
     if (TimestampRounding.isRounded(typeName)) {
-      Expression time = bindCast(operand, new TypeName(typeName.name()));
+      Expression time = replaceImplicitKeys(bindCast(operand, new TypeName(typeName.name())));
       return new CallBinder(scope, this)
           .expandFunction(
               typeName.name(),

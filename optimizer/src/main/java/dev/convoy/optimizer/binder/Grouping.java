@@ -48,7 +48,7 @@ final class Grouping {
   /** The keys that are not input columns, in both directions. */
   private final Map<Expression, Column> computedKeys = new LinkedHashMap<>();
 
-  private final Map<Column, Expression> keyExpressions = new HashMap<>();
+  private final Map<Column, Expression> keyExpressions = new LinkedHashMap<>();
 
   /**
    * Keys with subqueries or set-returning calls, which bind to new columns each time and so are
@@ -68,6 +68,7 @@ final class Grouping {
   private final Map<Column, List<Column>> groupingCalls = new LinkedHashMap<>();
   private List<Set<Column>> sets = List.of(Set.of());
   private boolean hasGroupingClause;
+  private @Nullable ImplicitKeys implicitKeys;
 
   Grouping(BindingContext context) {
     this.context = context;
@@ -103,6 +104,9 @@ final class Grouping {
   void setSets(List<Set<Column>> newSets) {
     sets = newSets;
     hasGroupingClause = true;
+    if (sets.size() > 1 && !computedKeys.isEmpty()) {
+      implicitKeys = new ImplicitKeys(context, this, keyExpressions);
+    }
   }
 
   Column addKeyCopy(Column key) {
@@ -161,9 +165,16 @@ final class Grouping {
         computedKeys.get(replaceSubqueries(Expressions.substitute(value, keyExpressions))), value);
   }
 
-  /** Returns whether a key can be NULL in a row in which the columns that it reads are not. */
-  boolean hasOptionalComputedKeys() {
-    return sets.size() > 1 && !computedKeys.isEmpty();
+  /** Returns null unless a key can be NULL in a row in which the columns that it reads are not. */
+  @Nullable ImplicitKeys getImplicitKeys() {
+    return implicitKeys;
+  }
+
+  /** Returns whether {@code column} is a key, or each set has the primary key of its table. */
+  boolean isGrouped(Column column) {
+    List<Column> primaryKey = primaryKeys.getOrDefault(column, List.of());
+    return keys.contains(column)
+        || (!primaryKey.isEmpty() && sets.stream().allMatch(set -> set.containsAll(primaryKey)));
   }
 
   /** Replaces each subquery of {@code value} that a key contains too by that of the key. */
@@ -313,8 +324,7 @@ final class Grouping {
       if (input.containsColumn(column)
           && !keys.contains(column)
           && !derivedColumns.contains(column)) {
-        List<Column> primaryKey = primaryKeys.getOrDefault(column, List.of());
-        if (primaryKey.isEmpty() || !sets.stream().allMatch(set -> set.containsAll(primaryKey))) {
+        if (!isGrouped(column)) {
           throw new SqlException(
               SqlState.GROUPING_ERROR,
               "column \""

@@ -95,7 +95,8 @@ final class WindowBinder {
             Grouping.guardArguments(
                 context,
                 filter,
-                CallBinder.coerceArguments(context, arguments, signature.argumentTypes())),
+                expressions.replaceArgumentCasts(
+                    CallBinder.coerceArguments(context, arguments, signature.argumentTypes()))),
             filter,
             resolveDefinition(over, block.namedWindows.size()));
     block.clause = Clause.SELECT;

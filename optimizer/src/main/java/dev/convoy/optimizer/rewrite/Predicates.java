@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.function.Function;
 
 /** Construction and inspection of the expressions that rewrites introduce. */
-final class Predicates {
+public final class Predicates {
   static final Constant ZERO = createBigint(0);
 
   private Predicates() {}
@@ -109,7 +109,7 @@ final class Predicates {
   }
 
   /** Returns the operator for NOT (a operator b); {@code operator} must not be null-safe. */
-  static ComparisonOperator negate(ComparisonOperator operator) {
+  public static ComparisonOperator negate(ComparisonOperator operator) {
     return switch (operator) {
       case EQUAL -> ComparisonOperator.NOT_EQUAL;
       case NOT_EQUAL -> ComparisonOperator.EQUAL;

@@ -39,16 +39,24 @@ import java.util.stream.IntStream;
 public final class ExpressionFactory {
   private final EvaluationContext context;
   private final BiConsumer<Constant, Constant> literalListener;
+  private final BiConsumer<Constant, Constant> adaptationListener;
 
   public ExpressionFactory(EvaluationContext context) {
-    this(context, (_, _) -> {});
+    this(context, (_, _) -> {}, (_, _) -> {});
   }
 
-  /** {@code literalListener} receives each untyped literal that gets a type, and its value. */
+  /**
+   * {@code literalListener} receives each untyped literal that gets a type, and its value. {@code
+   * adaptationListener} receives each compared constant that gets the other operand's type, and its
+   * exact numeric.
+   */
   public ExpressionFactory(
-      EvaluationContext context, BiConsumer<Constant, Constant> literalListener) {
+      EvaluationContext context,
+      BiConsumer<Constant, Constant> literalListener,
+      BiConsumer<Constant, Constant> adaptationListener) {
     this.context = context;
     this.literalListener = literalListener;
+    this.adaptationListener = adaptationListener;
   }
 
   /** Calls a function or operator. Raises 42883 or 42725. */
@@ -228,6 +236,7 @@ public final class ExpressionFactory {
         && convert(exact, other.type(), false) instanceof Constant adapted
         && convert(adapted, compared, false) instanceof Constant restored
         && BoxedValues.compare(restored.value(), ConstantEvaluator.evaluate(exact, context)) == 0) {
+      adaptationListener.accept(adapted, (Constant) exact);
       return adapted;
     }
     return narrowNumeric(exact);
