@@ -9,4 +9,4 @@ evaluated its bounds in the session's zone. Four more rules of the plan search c
 **Fix.** `PlanningContext` carries the statement's context, and all five rules use it. The optimizer's remaining uses of the default are
 index predicates, which may not depend on the zone, and a selectivity estimate.
 
-**Test.** The first records of `rewrite_semantics.slt`. **Cost.** None.
+**Test.** The first records of `rewrite_semantics.slt`. With UTC restored in `RangeAggregation`, `RandomQueryTest` reports one of its 600 rewrite queries. **Cost.** None.

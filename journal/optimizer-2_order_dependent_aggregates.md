@@ -18,6 +18,7 @@ sum or an unordered `array_agg` depends on the order in which rows arrive. A vie
 An exact floating-point sum was rejected without trying it: it would not help `array_agg`, and slows every sum.
 
 **Test.** `SingleEvaluationTest` counts the scans below the aggregate in the plans of ten shapes; the wrong rows themselves depend on a race.
+With these three changes disabled, `RandomQueryTest` reaches its limit of 12 differences.
 
 **Cost.** A stored aggregate is computed for all keys, not only for those of the outer rows. One that can fail, or whose correlation is no
 equality, is not stored, and its subquery compares all pairs of a key.
