@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  *
  * @param clusterId 0 if only release 0.1.0 has written to the replica
  * @param registrationNonces the random values of the gateways' registrations
- * @param version the commit version of {@code properties}
+ * @param version the commit version of the last role change, or of the snapshot. A later commit may
+ *     be discarded, and its version reused.
  */
 public record StoredMetadata(
     long clusterId, Set<Long> registrationNonces, long version, Map<String, String> properties) {
@@ -39,11 +40,15 @@ public record StoredMetadata(
       }
       Set<Long> nonces = new HashSet<>(state.listRegistrationNonces());
       long maxIndex = computeMaxReplayIndex(replica);
+      AtomicLong roleVersion = new AtomicLong(state.getVersion());
       replica.readCommands(
           (bytes, position) -> {
             MetadataCommand command = RecordCodec.decode(bytes, MetadataCommand.class);
             if (position.index() <= maxIndex) {
               var _ = state.apply(command, position);
+              if (hasRoleChange(command)) {
+                roleVersion.set(state.getVersion());
+              }
             }
             if (command instanceof MetadataCommand.RegisterGateway registration) {
               nonces.add(registration.nonce());
@@ -55,12 +60,22 @@ public record StoredMetadata(
               new StoredMetadata(
                   state.getMark().clusterId(),
                   Set.copyOf(nonces),
-                  state.getVersion(),
+                  roleVersion.get(),
                   state.getProperties()));
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot read the metadata replica in {}: {}", directory, e.toString());
       return Optional.empty();
     }
+  }
+
+  private static boolean hasRoleChange(MetadataCommand command) {
+    return switch (command) {
+      case MetadataCommand.CommitBatch batch ->
+          batch.requests().stream().anyMatch(CommitRequest::hasRoleChange);
+      case MetadataCommand.CommitGroup group ->
+          group.batches().stream().anyMatch(StoredMetadata::hasRoleChange);
+      default -> false;
+    };
   }
 
   /** A command of a later term shows that the next leader has kept the entries before it. */

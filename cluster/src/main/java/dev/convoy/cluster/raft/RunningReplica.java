@@ -184,8 +184,10 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   /** Saves {@code position} for {@link StoredReplica#findCommittedPosition}. */
   public CompletableFuture<Void> saveCommittedPosition(LogPosition position) {
-    return CompletableFuture.runAsync(
-        () -> disk.saveCommittedPosition(position), host.getExecutor());
+    CompletableFuture<Object> save =
+        CompletableFuture.runAsync(() -> disk.saveCommittedPosition(position), host.getExecutor())
+            .thenApply(_ -> position);
+    return addPendingProposal(save).reply().thenAccept(_ -> {});
   }
 
   /**
@@ -203,15 +205,21 @@ public final class RunningReplica<S extends ReplicatedState> {
                   .formatted(command.length, node.getGroupId(), MAX_COMMAND_BYTES)));
     }
     CompletableFuture<Object> reply = new CompletableFuture<>();
-    StateApplier.Proposal proposal = new StateApplier.Proposal(reply);
-    pendingProposals.add(proposal);
-    var _ = reply.whenComplete((_, _) -> pendingProposals.remove(proposal));
+    StateApplier.Proposal proposal = addPendingProposal(reply);
     try {
       node.apply(new Task(ByteBuffer.wrap(command), proposal));
     } catch (IllegalStateException e) {
       reply.completeExceptionally(createUnavailable("is stopping its replica of"));
     }
     return reply.thenApply(replyType::cast);
+  }
+
+  /** Until {@code reply} completes, the disk is probed, and a stall fails it. */
+  private StateApplier.Proposal addPendingProposal(CompletableFuture<Object> reply) {
+    StateApplier.Proposal proposal = new StateApplier.Proposal(reply);
+    pendingProposals.add(proposal);
+    var _ = reply.whenComplete((_, _) -> pendingProposals.remove(proposal));
+    return proposal;
   }
 
   /**

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.ViewUpdate;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
@@ -55,6 +57,25 @@ final class StalledDiskTest {
       }
       cluster.waitUntilUp();
       assertThat(accounts.read(stalledId)).hasSize(20);
+    }
+  }
+
+  @Test
+  void commitsARoleChangeWhosePositionTheLeaderCannotSave(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      int stalledId = cluster.getNode(1).getStatus().metadataLeaderId();
+      Object replica = readField(cluster.getNode(stalledId), "metadataService.replica");
+      ClusterNode gateway = cluster.getNode(stalledId % 3 + 1);
+      try (Transaction transaction = gateway.beginTransaction(IsolationLevel.READ_COMMITTED)) {
+        transaction.setProperty("role/ann", "secret");
+        // The monitors block the save of the committed position and the writes to the log.
+        synchronized (readField(replica, "session.disk")) {
+          synchronized (findLastLogFile(replica)) {
+            assertThat(transaction.commit()).isPresent();
+          }
+        }
+      }
     }
   }
 
