@@ -19,9 +19,15 @@ A check in `LocalReplicas` alone was not built: a node that has joined the wrong
 **Open.** The id is still adopted if the foreign directories can elect a leader or are on half of the metadata members, as with a single member. Their cluster must have the same shard count,
 a common address, and either all the same node ids or [a metadata recovery in its past](acks-3_nodes_lost_with_metadata.md). A 0.1.0 data node stores nothing else that `Witness` can compare.
 `KnownDirectoryIssueTest.adoptsTheIdOfAForeignClusterThatHasALeader` shows it.
+Stricter rules were tried: always waiting for half of the members ([acks-1](acks-1_replaced_metadata_members.md)), and always comparing the node ids. Each kept a cluster's own data nodes from rejoining.
 
 A running node can also take the foreign id into its `Admission`, and then refuses the peers of its own cluster. A restart of all nodes without the wrong directory ends that.
+`KnownAdmissionIssueTest.keepsTheClusterIdOfAForeignNodeThatHasStopped` shows it.
 
-**Test.** `ForeignMemberTest`. Three tests in which one member's greeting identified a data node now send a second member's greeting too.
+**Tried.** With an `Admission` that took its id only from `Witness`, the reproduction passed. But a node without an id then connects to both clusters and passes their process tables on:
+in a test, that fenced a healthy node. `AdmissionTest.bridgesNoTwoClustersThroughAnEmptyNode` failed too.
+Forgetting the id later was not built. The node would pass on the foreign processes in its table, and clearing the table would admit replaced processes again.
+
+**Test.** `ForeignMemberTest`. `UnidentifiedDirectoryTest` shows that one greeting still identifies a metadata member, and also a data node if the sender has reached a leader.
 
 **Cost.** At its first start after 0.1.0, a data node waits for a leader or for the second of three members.

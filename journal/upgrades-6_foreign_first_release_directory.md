@@ -17,6 +17,7 @@ The first fix compared only addresses. Comparing them with `--peers` would refus
 A shard's snapshot numbers its versions and segments from counters, and the commit log drops a transaction's id once it is resolved, so no random value links the two.
 Segment checksums would refuse a cluster's own replica whose snapshot precedes a compaction, and admit a foreign one that loaded the same reference table.
 What is left is to replay every replica and compare all rows at one version. That has no answer with fewer than three replicas or once that version is collected, and was not built.
+Two stricter checks of the topology were tried, and kept a cluster's own nodes from rejoining: see [acks-1](acks-1_replaced_metadata_members.md) and [acks-3](acks-3_nodes_lost_with_metadata.md).
 
 **Tests.** `FirstReleaseDirectoryTest`, on directories that 0.1.0 wrote, and `UnidentifiedDirectoryTest`. `KnownDirectoryIssueTest` shows what is open.
 
