@@ -7,9 +7,13 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,6 +21,9 @@ import picocli.CommandLine.Option;
 public final class ConnectionOptions {
   private static final int DEFAULT_PORT = 5544;
   private static final int CONNECT_TIMEOUT_SECONDS = 10;
+
+  /** The SQLSTATEs of a node that is unreachable, removed or starting. */
+  private static final String UNAVAILABLE_STATE_PATTERN = "08...|57P0[13]";
 
   @Option(
       names = "--hosts",
@@ -49,6 +56,7 @@ public final class ConnectionOptions {
   private @Nullable String sslMode;
 
   private @Nullable String cachedPassword;
+  private final Set<String> unavailableHosts = ConcurrentHashMap.newKeySet();
 
   public int getHostCount() {
     return hosts.size();
@@ -59,20 +67,53 @@ public final class ConnectionOptions {
    * socketTimeout}, unless it is zero.
    */
   public Connection openConnection(int hostIndex, Duration socketTimeout) throws SQLException {
-    return openConnection(hostIndex, socketTimeout, "simple");
+    return openConnection(getHost(hostIndex), socketTimeout, "simple");
+  }
+
+  /** Connects to the first available host from number {@code hostIndex} on. */
+  public Connection openAvailableConnection(int hostIndex) throws SQLException {
+    return openAvailableConnection(hostIndex, "simple");
   }
 
   /**
-   * Connects with the extended protocol, by which a statement with a fetch size reads its rows in
-   * parts.
+   * As {@link #openAvailableConnection(int)}, with the extended protocol, by which a statement with
+   * a fetch size reads its rows in parts.
    */
   public Connection openStreamingConnection(int hostIndex) throws SQLException {
-    return openConnection(hostIndex, Duration.ZERO, "extended");
+    return openAvailableConnection(hostIndex, "extended");
   }
 
-  private Connection openConnection(int hostIndex, Duration socketTimeout, String queryMode)
+  /** Tries {@link #unavailableHosts} last, so that not every connection waits for their timeout. */
+  private Connection openAvailableConnection(int hostIndex, String queryMode) throws SQLException {
+    Set<String> skippedHosts = Set.copyOf(unavailableHosts);
+    List<String> candidates =
+        IntStream.range(0, hosts.size())
+            .mapToObj(offset -> getHost(hostIndex + offset))
+            .sorted(Comparator.comparing(skippedHosts::contains))
+            .toList();
+    for (String host : candidates.subList(0, candidates.size() - 1)) {
+      try {
+        Connection connection = openConnection(host, Duration.ZERO, queryMode);
+        unavailableHosts.remove(host);
+        return connection;
+      } catch (SQLException failure) {
+        if (!String.valueOf(failure.getSQLState()).matches(UNAVAILABLE_STATE_PATTERN)) {
+          throw failure;
+        }
+        if (unavailableHosts.add(host)) {
+          System.err.println("convoy: skipping host " + host + ": " + failure.getMessage());
+        }
+      }
+    }
+    return openConnection(candidates.getLast(), Duration.ZERO, queryMode);
+  }
+
+  private String getHost(int hostIndex) {
+    return hosts.get(Math.floorMod(hostIndex, hosts.size()));
+  }
+
+  private Connection openConnection(String host, Duration socketTimeout, String queryMode)
       throws SQLException {
-    String host = hosts.get(Math.floorMod(hostIndex, hosts.size()));
     Properties properties = new Properties();
     properties.setProperty("user", user);
     properties.setProperty(

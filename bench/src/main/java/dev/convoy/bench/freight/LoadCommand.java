@@ -123,7 +123,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private void executeStatements(List<String> statements) throws SQLException {
-    try (Connection connection = cluster.openConnection(0, Duration.ZERO)) {
+    try (Connection connection = cluster.openAvailableConnection(0)) {
       for (String sql : statements) {
         Sql.executeStatement(connection, sql);
       }

@@ -197,7 +197,7 @@ public final class VerifyCommand implements Callable<Integer> {
       throws SQLException {
     SplittableRandom random = new SplittableRandom();
     List<Event.Answer> answers = new ArrayList<>();
-    try (Connection connection = cluster.openConnection(0, Duration.ZERO)) {
+    try (Connection connection = cluster.openAvailableConnection(0)) {
       for (QueryTemplate template : templates) {
         StringBuilder times = new StringBuilder();
         for (int run = 0; run < count; run++) {

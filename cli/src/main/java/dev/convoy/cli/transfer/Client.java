@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,9 +41,9 @@ public record Client(Connection connection) implements AutoCloseable {
     void writeData(OutputStream output) throws IOException;
   }
 
-  /** Connects to host number {@code hostIndex}, modulo the host count. */
+  /** Connects to the first available host from number {@code hostIndex} on. */
   public static Client connect(ConnectionOptions options, int hostIndex) throws SQLException {
-    return new Client(options.openConnection(hostIndex, Duration.ZERO));
+    return new Client(options.openAvailableConnection(hostIndex));
   }
 
   /**
