@@ -12,13 +12,17 @@ The archive holds 65,536 resolved outcomes, divided among the shards. At first i
 and committed after that many others. It now keeps those with the lowest prepare positions, which are the ones that a stopped replica holds, and evicts once a second,
 after it has removed what all members have reported.
 
-**Still open.** The survivor can hold the prepares of more commits than that without having reported them: it stopped again while it caught up, or had no contact with the metadata leader.
-A transaction that is pending at the end of its log is then discarded. That end can be anywhere, so only an archive of every commit since the replica's last report would do.
-It would grow in the memory of all metadata members for as long as a node is down, and was rejected.
+A survivor without contact with the metadata leader reports nothing, but still follows its shard. So the archive also keeps the latest 32,768 resolved outcomes, divided likewise.
 
-**Tests.** `AbandonedShardTest.keepsTheCommitsWhosePreparesAreAllOnTheSurvivor`, and `OutcomeArchiveTest`, whose last test shows the open case.
+**Still open.** A transaction that is pending at the end of the survivor's log is discarded if that end lies between the two ranges. The survivor has then received thousands of commits without
+reporting them, and has missed thousands more, as when it stops again while it catches up.
 
-**Cost.** One more metadata entry a second while writes go on, and one number per replica in each heartbeat.
+No bounded archive avoids that. While a replica is down, each of n transactions commits or aborts. The replica returns, stops after the prepare of any one of them, and the majority is lost.
+The metadata group must then know that outcome, so it must have kept n bits, and n has no limit. That would grow in the memory of all members for as long as a node is down, and was rejected.
+
+**Tests.** `AbandonedShardTest.keepsTheCommitsWhosePreparesAreAllOnTheSurvivor`, and `OutcomeArchiveTest`, whose expected failure shows the open case.
+
+**Cost.** One more metadata entry a second while writes go on, and one number per replica in each heartbeat. While a replica is down, the metadata state holds up to 98,304 resolved outcomes.
 
 ## Two races in that fix
 

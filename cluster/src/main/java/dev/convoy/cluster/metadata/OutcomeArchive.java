@@ -25,6 +25,9 @@ final class OutcomeArchive {
   /** For all shards together. The commits that a majority has not resolved do not count. */
   private static final int MAX_ENTRY_COUNT = 1 << 16;
 
+  /** The latest resolved commits that are kept in addition, for all shards together. */
+  private static final int MAX_RECENT_COUNT = 1 << 15;
+
   private final CommitLog commitLog;
   private final Map<Integer, Deque<ArchivedOutcome>> entries = new TreeMap<>();
 
@@ -50,20 +53,23 @@ final class OutcomeArchive {
 
   /** Returns whether {@link #releaseEntries} would remove an entry. */
   boolean hasReleasableEntry(int shardId, long version) {
-    return hasEntryThrough(shardId, version) || streamResolved(shardId).count() > getCapacity();
+    return hasEntryThrough(shardId, version) || streamResolved(shardId).count() > getCapacity() + getRecentCapacity();
   }
 
   /**
    * Removes the commits through {@code version}, which every replica has resolved. Beyond the
    * capacity, it keeps those with the lowest positions: a replica that has stopped holds their
-   * prepares, however late they committed.
+   * prepares, however late they committed. It also keeps the latest, for a replica that follows its
+   * leader but cannot report.
    */
   void releaseEntries(int shardId, long version) {
     while (hasEntryThrough(shardId, version)) {
       getEntries(shardId).removeFirst();
     }
+    long olderCount = Math.max(0, streamResolved(shardId).count() - getRecentCapacity());
     Set<ArchivedOutcome> excess =
         streamResolved(shardId)
+            .limit(olderCount)
             .sorted(Comparator.comparing(ArchivedOutcome::position))
             .skip(getCapacity())
             .collect(Collectors.toSet());
@@ -85,6 +91,10 @@ final class OutcomeArchive {
 
   private int getCapacity() {
     return MAX_ENTRY_COUNT / commitLog.getShardCount();
+  }
+
+  private int getRecentCapacity() {
+    return MAX_RECENT_COUNT / commitLog.getShardCount();
   }
 
   void acceptLoss(List<Integer> shardIds) {

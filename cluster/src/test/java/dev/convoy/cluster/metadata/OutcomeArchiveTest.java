@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 final class OutcomeArchiveTest {
   private static final int SHARD_COUNT = 64;
   private static final int SHARD_CAPACITY = 1024;
-  private static final int COMMIT_COUNT = 2000;
+  private static final int RECENT_COUNT = 512;
+  private static final int COMMIT_COUNT = 3000;
 
   private final CommitLog commitLog = new CommitLog();
   private final OutcomeArchive archive = new OutcomeArchive(commitLog);
@@ -31,7 +32,7 @@ final class OutcomeArchiveTest {
     commitPrepare(1);
     resolveAndRelease();
 
-    assertThat(archive.capture().entries().get(0)).hasSize(SHARD_CAPACITY);
+    assertThat(archive.capture().entries().get(0)).hasSize(SHARD_CAPACITY + RECENT_COUNT);
     assertThat(listSurvivingVersions(1)).containsExactly((long) COMMIT_COUNT);
   }
 
@@ -44,15 +45,25 @@ final class OutcomeArchiveTest {
     assertThat(listSurvivingVersions(COMMIT_COUNT - 1)).hasSize(COMMIT_COUNT - 1);
   }
 
-  /** The known issue leads-19 of the README. The last assertion is expected to fail. */
   @Test
-  void forgetsASurvivingCommitAfterManyThatTheSurvivorHasNotReported() {
+  void keepsTheLatestCommitsForASurvivorThatCannotReport() {
     LongStream.rangeClosed(1, COMMIT_COUNT).forEach(this::commitPrepare);
     resolveAndRelease();
-    List<Long> versions = listSurvivingVersions(COMMIT_COUNT - 1);
+
+    assertThat(listSurvivingVersions(COMMIT_COUNT - 1))
+        .contains(COMMIT_COUNT - RECENT_COUNT + 1L)
+        .endsWith(COMMIT_COUNT - 1L);
+  }
+
+  /** The known issue leads-19 of the README. The last assertion is expected to fail. */
+  @Test
+  void forgetsASurvivingCommitBetweenManyThatTheSurvivorHasNotReported() {
+    LongStream.rangeClosed(1, COMMIT_COUNT).forEach(this::commitPrepare);
+    resolveAndRelease();
+    List<Long> versions = listSurvivingVersions(COMMIT_COUNT / 2);
 
     assertThatThrownBy(
-            () -> assertThat(versions).contains(COMMIT_COUNT - 1L),
+            () -> assertThat(versions).contains(COMMIT_COUNT / 2L),
             "it passes: remove its known issue from README.md")
         .isInstanceOf(AssertionError.class);
   }
