@@ -9,7 +9,8 @@ Found by an independent tester (a model). The previous release has it too. After
 
 **Fix.** The rewrite is repeated from the old rows.
 
-1. `RewriteArchive` keeps both definitions until every replica has resolved the commit. It derives them from the commit, so no log entry changes before a loss.
+1. `RewriteArchive` keeps both definitions until every replica has resolved the commit. The commit also names the dropped columns.
+   At first, columns were matched by name, type and order, so a last column that one statement dropped and added again kept its old values.
 2. An accepted loss marks the table with the property `LostRewrites`. Statements get 57P03, and commits that write it 40001.
 3. The loss entry drops the old table only on a shard that has a commit in the new one (`DropRewrittenTable`). An empty new table proves nothing: its rows may have been deleted.
 4. `RewriteRepair` converts the old rows, inserts those that belong to a shard without the rewrite, and removes the mark. That commit drops the old table.
@@ -18,10 +19,9 @@ Found by an independent tester (a model). The previous release has it too. After
 
 **Still open.**
 
-- If an old row violates the new constraints (the survivor also missed its deletion), or the rewrite added a column with a default, or added one and dropped another, the old rows go to a table `recovered_rows_<n>`.
+- If an old row violates the new constraints (the survivor also missed its deletion), or the rewrite added a column with a default, the old rows go to a table `recovered_rows_<n>`.
   The cluster module cannot evaluate a default, and cannot know which duplicate was deleted.
 - Rewrites beyond the 1,024, and those of an earlier release, are not archived, so their rows are lost as before. A repair of the latter would shift the versions in the replay of a released log.
-- The commit has no column mapping, so columns are matched by name, type and order. A last column that one statement drops and adds again keeps its old values.
 
 **Designs that were rejected.**
 

@@ -1,5 +1,6 @@
 package dev.convoy.cluster;
 
+import java.util.List;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -98,8 +99,14 @@ public interface Transaction extends AutoCloseable {
   /**
    * Drops a table whose rows the current statement copies. The commit fails with 40001 if another
    * transaction has changed them since the statement's snapshot.
+   *
+   * @param droppedOrdinals the columns that the copy omits; the others come first in it, in order
    */
-  void dropUnchangedTable(TableDescriptor table);
+  void dropUnchangedTable(TableDescriptor table, List<Integer> droppedOrdinals);
+
+  default void dropUnchangedTable(TableDescriptor table) {
+    dropUnchangedTable(table, List.of());
+  }
 
   /** Returns the empty table that replaces {@code table}, with the same indexes. */
   TableDescriptor truncateTable(TableDescriptor table);

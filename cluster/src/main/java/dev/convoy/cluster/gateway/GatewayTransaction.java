@@ -384,17 +384,17 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void dropTable(TableDescriptor table) {
-    dropWithIndexes(table, Long.MAX_VALUE);
+    dropWithIndexes(new SchemaChange.DropTable(table, Long.MAX_VALUE, null));
   }
 
   @Override
-  public void dropUnchangedTable(TableDescriptor table) {
-    dropWithIndexes(table, getView().version());
+  public void dropUnchangedTable(TableDescriptor table, List<Integer> droppedOrdinals) {
+    dropWithIndexes(new SchemaChange.DropTable(table, getView().version(), droppedOrdinals));
   }
 
-  private void dropWithIndexes(TableDescriptor table, long maxVersion) {
-    getSchema().listIndexes(table.tableId()).forEach(index -> dropIndex(index.descriptor()));
-    changeSchema(new SchemaChange.DropTable(table, maxVersion));
+  private void dropWithIndexes(SchemaChange.DropTable drop) {
+    getSchema().listIndexes(drop.table().tableId()).forEach(index -> dropIndex(index.descriptor()));
+    changeSchema(drop);
   }
 
   @Override

@@ -33,7 +33,7 @@ record RewriteProjection(TableDescriptor table, List<ColumnSource> sources) {
                 .<ColumnSource>mapToObj(InputColumn::new)
                 .toList());
     for (TableRewrite rewrite : rewrites) {
-      projection = projection.applyAlteration(rewrite.source()).applyRewrite(rewrite.target());
+      projection = projection.applyAlteration(rewrite.source()).applyRewrite(rewrite);
     }
     return projection.applyAlteration(current);
   }
@@ -51,28 +51,18 @@ record RewriteProjection(TableDescriptor table, List<ColumnSource> sources) {
     return new RewriteProjection(altered, newSources);
   }
 
-  private RewriteProjection applyRewrite(TableDescriptor target) {
-    List<String> names = listColumnNames(table);
-    boolean mayHaveRenamed = !listColumnNames(target).containsAll(names);
+  private RewriteProjection applyRewrite(TableRewrite rewrite) {
     List<ColumnSource> newSources = new ArrayList<>();
-    int previousOrdinal = -1;
-    for (ColumnDescriptor column : target.columns()) {
-      int ordinal = names.indexOf(column.name());
-      // The remaining columns keep their order, and the added ones follow them.
-      if (ordinal > previousOrdinal && table.columns().get(ordinal).type().equals(column.type())) {
+    for (int ordinal = 0; ordinal < sources.size(); ordinal++) {
+      if (!rewrite.dropsColumn(ordinal)) {
         newSources.add(sources.get(ordinal));
-        previousOrdinal = ordinal;
-      } else {
-        boolean isNull = ordinal < 0 && !mayHaveRenamed && column.defaultSql() == null;
-        newSources.add(isNull ? new ConstantValue(null) : new UnknownValue());
-        previousOrdinal = names.size();
       }
     }
-    return new RewriteProjection(target, newSources);
-  }
-
-  private static List<String> listColumnNames(TableDescriptor table) {
-    return table.columns().stream().map(ColumnDescriptor::name).toList();
+    List<ColumnDescriptor> columns = rewrite.target().columns();
+    for (ColumnDescriptor added : columns.subList(newSources.size(), columns.size())) {
+      newSources.add(added.defaultSql() == null ? new ConstantValue(null) : new UnknownValue());
+    }
+    return new RewriteProjection(rewrite.target(), newSources);
   }
 
   /** Throws 23502 if a value is unknown, or is NULL in a NOT NULL column. */

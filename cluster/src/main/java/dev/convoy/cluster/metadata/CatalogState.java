@@ -102,7 +102,7 @@ final class CatalogState {
         createdIds.add(create.index().getIndexId());
       } else if (change instanceof SchemaChange.DropIndex(long indexId)) {
         droppedIds.add(indexId);
-      } else if (change instanceof SchemaChange.DropTable(TableDescriptor table, long maxVersion)) {
+      } else if (change instanceof SchemaChange.DropTable(var table, long maxVersion, _)) {
         requireUnchangedRows(table.tableId(), table.name(), maxVersion);
         droppedIds.add(table.tableId());
       }

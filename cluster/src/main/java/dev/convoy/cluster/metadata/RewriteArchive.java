@@ -4,7 +4,6 @@ import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.TableRewrite;
-import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,13 +29,16 @@ final class RewriteArchive {
     }
     List<Integer> shardIds =
         request.participants().stream().map(CommitRequest.Participant::shardId).toList();
-    TableDescriptor source = null;
+    SchemaChange.DropTable sourceDrop = null;
     for (SchemaChange change : request.schemaChanges()) {
-      if (change instanceof SchemaChange.DropTable(TableDescriptor table, long maxVersion)) {
-        source = maxVersion == Long.MAX_VALUE ? null : table;
-      } else if (source != null && change instanceof SchemaChange.CreateTable(var target)) {
-        addRewrite(new TableRewrite(version, source, target, shardIds));
-        source = null;
+      if (change instanceof SchemaChange.DropTable drop) {
+        sourceDrop = drop;
+      } else if (sourceDrop != null && change instanceof SchemaChange.CreateTable(var target)) {
+        List<Integer> ordinals = sourceDrop.droppedOrdinals();
+        if (ordinals != null) {
+          addRewrite(new TableRewrite(version, sourceDrop.table(), target, shardIds, ordinals));
+        }
+        sourceDrop = null;
       }
     }
     droppedTableIds.forEach(rewrites::remove);

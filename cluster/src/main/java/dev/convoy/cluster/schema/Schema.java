@@ -157,7 +157,7 @@ public record Schema(
       case SchemaChange.RequireSize(long maxBytes) ->
           CatalogLimit.requireSize(original, this, maxBytes);
       case SchemaChange.CreateTable(TableDescriptor table) -> addTable(table);
-      case SchemaChange.DropTable(TableDescriptor table, _) -> {
+      case SchemaChange.DropTable(TableDescriptor table, _, _) -> {
         requireUnchanged(listIndexes(table.tableId()).isEmpty(), table.name());
         removeTable(table);
       }

@@ -3,6 +3,7 @@ package dev.convoy.cluster.schema;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.io.Appended;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,13 @@ public sealed interface SchemaChange {
 
   record CreateTable(TableDescriptor table) implements SchemaChange {}
 
-  /** Fails if a commit above {@code maxVersion} has changed the table's rows. */
-  record DropTable(TableDescriptor table, long maxVersion) implements SchemaChange {}
+  /**
+   * Fails if a commit above {@code maxVersion} has changed the table's rows.
+   *
+   * @param droppedOrdinals see {@link TableRewrite}; null without a rewrite, and in the entries of
+   *     earlier releases
+   */
+  record DropTable(TableDescriptor table, long maxVersion, @Appended @Nullable List<Integer> droppedOrdinals) implements SchemaChange {}
 
   /** {@code previous} detects a concurrent change of the same table. */
   record AlterTable(TableDescriptor previous, TableDescriptor table) implements SchemaChange {}

@@ -30,7 +30,7 @@ final class RewriteProjectionTest {
             describeColumn("renamed"),
             A);
 
-    assertThat(convertRow(target, current)).containsExactly(2L, 7L);
+    assertThat(convertRow(target, current, 0)).containsExactly(2L, 7L);
   }
 
   @Test
@@ -41,22 +41,30 @@ final class RewriteProjectionTest {
   }
 
   @Test
+  void discardsTheValuesOfAColumnThatIsDroppedAndAddedAgain() {
+    TableDescriptor target = describeTable(null, A, B);
+
+    assertThat(convertRow(target, target, 1, 2)).containsExactly(1L, null);
+    assertThat(convertRow(target, target, 2)).containsExactly(1L, 2L);
+  }
+
+  @Test
   void rejectsUnknownValuesAndViolationsOfNotNull() {
     for (TableDescriptor target :
         List.of(
             describeTable(null, A, B, new ColumnDescriptor("c", SqlType.BIGINT, false, null)),
             describeTable(
-                null, A, B, C, new ColumnDescriptor("d", SqlType.BIGINT, true, "random()")),
-            describeTable(null, A, B, describeColumn("renamed")))) {
+                null, A, B, C, new ColumnDescriptor("d", SqlType.BIGINT, true, "random()")))) {
       assertThatThrownBy(() -> convertRow(target, target)).hasMessageContaining("no value");
     }
   }
 
   private static List<@Nullable Object> convertRow(
-      TableDescriptor target, TableDescriptor current) {
+      TableDescriptor target, TableDescriptor current, Integer... droppedOrdinals) {
     BatchBuilder rows = new BatchBuilder(SOURCE.getColumnTypes());
     rows.appendValues(Arrays.<@Nullable Object>asList(1L, 2L, null));
-    return RewriteProjection.of(List.of(new TableRewrite(1, SOURCE, target, List.of(0))), current)
+    TableRewrite rewrite = new TableRewrite(1, SOURCE, target, List.of(0), List.of(droppedOrdinals));
+    return RewriteProjection.of(List.of(rewrite), current)
         .convertRows(rows.toBatch())
         .getRow(0);
   }

@@ -74,7 +74,7 @@ final class RewriteArchiveTest {
             .epoch();
     commitWrite(
         new SchemaChange.CreateTable(SOURCE),
-        new SchemaChange.DropTable(SOURCE, 0),
+        new SchemaChange.DropTable(SOURCE, 0, isEarlierRelease ? null : List.of()),
         new SchemaChange.CreateTable(SOURCE.withTableId(TARGET_ID)));
   }
 

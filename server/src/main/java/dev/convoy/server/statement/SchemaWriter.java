@@ -90,7 +90,7 @@ public record SchemaWriter(StatementContext context) {
     } else {
       // The snapshot still holds the old table. A concurrent write to it fails one of the two
       // transactions.
-      transaction.dropUnchangedTable(alter.oldTable());
+      transaction.dropUnchangedTable(alter.oldTable(), List.copyOf(alter.droppedOrdinals()));
       TableDescriptor table = transaction.createTable(alter.newTable());
       transaction.recordRewrite(alter.oldTable().tableId(), table.tableId());
       for (IndexDescriptor index : remainingIndexes) {
