@@ -15,7 +15,7 @@ after it has removed what all members have reported.
 A survivor without contact with the metadata leader reports nothing, but still follows its shard. So the archive also keeps the latest 32,768 resolved outcomes, divided likewise.
 
 **Still open.** A transaction that is pending at the end of the survivor's log is discarded if that end lies between the two ranges. The survivor has then received thousands of commits without
-reporting them, and has missed thousands more, as when it stops again while it catches up.
+reporting them, and has missed many more, as when it stops again while it catches up.
 
 No bounded archive avoids that. While a replica is down, each of n transactions commits or aborts. The replica returns, stops after the prepare of any one of them, and the majority is lost.
 The metadata group must then know that outcome, so it must have kept n bits, and n has no limit. That would grow in the memory of all members for as long as a node is down, and was rejected.

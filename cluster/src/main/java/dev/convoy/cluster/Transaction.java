@@ -1,6 +1,5 @@
 package dev.convoy.cluster;
 
-import java.util.List;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -8,6 +7,7 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

@@ -38,7 +38,8 @@ final class Truncations {
     for (int position = 0; position < changes.size(); position++) {
       if (changes.get(position) instanceof SchemaChange.DropIndex(long indexId)) {
         droppedIndexIds.add(indexId);
-      } else if (changes.get(position) instanceof SchemaChange.DropTable(TableDescriptor table, _, _)
+      } else if (changes.get(position)
+              instanceof SchemaChange.DropTable(TableDescriptor table, _, _)
           && findReplacement(changes, position) != null) {
         truncatedIds.add(table.tableId());
       }

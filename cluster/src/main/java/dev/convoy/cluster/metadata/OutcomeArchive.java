@@ -53,7 +53,8 @@ final class OutcomeArchive {
 
   /** Returns whether {@link #releaseEntries} would remove an entry. */
   boolean hasReleasableEntry(int shardId, long version) {
-    return hasEntryThrough(shardId, version) || streamResolved(shardId).count() > getCapacity() + getRecentCapacity();
+    return hasEntryThrough(shardId, version)
+        || streamResolved(shardId).count() > getCapacity() + getRecentCapacity();
   }
 
   /**

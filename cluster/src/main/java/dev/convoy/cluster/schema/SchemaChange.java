@@ -24,7 +24,9 @@ public sealed interface SchemaChange {
    * @param droppedOrdinals see {@link TableRewrite}; null without a rewrite, and in the entries of
    *     earlier releases
    */
-  record DropTable(TableDescriptor table, long maxVersion, @Appended @Nullable List<Integer> droppedOrdinals) implements SchemaChange {}
+  record DropTable(
+      TableDescriptor table, long maxVersion, @Appended @Nullable List<Integer> droppedOrdinals)
+      implements SchemaChange {}
 
   /** {@code previous} detects a concurrent change of the same table. */
   record AlterTable(TableDescriptor previous, TableDescriptor table) implements SchemaChange {}

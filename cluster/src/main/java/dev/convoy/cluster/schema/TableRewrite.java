@@ -13,13 +13,21 @@ import org.jspecify.annotations.Nullable;
  *     their order, and added ones follow them
  */
 public record TableRewrite(
-    long version, TableDescriptor source, TableDescriptor target, List<Integer> shardIds, @Appended @Nullable List<Integer> droppedOrdinals) {
+    long version,
+    TableDescriptor source,
+    TableDescriptor target,
+    List<Integer> shardIds,
+    @Appended @Nullable List<Integer> droppedOrdinals) {
   public boolean dropsColumn(int ordinal) {
     return droppedOrdinals != null && droppedOrdinals.contains(ordinal);
   }
 
   public TableRewrite withoutShard(int shardId) {
     return new TableRewrite(
-        version, source, target, shardIds.stream().filter(id -> id != shardId).toList(), droppedOrdinals);
+        version,
+        source,
+        target,
+        shardIds.stream().filter(id -> id != shardId).toList(),
+        droppedOrdinals);
   }
 }

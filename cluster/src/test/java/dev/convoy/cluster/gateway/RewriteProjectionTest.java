@@ -63,10 +63,9 @@ final class RewriteProjectionTest {
       TableDescriptor target, TableDescriptor current, Integer... droppedOrdinals) {
     BatchBuilder rows = new BatchBuilder(SOURCE.getColumnTypes());
     rows.appendValues(Arrays.<@Nullable Object>asList(1L, 2L, null));
-    TableRewrite rewrite = new TableRewrite(1, SOURCE, target, List.of(0), List.of(droppedOrdinals));
-    return RewriteProjection.of(List.of(rewrite), current)
-        .convertRows(rows.toBatch())
-        .getRow(0);
+    TableRewrite rewrite =
+        new TableRewrite(1, SOURCE, target, List.of(0), List.of(droppedOrdinals));
+    return RewriteProjection.of(List.of(rewrite), current).convertRows(rows.toBatch()).getRow(0);
   }
 
   private static ColumnDescriptor describeColumn(String name) {

@@ -63,7 +63,14 @@ final class AmbiguousSnapshotTest {
   private static CommitRequest createRequest(long epoch, long tableId, long lastIndex) {
     TableDescriptor table =
         new TableDescriptor(
-            tableId, "public", "t" + tableId, List.of(), TableDistribution.SHARDED, 0, List.of(), List.of());
+            tableId,
+            "public",
+            "t" + tableId,
+            List.of(),
+            TableDistribution.SHARDED,
+            0,
+            List.of(),
+            List.of());
     return new CommitRequest(
         new TransactionId(epoch, tableId),
         List.of(new CommitRequest.Participant(0, new LogPosition(1, lastIndex), 0)),
