@@ -12,7 +12,7 @@ which a result column and a conversion to text print the name (`object_names.slt
 
 Another tester found (bounds-5) that `min`, `max` and `nullif` kept the mark, and that a text column received the OID. The former return the OID again, and the latter raises `0A000`.
 
-**Open: `RETURNING to_regclass(...)`** prints the OID.
+`RETURNING to_regclass(...)` printed the OID too, and now prints the name (`regclass_in_returning.slt`).
 
 **Open: arrays and tables.** Both drop the mark, and show the OID; and an integer that is cast to `regclass` is the text of its name. Refusing such arrays would break `oid = ANY (ARRAY['t'::regclass])`.
 A full fix needs OID types in the catalog and the protocol.

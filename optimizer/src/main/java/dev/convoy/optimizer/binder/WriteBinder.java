@@ -479,7 +479,8 @@ final class WriteBinder {
             values.stream()
                 .map(value -> value instanceof Column column ? column.name() : "shard_key")
                 .toList());
-    for (Expression value : items.bindValues(true)) {
+    for (Expression item : items.bindValues(true)) {
+      Expression value = ObjectNames.bindName(scope, new ExpressionBinder(scope), item);
       values.add(
           builder.prepareExpression(
               isWritten == null
