@@ -315,12 +315,7 @@ final class FromBinder {
     Source source =
         usingNames.isEmpty()
             ? new Source(
-                planner.createJoin(
-                    join.type(),
-                    scope
-                        .withNamespace(namespace)
-                        .enterClause(Clause.JOIN_CONDITION)
-                        .bindCondition("JOIN/ON", join.condition())),
+                planner.createJoin(join.type(), bindJoinCondition(namespace, join.condition())),
                 namespace,
                 List.of())
             : bindUsingJoin(planner, join, usingNames, left.namespace(), right.namespace());
@@ -341,6 +336,18 @@ final class FromBinder {
         Namespace.createTable(
             join.alias().name(), names, fields.stream().map(Namespace.Field::column).toList()),
         List.of());
+  }
+
+  private Expression bindJoinCondition(Namespace namespace, @Nullable Term term) {
+    Expression condition =
+        scope
+            .withNamespace(namespace)
+            .enterClause(Clause.JOIN_CONDITION)
+            .bindCondition("JOIN/ON", term);
+    if (Expressions.hasSideEffect(condition)) {
+      context.sideEffectCount++;
+    }
+    return condition;
   }
 
   private static List<String> getCommonNames(Namespace left, Namespace right) {

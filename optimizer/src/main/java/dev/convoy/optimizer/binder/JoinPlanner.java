@@ -68,8 +68,9 @@ final class JoinPlanner {
 
   private PlanNode createInnerJoin(Expression condition, boolean isLateral) {
     Map<Boolean, List<Expression>> conjuncts =
-        Expressions.getConjuncts(condition).stream()
-            .collect(Collectors.partitioningBy(context.deferredValues::containsDeferredValue));
+        new SideEffectConditions(context)
+            .listGuardedConjuncts(condition).stream()
+                .collect(Collectors.partitioningBy(context.deferredValues::containsDeferredValue));
     PlanBuilder builder =
         new PlanBuilder(
             context,

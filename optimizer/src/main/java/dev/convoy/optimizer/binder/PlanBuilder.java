@@ -135,8 +135,9 @@ final class PlanBuilder {
    */
   void addFilter(Expression predicate) {
     Map<Boolean, List<Expression>> conjuncts =
-        Expressions.getConjuncts(predicate).stream()
-            .collect(Collectors.partitioningBy(this::isIncomplete));
+        new SideEffectConditions(context)
+            .listGuardedConjuncts(predicate).stream()
+                .collect(Collectors.partitioningBy(this::isIncomplete));
     List<Expression> complete = requireNonNull(conjuncts.get(false));
     if (!complete.isEmpty()) {
       plan = new Filter(getPlan(), Expressions.createConjunction(complete));

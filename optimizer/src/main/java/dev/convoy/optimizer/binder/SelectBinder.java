@@ -90,11 +90,20 @@ final class SelectBinder {
     if (context.parameters.isOrderedInference()) {
       return inferParameterTypes(select, query, isPrinted);
     }
+    int sideEffectCount = context.sideEffectCount;
     Expression where = scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where());
     if (block.readsSideEffect && context.deferredValues.containsDeferredValue(where)) {
       throw createSideEffectFailure("a subquery in WHERE");
     }
     builder.addFilter(where);
+    boolean hasVaryingCalls =
+        usage == QueryBinder.Usage.EXISTENCE_TEST
+            && (block.readsSideEffect
+                || Expressions.hasSideEffect(where)
+                || context.sideEffectCount > sideEffectCount)
+            && !context.properties.isUnique(builder.getPlan(), Set.of())
+            && (block.readsSideEffect
+                || new SideEffectConditions(context).hasVaryingArguments(where, builder));
     if (!select.groupBy().isEmpty() || select.having() != null) {
       block.clause = Clause.GROUP_BY;
       List<Set<Column>> sets =
@@ -102,6 +111,7 @@ final class SelectBinder {
       block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
     }
     Expression having = scope.enterClause(Clause.HAVING).bindCondition("HAVING", select.having());
+    block.readsSideEffect |= context.sideEffectCount > sideEffectCount;
     block.clause = Clause.SELECT;
     int itemCount = items.bindValues(isPrinted).size();
     List<Integer> orderIndexes =
@@ -121,6 +131,9 @@ final class SelectBinder {
         && !count.equals(NO_LIMIT)
         && !(allowsRow && block.grouping.isAggregated() && select.groupBy().isEmpty())) {
       throw createSideEffectFailure("LIMIT");
+    }
+    if (hasVaryingCalls && !block.grouping.hasAggregates()) {
+      throw createSideEffectFailure("EXISTS");
     }
 
     if (block.grouping.isAggregated()) {
