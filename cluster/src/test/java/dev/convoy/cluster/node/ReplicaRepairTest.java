@@ -9,6 +9,7 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.node.FileCorruptionTest.Damage;
+import dev.convoy.cluster.raft.FileReplies;
 import dev.convoy.cluster.raft.RecoveryProtocol;
 import dev.convoy.cluster.raft.UncommittedEntries;
 import dev.convoy.transport.Endpoint;
@@ -95,7 +96,7 @@ final class ReplicaRepairTest {
       }
       corruptSnapshot(cluster);
       corruptRecentRecord(cluster.listFiles(3, "replicas/shard-0/log/.*"), 5);
-      List<CompletableFuture<?>> verifications = recordCalls(cluster, "raft.verifyLog");
+      List<CompletableFuture<?>> verifications = forceReplicaCopy(cluster);
       cluster.start(2);
       cluster.waitUntilUp();
       assertThat(verifications)
@@ -211,17 +212,24 @@ final class ReplicaRepairTest {
     }
   }
 
-  /** Collects the replies of {@code endpointName} to the nodes that start from now on. */
-  private static List<CompletableFuture<?>> recordCalls(TestCluster cluster, String endpointName) {
+  /**
+   * Keeps the nodes that start from now on from fetching single files, which a peer with an equal
+   * snapshot could supply. Returns the replies to their verifications of a source's log.
+   */
+  private static List<CompletableFuture<?>> forceReplicaCopy(TestCluster cluster) {
     List<CompletableFuture<?>> replies = new CopyOnWriteArrayList<>();
     cluster.decorateTransports(
         transport ->
             Reflection.newProxy(
                 Transport.class,
                 (_, method, arguments) -> {
+                  String endpointName =
+                      method.getName().equals("call") ? ((Endpoint<?, ?>) arguments[1]).name() : "";
+                  if (endpointName.equals("raft.readFile")) {
+                    return FileReplies.createMissingFileReply();
+                  }
                   Object result = method.invoke(transport, arguments);
-                  if (method.getName().equals("call")
-                      && ((Endpoint<?, ?>) arguments[1]).name().equals(endpointName)) {
+                  if (endpointName.equals("raft.verifyLog")) {
                     replies.add((CompletableFuture<?>) result);
                   }
                   return result;
