@@ -9,7 +9,7 @@ Found by an independent tester (a model). The previous release has it too. After
 
 **Fix.** The rewrite is repeated from the old rows.
 
-1. `RewriteArchive` keeps both definitions until every replica has resolved the commit. The commit also names the dropped columns.
+1. `RewriteArchive` keeps both definitions, within [its limits](rescue-1_rewrite_repair.md). The commit also names the dropped columns.
    At first, columns were matched by name, type and order, so a last column that one statement dropped and added again kept its old values.
 2. An accepted loss marks the table with the property `LostRewrites`. Statements get 57P03, and commits that write it 40001.
 3. The loss entry drops the old table only on a shard that has a commit in the new one (`DropRewrittenTable`). An empty new table proves nothing: its rows may have been deleted.
@@ -21,7 +21,7 @@ Found by an independent tester (a model). The previous release has it too. After
 
 - If an old row violates the new constraints (the survivor also missed its deletion), or the rewrite added a column with a default, the old rows go to a table `recovered_rows_<n>`.
   The cluster module cannot evaluate a default, and cannot know which duplicate was deleted.
-- Rewrites beyond the 1,024, and those of an earlier release, are not archived, so their rows are lost as before. A repair of the latter would shift the versions in the replay of a released log.
+- Rewrites beyond the archive's 1,024 or 4 MiB, and those of an earlier release, are not archived, so their rows are lost as before. A repair of the latter would shift the versions in the replay of a released log.
 
 **Designs that were rejected.**
 

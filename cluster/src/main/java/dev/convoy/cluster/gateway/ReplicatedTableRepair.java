@@ -4,6 +4,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.DamagedCopies;
+import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.Optional;
@@ -20,7 +21,7 @@ public record ReplicatedTableRepair(Gateway gateway) {
     Schema schema = gateway.readSchema();
     for (TableDescriptor table : schema.tables().values()) {
       DamagedCopies copies = DamagedCopies.readFrom(schema, table);
-      if (!copies.shardIds().isEmpty()) {
+      if (!copies.shardIds().isEmpty() && !LostRewrites.isRepairPending(schema, table.tableId())) {
         repairTable(schema, copies);
       }
     }

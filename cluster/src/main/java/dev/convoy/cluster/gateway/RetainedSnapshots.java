@@ -38,6 +38,10 @@ public record RetainedSnapshots(Gateway gateway) {
       String key = RetainedSnapshot.getPropertyKey(snapshotId);
       if (!schema.properties().containsKey(key)) {
         CatalogLimit.checkSnapshotCapacity(schema);
+        // Throws 57P03 for a table under repair, which the snapshot could never read.
+        for (Schema.Name name : schema.tables().keySet()) {
+          var _ = pinned.view().catalog().findTable(name.schema(), name.name());
+        }
       }
       RetainedSnapshot snapshot =
           RetainedSnapshot.listAll(schema)

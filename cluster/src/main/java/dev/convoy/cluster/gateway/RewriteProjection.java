@@ -7,6 +7,8 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.ShardFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,9 +35,14 @@ record RewriteProjection(TableDescriptor table, List<ColumnSource> sources) {
                 .<ColumnSource>mapToObj(InputColumn::new)
                 .toList());
     for (TableRewrite rewrite : rewrites) {
-      projection = projection.applyAlteration(rewrite.source()).applyRewrite(rewrite);
+      projection = projection.appendRewrite(rewrite);
     }
     return projection.applyAlteration(current);
+  }
+
+  /** The source of {@code rewrite} has the id of {@code table}. */
+  RewriteProjection appendRewrite(TableRewrite rewrite) {
+    return applyAlteration(rewrite.source()).applyRewrite(rewrite);
   }
 
   /** {@code altered} has the id of {@code table}, and so the same stored ordinals. */
@@ -77,6 +84,15 @@ record RewriteProjection(TableDescriptor table, List<ColumnSource> sources) {
       output.appendValues(values);
     }
     return output.toBatch();
+  }
+
+  /** Returns the shard of each row in {@code table}. Throws 23502 if its key has no value. */
+  int[] computeShardIds(Batch rows, int shardCount) {
+    FlatVector keys = FlatVector.create(table.columns().get(table.shardKey()).type());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      keys.appendValue(computeValue(rows.getRow(row), table.shardKey()));
+    }
+    return ShardFunction.getShards(keys, shardCount);
   }
 
   private @Nullable Object computeValue(List<@Nullable Object> input, int ordinal) {

@@ -14,11 +14,10 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.types.vector.ShardFunction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,23 +29,39 @@ import org.slf4j.LoggerFactory;
 public record RewriteRepair(Gateway gateway, ShardClient shards) {
   private static final Logger LOG = LoggerFactory.getLogger(RewriteRepair.class);
 
+  /** Data exceptions, constraint violations and exceeded limits, which every retry would repeat. */
+  private static final List<String> ROW_ERROR_CLASSES = List.of("22", "23", "54");
+
   /** Blocks. After a failure, another call continues. */
   public void repairTables() {
     Schema schema = gateway.getLatestSchema();
     for (LostRewrites lost : LostRewrites.listAll(schema)) {
       try {
-        repairTable(schema, lost, false);
+        restoreRows(schema, lost);
       } catch (SqlException e) {
-        if (e.getState() != SqlState.NOT_NULL_VIOLATION
-            && e.getState() != SqlState.UNIQUE_VIOLATION) {
+        if (Thread.currentThread().isInterrupted()) {
           throw e;
         }
         LOG.warn(
-            "Cannot repeat the lost rewrite of table {}: {}",
+            "The repair of table {} will retry: {}",
             lost.rewrites().getLast().target().name(),
             e.getMessage());
-        repairTable(schema, lost, true);
       }
+    }
+  }
+
+  private void restoreRows(Schema schema, LostRewrites lost) {
+    try {
+      repairTable(schema, lost, false);
+    } catch (SqlException e) {
+      if (ROW_ERROR_CLASSES.stream().noneMatch(e.getState().getCode()::startsWith)) {
+        throw e;
+      }
+      LOG.warn(
+          "Cannot repeat the lost rewrite of table {}: {}",
+          lost.rewrites().getLast().target().name(),
+          e.getMessage());
+      repairTable(schema, lost, true);
     }
   }
 
@@ -64,27 +79,31 @@ public record RewriteRepair(Gateway gateway, ShardClient shards) {
       transaction.raiseCatalogLimit();
       transaction.setProperty(key, null);
       List<TableRewrite> rewrites = lost.rewrites();
+      List<List<Integer>> lackingShardIds =
+          rewrites.stream()
+              .map(rewrite -> listShardsWithoutCommit(snapshot, lost.listSuccessorIds(rewrite)))
+              .toList();
       for (int index = 0; index < rewrites.size(); index++) {
         TableRewrite rewrite = rewrites.get(index);
-        List<Integer> sourceShardIds =
-            listShardsWithoutCommit(snapshot, lost.listSuccessorIds(rewrite));
-        List<Integer> targetShardIds =
-            sourceShardIds.stream()
-                .filter(id -> lost.lostShardIds().contains(id) && rewrite.shardIds().contains(id))
-                .toList();
+        List<TableRewrite> steps = rewrites.subList(index, rewrites.size());
+        List<List<Integer>> shardIdsByStep = lackingShardIds.subList(index, rewrites.size());
+        List<Integer> sourceShardIds = shardIdsByStep.getFirst();
+        List<Integer> lostSourceIds =
+            sourceShardIds.stream().filter(lost.lostShardIds()::contains).toList();
         boolean isReplicated = table.distribution() == TableDistribution.REPLICATED;
         // ReplicatedTableRepair needs only one copy that has the rewrite.
-        if (targetShardIds.size() < (isReplicated ? snapshot.getShardCount() : 1)) {
+        if (lostSourceIds.size() < (isReplicated ? snapshot.getShardCount() : 1)) {
           continue;
         }
-        RewriteProjection projection =
-            RewriteProjection.of(rewrites.subList(index, rewrites.size()), table);
+        RewriteProjection projection = RewriteProjection.of(steps, table);
         Consumer<Batch> writer =
             usesSeparateTable
                 ? createSeparateWriter(transaction, rewrite.source())
                 : rows ->
                     transaction.insertRows(
-                        table, selectRows(table, projection.convertRows(rows), targetShardIds));
+                        table,
+                        projection.convertRows(
+                            selectMissingRows(rows, steps, shardIdsByStep, lost.lostShardIds())));
         ShardScanner scanner = new ShardScanner(gateway, snapshot, rewrite.source());
         for (int shardId : isReplicated ? List.of(scanner.findLargestShard()) : sourceShardIds) {
           scanner.readRows(shardId, writer);
@@ -105,19 +124,33 @@ public record RewriteRepair(Gateway gateway, ShardClient shards) {
         .toList();
   }
 
-  /** After a change of the shard key, the other shards already have their part of {@code rows}. */
-  private Batch selectRows(TableDescriptor table, Batch rows, List<Integer> shardIds) {
-    if (table.distribution() == TableDistribution.REPLICATED) {
+  /**
+   * Omits the rows that one of {@code steps} sent to a shard that has its commit: that shard has a
+   * later copy of them. {@code shardIdsByStep} lists the other shards. Only {@code lostShardIds}
+   * receive rows.
+   */
+  private Batch selectMissingRows(
+      Batch rows,
+      List<TableRewrite> steps,
+      List<List<Integer>> shardIdsByStep,
+      List<Integer> lostShardIds) {
+    TableRewrite first = steps.getFirst();
+    if (first.source().distribution() == TableDistribution.REPLICATED) {
       return rows;
     }
-    int[] rowShardIds =
-        ShardFunction.getShards(
-            rows.getVector(table.shardKey()), gateway.getTopology().getShardCount());
-    int[] selection =
-        IntStream.range(0, rows.getRowCount())
-            .filter(row -> shardIds.contains(rowShardIds[row]))
-            .toArray();
-    BatchBuilder output = new BatchBuilder(table.getColumnTypes());
+    int[] selection = IntStream.range(0, rows.getRowCount()).toArray();
+    RewriteProjection projection = RewriteProjection.of(List.of(first), first.target());
+    for (int index = 0; index < steps.size(); index++) {
+      projection = index == 0 ? projection : projection.appendRewrite(steps.get(index));
+      int[] rowShardIds = projection.computeShardIds(rows, gateway.getTopology().getShardCount());
+      List<Integer> shardIds = new ArrayList<>(shardIdsByStep.get(index));
+      if (index == steps.size() - 1) {
+        shardIds.retainAll(lostShardIds);
+      }
+      selection =
+          IntStream.of(selection).filter(row -> shardIds.contains(rowShardIds[row])).toArray();
+    }
+    BatchBuilder output = new BatchBuilder(first.source().getColumnTypes());
     output.appendSelected(rows, selection, 0, selection.length);
     return output.toBatch();
   }

@@ -4,8 +4,11 @@ import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.TableRewrite;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.io.RecordCodec;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,11 +16,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table rewrites that some replica may lack. Only an entry that accepts a loss depends on this
- * class.
+ * The latest table rewrites. Even one that every replica has resolved may be missing from a
+ * restored disk. Only an entry that accepts a loss depends on this class.
  */
 final class RewriteArchive {
   private static final int MAX_REWRITE_COUNT = 1024;
+  private static final long MAX_ENCODED_BYTES = 4 << 20;
 
   /** In commit order, by the current id of the table. The lists are immutable. */
   private final NavigableMap<Long, List<TableRewrite>> rewrites = new TreeMap<>();
@@ -36,16 +40,66 @@ final class RewriteArchive {
       } else if (sourceDrop != null && change instanceof SchemaChange.CreateTable(var target)) {
         List<Integer> ordinals = sourceDrop.droppedOrdinals();
         if (ordinals != null) {
-          addRewrite(new TableRewrite(version, sourceDrop.table(), target, shardIds, ordinals));
+          addRewrite(
+              new TableRewrite(
+                  version,
+                  eraseDefaults(sourceDrop.table()),
+                  eraseDefaults(target),
+                  shardIds,
+                  ordinals));
         }
         sourceDrop = null;
       }
     }
     droppedTableIds.forEach(rewrites::remove);
-    int rewriteCount = rewrites.values().stream().mapToInt(List::size).sum();
-    while (rewriteCount > MAX_REWRITE_COUNT) {
-      rewriteCount -= rewrites.pollLastEntry().getValue().size();
+  }
+
+  /** The repair only asks whether a column has a default, whose text may be large. */
+  private static TableDescriptor eraseDefaults(TableDescriptor table) {
+    List<ColumnDescriptor> columns = new ArrayList<>();
+    for (ColumnDescriptor column : table.columns()) {
+      String defaultSql = column.defaultSql() == null ? null : "";
+      columns.add(
+          new ColumnDescriptor(column.name(), column.type(), column.isNullable(), defaultSql));
     }
+    return new TableDescriptor(
+        table.tableId(),
+        table.schema(),
+        table.name(),
+        List.copyOf(columns),
+        table.distribution(),
+        table.shardKey(),
+        table.primaryKey(),
+        table.sortKey(),
+        table.history());
+  }
+
+  /** Evicts the oldest rewrites that every replica has resolved, and then the newest tables. */
+  private void evictExcess() {
+    List<TableRewrite> all = rewrites.values().stream().flatMap(List::stream).toList();
+    int rewriteCount = all.size();
+    long byteCount = measureBytes(all);
+    while (rewriteCount > MAX_REWRITE_COUNT || byteCount > MAX_ENCODED_BYTES) {
+      List<TableRewrite> evicted =
+          rewrites.values().stream()
+              .filter(sequence -> sequence.getFirst().shardIds().isEmpty())
+              .min(Comparator.comparingLong(sequence -> sequence.getFirst().version()))
+              .map(sequence -> List.of(removeFirstRewrite(sequence)))
+              .orElseGet(() -> rewrites.pollLastEntry().getValue());
+      rewriteCount -= evicted.size();
+      byteCount -= measureBytes(evicted);
+    }
+  }
+
+  private TableRewrite removeFirstRewrite(List<TableRewrite> sequence) {
+    long tableId = sequence.getLast().target().tableId();
+    rewrites.put(tableId, List.copyOf(sequence.subList(1, sequence.size())));
+    rewrites.remove(tableId, List.of());
+    return sequence.getFirst();
+  }
+
+  private static long measureBytes(List<TableRewrite> measured) {
+    return measured.stream().mapToLong(rewrite -> RecordCodec.encode(rewrite).length).sum();
   }
 
   private void addRewrite(TableRewrite rewrite) {
@@ -54,6 +108,7 @@ final class RewriteArchive {
     sequence.add(rewrite);
     rewrites.remove(rewrite.source().tableId());
     rewrites.put(rewrite.target().tableId(), List.copyOf(sequence));
+    evictExcess();
   }
 
   /** Every replica of the shard has resolved {@code version}. */
@@ -64,24 +119,19 @@ final class RewriteArchive {
                 .map(
                     rewrite ->
                         rewrite.version() <= version ? rewrite.withoutShard(shardId) : rewrite)
-                .dropWhile(rewrite -> rewrite.shardIds().isEmpty())
                 .toList());
-    rewrites.values().removeIf(List::isEmpty);
   }
 
   /** Returns the changes that mark the tables of which {@code lostShardIds} may lack a rewrite. */
   List<SchemaChange> planRepairs(Schema schema, List<Integer> lostShardIds) {
     List<SchemaChange> changes = new ArrayList<>();
+    // A shard that a rewrite did not write has old rows if it also lost their deletion.
     rewrites.forEach(
-        (tableId, sequence) -> {
-          if (sequence.stream()
-              .anyMatch(rewrite -> !Collections.disjoint(rewrite.shardIds(), lostShardIds))) {
+        (tableId, sequence) ->
             changes.add(
                 LostRewrites.findForTable(schema, tableId)
                     .orElseGet(() -> new LostRewrites(sequence, List.of()))
-                    .planAddition(lostShardIds));
-          }
-        });
+                    .planAddition(lostShardIds)));
     return changes;
   }
 

@@ -23,6 +23,9 @@ public record TableRewrite(
   }
 
   public TableRewrite withoutShard(int shardId) {
+    if (!shardIds.contains(shardId)) {
+      return this;
+    }
     return new TableRewrite(
         version,
         source,

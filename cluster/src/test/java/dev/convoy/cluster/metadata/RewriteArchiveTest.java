@@ -8,9 +8,11 @@ import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,12 +50,41 @@ final class RewriteArchiveTest {
   }
 
   @Test
-  void forgetsARewriteThatEveryReplicaHasResolved() {
+  void keepsAResolvedRewriteForRestoredDisks() {
     commitRewrite();
     applyCommand(new MetadataCommand.ReleaseOutcomes(Map.of(0, 1L)));
     applyCommand(LOSS);
 
-    assertThat(state.getProperties()).isEmpty();
+    assertThat(state.getProperties()).containsOnlyKeys(KEY);
+  }
+
+  @Test
+  void boundsTheSizeOfTheArchivedDefinitions() {
+    commitRewrite();
+    ColumnDescriptor column =
+        new ColumnDescriptor("c".repeat(200_000), SqlType.BIGINT, true, "1".repeat(3 << 20));
+    TableDescriptor source = SOURCE.withTableId(TARGET_ID);
+    for (int count = 0; count < 20; count++) {
+      TableDescriptor target =
+          new TableDescriptor(
+              source.tableId() + 1,
+              "public",
+              "t",
+              List.of(column),
+              TableDistribution.SHARDED,
+              0,
+              List.of(),
+              List.of());
+      commitWrite(
+          target.tableId(),
+          new SchemaChange.DropTable(source, index, List.of()),
+          new SchemaChange.CreateTable(target));
+      source = target;
+    }
+    applyCommand(LOSS);
+
+    assertThat(state.getProperties().values().stream().mapToInt(String::length).sum())
+        .isBetween(1, 6 << 20);
   }
 
   @Test
@@ -79,11 +110,15 @@ final class RewriteArchiveTest {
   }
 
   private MetadataReply commitWrite(SchemaChange... changes) {
+    return commitWrite(TARGET_ID, changes);
+  }
+
+  private MetadataReply commitWrite(long tableId, SchemaChange... changes) {
     CommitRequest request =
         new CommitRequest(
             new TransactionId(epoch, index),
             List.of(new CommitRequest.Participant(0, new LogPosition(1, index), 0)),
-            List.of(new CommitRequest.TableChange(TARGET_ID, 1, 0)),
+            List.of(new CommitRequest.TableChange(tableId, 1, 0)),
             List.of(changes),
             isEarlierRelease ? null : List.of());
     MetadataReply reply =

@@ -10,6 +10,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.LostRewrites;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.TableRewrite;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlType;
@@ -145,6 +149,125 @@ final class LostRewriteTest {
                 .filter(id -> computeShardId(id) == 1 || computeShardId(computeBalance(id)) == 0)
                 .boxed()
                 .toList());
+  }
+
+  @Test
+  void restoresEachRowOnceIfARewriteSkippedAShard() {
+    Accounts missed = Accounts.create(cluster, "missed");
+    Accounts partial = Accounts.create(cluster, "partial");
+    Accounts other = Accounts.create(cluster, "other");
+    missed.commitInsert(1, 0, ROW_COUNT);
+    partial.commitInsert(1, 0, ROW_COUNT);
+    // This snapshot holds the horizon below the drops of the sources.
+    try (Snapshot _ = cluster.getNode(1).acquireSnapshot()) {
+      try (Transaction transaction = partial.begin(1)) {
+        partial = changeShardKey(transaction, partial, 1);
+        other.insert(transaction, 0, ROW_COUNT, _ -> 0);
+        transaction.commit();
+      }
+      waitUntilResolved(cluster);
+      stopCurrentSurvivor(cluster);
+      try (Transaction transaction = missed.begin(1)) {
+        missed = changeShardKey(transaction, missed, 1);
+        transaction.commit();
+      }
+      try (Transaction transaction = missed.begin(1)) {
+        var _ = changeShardKey(transaction, missed, 0);
+        var _ = changeShardKey(transaction, partial, 0);
+        transaction.commit();
+      }
+      acceptLoss();
+    }
+
+    List<TableDescriptor> tables = List.of(awaitTable("missed"), awaitTable("partial"));
+    try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+      assertThat(tables)
+          .map(table -> cluster.scanTable(snapshot, table, List.of(0)).size())
+          .containsExactly(ROW_COUNT, ROW_COUNT);
+    }
+  }
+
+  /** All balances are 0, so a {@code shardKey} of 1 puts all rows on one shard. */
+  private Accounts changeShardKey(Transaction transaction, Accounts accounts, int shardKey) {
+    TableDescriptor source = accounts.table();
+    transaction.dropUnchangedTable(source);
+    TableDescriptor draft =
+        new TableDescriptor(
+            0,
+            source.schema(),
+            source.name(),
+            source.columns(),
+            source.distribution(),
+            shardKey,
+            List.of(),
+            List.of());
+    Accounts target = new Accounts(cluster, transaction.createTable(draft));
+    target.insert(transaction, 0, ROW_COUNT, _ -> 0);
+    return target;
+  }
+
+  @Test
+  void copiesRowsThatFailAnIndexPredicateToASeparateTable() {
+    Accounts original = Accounts.create(cluster, "accounts");
+    var _ = createTable("replicated", TableDistribution.REPLICATED);
+    original.commitInsert(1, 0, ROW_COUNT);
+    stopCurrentSurvivor(cluster);
+    TableDescriptor table = rewriteTable(original).table();
+    TableDescriptor storage =
+        new TableDescriptor(
+            0,
+            IndexDescriptor.STORAGE_SCHEMA,
+            "by_balance",
+            table.columns().reversed(),
+            TableDistribution.SHARDED,
+            0,
+            List.of(),
+            List.of(0));
+    try (Transaction transaction = original.begin(1)) {
+      var _ =
+          transaction.createIndex(
+              table,
+              new IndexDescriptor(
+                  table.tableId(),
+                  storage,
+                  List.of(1, 0),
+                  1,
+                  "id / balance > 5",
+                  List.of(),
+                  false));
+      transaction.commit();
+    }
+    acceptLoss();
+
+    var _ = awaitTable("replicated");
+    assertThat(readTable("accounts")).isEmpty();
+    try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+      assertThat(snapshot.getCatalog().getTables())
+          .filteredOn(found -> found.name().startsWith("recovered_rows_"))
+          .map(found -> cluster.scanTable(snapshot, found, List.of(0)).size())
+          .containsExactly(ROW_COUNT);
+    }
+  }
+
+  @Test
+  void retainsNoSnapshotOfATableUnderRepair() {
+    Accounts accounts = createTable("accounts", TableDistribution.SHARDED);
+    TableDescriptor table = accounts.table();
+    TableRewrite rewrite = new TableRewrite(1, table, table, List.of(0), List.of());
+    var mark =
+        (SchemaChange.SetProperty)
+            new LostRewrites(List.of(rewrite), List.of()).planAddition(List.of(0));
+    // Without a shard leader, the repair cannot finish.
+    cluster.stop(2);
+    cluster.stop(3);
+    cluster.stop(4);
+    try (Transaction transaction = accounts.begin(1)) {
+      transaction.setProperty(mark.key(), mark.value());
+      transaction.commit();
+    }
+
+    assertThatThrownBy(() -> cluster.getNode(1).getRetainedSnapshots().retainSnapshot(1))
+        .hasMessageContaining("are being restored");
   }
 
   /** The known issue survivors-5 of the README. The last assertion is expected to fail. */
