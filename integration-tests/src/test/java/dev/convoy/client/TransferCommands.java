@@ -25,6 +25,7 @@ final class TransferCommands {
         """
         ALTER ROLE ALL RESET ALL; ALTER ROLE convoy RESET ALL; REVOKE pg_read_all_data FROM convoy;
         ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE ALL ON TABLES FROM PUBLIC, convoy;
+        ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM PUBLIC;
         ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO convoy;
         REVOKE ALL ON SCHEMA public FROM convoy; GRANT CONNECT, TEMPORARY ON DATABASE convoy TO PUBLIC""");
     for (String kind : List.of("view", "table", "role")) {

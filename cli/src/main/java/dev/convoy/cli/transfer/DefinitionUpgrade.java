@@ -26,7 +26,7 @@ final class DefinitionUpgrade {
       Pattern.compile("(?s)(%s)(.*?)(?: DEFAULT (.*))?".formatted(QUOTED_NAME));
   private static final Pattern GRANT =
       Pattern.compile(
-          "((?:ALTER DEFAULT PRIVILEGES FOR ROLE %1$s )?GRANT [^\"]*?(?:%1$s)? TO )(%1$s)"
+          "((?:ALTER DEFAULT PRIVILEGES FOR ROLE %1$s (?:IN SCHEMA public )?)?GRANT [^\"]*?(?:%1$s)? TO )(%1$s)"
               .formatted(QUOTED_NAME));
   private static final Pattern SORT_KEY = Pattern.compile("sort_key = '((?:[^']++|'')*+)'\\)$");
 

@@ -90,7 +90,7 @@ public record AccessStore(Transaction transaction) {
     putRelation(
         relation,
         RelationIdentity.create(uniqueId),
-        readCatalog().getList(defaults).withMergedScopes());
+        readCatalog().getList(defaults).createRelationList());
   }
 
   public void renameRelation(Securable relation, String newName) {

@@ -16,6 +16,7 @@ import dev.convoy.server.security.Securable;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -50,8 +51,7 @@ record PrivilegeWriter(
     scopes.getConflictingOwnerNames().forEach(store::requireNoNewReference);
   }
 
-  /** As in PostgreSQL, the default privileges of a schema cannot take away those of an owner. */
-  private static AccessControlList applyGrant(
+  private AccessControlList applyGrant(
       AccessControlList list,
       Statement.Grant grant,
       String granteeName,
@@ -59,9 +59,17 @@ record PrivilegeWriter(
     if (!(grant.target() instanceof GrantTarget.FutureRelations(_, List<String> schemas))) {
       return list.withChange(granteeName, privileges, grant.isRevoke());
     }
-    return schemas.isEmpty() && granteeName.equals(list.ownerName())
-        ? list.withChangedRevocation(privileges, grant.isRevoke())
-        : list.withChangedGrant(granteeName, privileges, grant.isRevoke());
+    AccessControlList changed =
+        list.withDefaultChange(granteeName, privileges, grant.isRevoke(), !schemas.isEmpty());
+    // The backup of an earlier release restores a grant IN SCHEMA as a global one.
+    if (grant.isRevoke()
+        && !Collections.disjoint(changed.getScopedPrivileges(granteeName).global(), privileges)) {
+      context.sendNotice(
+          "role \""
+              + granteeName
+              + "\" keeps the default privileges that were granted without IN SCHEMA");
+    }
+    return changed;
   }
 
   void alterOwner(Statement.AlterOwner alter) {

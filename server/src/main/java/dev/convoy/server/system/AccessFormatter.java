@@ -8,6 +8,7 @@ import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.AccessControlList;
 import dev.convoy.server.security.Privilege;
 import dev.convoy.server.security.Role;
+import dev.convoy.server.security.ScopedPrivileges;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.types.SqlType;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -126,6 +128,15 @@ record AccessFormatter(AccessCatalog catalog) {
     return privileges.stream().sorted().map(Privilege::name).collect(Collectors.joining(", "));
   }
 
+  private static Optional<String> formatGrant(
+      String prefix, Set<Privilege> privileges, String target, String grantee) {
+    return privileges.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "%sGRANT %s ON %s TO %s"
+                .formatted(prefix, joinPrivileges(privileges), target, quoteName(grantee)));
+  }
+
   private List<String> formatList(Securable object) {
     AccessControlList list = catalog.getList(object);
     AccessControlList initial = AccessControlList.createDefault(object);
@@ -169,16 +180,13 @@ record AccessFormatter(AccessCatalog catalog) {
         .forEach(
             (grantee, privileges) -> {
               if (catalog.isGrantee(grantee)) {
-                boolean isSchemaScope =
+                ScopedPrivileges scoped =
                     object.kind() == Securable.Kind.FUTURE_RELATIONS
-                        && grantee.equals(list.ownerName());
-                statements.add(
-                    "%sGRANT %s ON %s TO %s"
-                        .formatted(
-                            isSchemaScope ? prefix + "IN SCHEMA public " : prefix,
-                            joinPrivileges(privileges),
-                            target,
-                            quoteName(grantee)));
+                        ? list.getScopedPrivileges(grantee)
+                        : new ScopedPrivileges(privileges, Set.of());
+                formatGrant(prefix, scoped.global(), target, grantee).ifPresent(statements::add);
+                formatGrant(prefix + "IN SCHEMA public ", scoped.inSchema(), target, grantee)
+                    .ifPresent(statements::add);
               }
             });
     return statements;
