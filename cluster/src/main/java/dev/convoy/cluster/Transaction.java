@@ -74,6 +74,16 @@ public interface Transaction extends AutoCloseable {
    */
   void recordInsert(long tableId);
 
+  /** Records that the current statement updates {@code tableId}, even with 0 rows. */
+  void recordUpdate(long tableId);
+
+  /**
+   * Records that the current statement drops a column of {@code tableId}. An earlier {@linkplain
+   * #recordUpdate update} or {@linkplain #recordCopy copy} may have moved its values, so the commit
+   * fails with 40001 unless the rows are unchanged since.
+   */
+  void recordColumnDrop(long tableId);
+
   /**
    * Records that {@code newTableId} gets all rows of {@code oldTableId}, after {@link
    * #dropUnchangedTable}. The check of {@linkplain #recordCopy copies} treats the two as one table.

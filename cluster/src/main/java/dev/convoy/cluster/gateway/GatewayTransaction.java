@@ -131,6 +131,7 @@ final class GatewayTransaction implements Transaction {
     try {
       if (repeatableView == null) {
         checkPreconditions(pinned.view().catalog().schema());
+        checkRewrittenTables(pinned.view());
       }
       return new ViewSnapshot(gateway, pinned, describeOwnWrites(pinned.view()));
     } catch (SqlException e) {
@@ -150,6 +151,17 @@ final class GatewayTransaction implements Transaction {
         tableRequirements.checkWrittenTables(committedSchema);
       }
       checkedSchema = committedSchema;
+    }
+  }
+
+  /** Throws 40001 if a rewrite lacks a commit that {@code statementView} shows in other tables. */
+  private void checkRewrittenTables(ClusterView statementView) {
+    for (SchemaChange change : schemaChanges) {
+      if (change instanceof SchemaChange.DropTable drop
+          && statementView.tableVersions().getOrDefault(drop.table().tableId(), 0L)
+              > drop.maxVersion()) {
+        throw Schema.createConcurrentWriteFailure(drop.table().name());
+      }
     }
   }
 
@@ -248,6 +260,20 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void recordInsert(long tableId) {
     tableRequirements.recordInsert(tableId);
+  }
+
+  @Override
+  public void recordUpdate(long tableId) {
+    tableRequirements.recordUpdate(tableId, getView().version());
+  }
+
+  @Override
+  public void recordColumnDrop(long tableId) {
+    getView()
+        .catalog()
+        .schema()
+        .findTable(tableOrigins.getRowOriginId(tableId))
+        .ifPresent(tableRequirements::recordColumnDrop);
   }
 
   @Override

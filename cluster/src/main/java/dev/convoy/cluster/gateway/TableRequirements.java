@@ -22,6 +22,12 @@ final class TableRequirements {
   private final Map<Long, RequiredTable> writtenTables = new ConcurrentHashMap<>();
   private final Map<Long, RequiredTable> copiedTables = new ConcurrentHashMap<>();
 
+  /** The snapshot of each table's first update, by id. */
+  private final Map<Long, Long> updateVersions = new ConcurrentHashMap<>();
+
+  /** The tables that lost a column after an update or a copy, by id. */
+  private final Map<Long, RequiredTable> columnSources = new ConcurrentHashMap<>();
+
   /** Each table as the client first read it, by id. No rollback undoes a read. */
   private final Map<Long, RequiredTable> readTables;
 
@@ -47,7 +53,8 @@ final class TableRequirements {
     this.emptyReadIds = emptyReadIds;
   }
 
-  void recordRead(TableDescriptor table, ClusterView view) {
+  void recordRead(TableDescriptor relation, ClusterView view) {
+    TableDescriptor table = getBaseTable(relation, view.catalog().schema());
     origins.recordInitialTables(view.catalog().schema());
     if (readTables.putIfAbsent(table.tableId(), RequiredTable.of(table, view.version())) == null
         && view.isTableEmpty(table.tableId())) {
@@ -65,9 +72,37 @@ final class TableRequirements {
     writtenTables.putIfAbsent(table.tableId(), RequiredTable.ofWrite(table, snapshotVersion));
   }
 
-  void recordCopy(TableDescriptor table, ClusterView view) {
+  void recordCopy(TableDescriptor relation, ClusterView view) {
+    TableDescriptor table = getBaseTable(relation, view.catalog().schema());
     origins.recordInitialTables(view.catalog().schema());
     copiedTables.putIfAbsent(table.tableId(), RequiredTable.of(table, view.version()));
+  }
+
+  void recordUpdate(long tableId, long snapshotVersion) {
+    updateVersions.putIfAbsent(origins.getRowOriginId(tableId), snapshotVersion);
+  }
+
+  void recordColumnDrop(TableDescriptor table) {
+    Long updateVersion = updateVersions.get(table.tableId());
+    // The values of an update may have passed through the client.
+    Stream<RequiredTable> updateSources =
+        updateVersion == null
+            ? Stream.empty()
+            : Stream.concat(
+                Stream.of(RequiredTable.of(table, updateVersion)),
+                Stream.ofNullable(readTables.get(table.tableId())));
+    Stream.concat(updateSources, Stream.ofNullable(copiedTables.get(table.tableId())))
+        .mapToLong(RequiredTable::maxVersion)
+        .min()
+        .ifPresent(version -> columnSources.put(table.tableId(), RequiredTable.of(table, version)));
+  }
+
+  /** Returns the indexed table if {@code relation} is the storage of an index. */
+  private static TableDescriptor getBaseTable(TableDescriptor relation, Schema schema) {
+    return schema
+        .findIndex(relation.tableId())
+        .flatMap(index -> schema.findTable(index.descriptor().tableId()))
+        .orElse(relation);
   }
 
   /** Throws 40001 if {@code committedSchema} has dropped or replaced a written table. */
@@ -81,8 +116,10 @@ final class TableRequirements {
 
   /** {@code changedSchema} includes the transaction's own changes. */
   List<RequiredTable> listRequirements(Schema committedSchema, Schema changedSchema) {
+    Stream<RequiredTable> unconditional =
+        Stream.concat(writtenTables.values().stream(), columnSources.values().stream());
     if (changedSchema.equals(committedSchema) || (copiedTables.isEmpty() && readTables.isEmpty())) {
-      return List.copyOf(writtenTables.values());
+      return unconditional.toList();
     }
     List<Removal> removals =
         origins.listRemovals(
@@ -90,7 +127,7 @@ final class TableRequirements {
             committedSchema,
             changedSchema);
     return Streams.concat(
-            writtenTables.values().stream(),
+            unconditional,
             copiedTables.values().stream()
                 .flatMap(source -> requireSource(source, committedSchema, removals, _ -> true)),
             readTables.values().stream()
@@ -148,7 +185,12 @@ final class TableRequirements {
 
   /** Returns the number of entries that {@link #createCopy} copies. */
   int countEntries() {
-    return writtenTables.size() + copiedTables.size() + copiedReadIds.size() + targetIds.size();
+    return writtenTables.size()
+        + copiedTables.size()
+        + copiedReadIds.size()
+        + targetIds.size()
+        + updateVersions.size()
+        + columnSources.size();
   }
 
   TableRequirements createCopy() {
@@ -157,6 +199,8 @@ final class TableRequirements {
     copy.targetIds.addAll(targetIds);
     copy.writtenTables.putAll(writtenTables);
     copy.copiedTables.putAll(copiedTables);
+    copy.updateVersions.putAll(updateVersions);
+    copy.columnSources.putAll(columnSources);
     return copy;
   }
 

@@ -164,9 +164,7 @@ final class CatalogState {
 
   private void requireUnchangedRows(long tableId, String tableName, long maxVersion) {
     if (tables.getOrDefault(tableId, TableState.EMPTY).version() > maxVersion) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access due to a concurrent write to \"" + tableName + "\"");
+      throw Schema.createConcurrentWriteFailure(tableName);
     }
   }
 

@@ -336,4 +336,10 @@ public record Schema(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access due to a concurrent change of relation \"" + name + "\"");
   }
+
+  public static SqlException createConcurrentWriteFailure(String tableName) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access due to a concurrent write to \"" + tableName + "\"");
+  }
 }

@@ -62,6 +62,9 @@ public record RowWriter(StatementContext context) {
     TableDescriptor table = write.table();
     context.transaction().recordInsert(table.tableId());
     recordCopies(table, write.query());
+    if (write.deletesRows() && write.kind() != BoundStatement.WriteKind.DELETE) {
+      context.transaction().recordUpdate(table.tableId());
+    }
     int keyCount = write.getAddressColumnCount();
     int[] keyColumns = IntStream.range(0, keyCount).toArray();
     int rowEnd =

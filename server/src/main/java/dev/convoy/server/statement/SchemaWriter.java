@@ -79,6 +79,9 @@ public record SchemaWriter(StatementContext context) {
     Transaction transaction = context.transaction();
     new SchemaPreconditions(context)
         .prepareChange(SchemaPreconditions.getPermanentNames(List.of(alter.oldTable())));
+    if (!alter.droppedOrdinals().isEmpty()) {
+      transaction.recordColumnDrop(alter.oldTable().tableId());
+    }
     BoundQuery rows = alter.rows();
     // Binding the predicates fails if an earlier release has stored an invalid one.
     List<IndexDescriptor> remainingIndexes =
