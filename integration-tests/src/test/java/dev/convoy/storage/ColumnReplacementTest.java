@@ -110,6 +110,15 @@ final class ColumnReplacementTest {
     assertThat(writer.queryRows(AMOUNTS)).containsExactlyInAnyOrder("10", "20");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {ADD, DROP, DROP + "ALTER TABLE widened ADD amount integer"})
+  void failsASwapThatWouldUndoAColumnChange(String change) throws SQLException {
+    replacer.execute("BEGIN; CREATE TABLE widened_copy AS TABLE widened");
+    writer.execute(change);
+    replacer.execute("DROP TABLE widened; ALTER TABLE widened_copy RENAME TO widened");
+    replacer.assertFails("40001", "COMMIT");
+  }
+
   /** Runs {@code statements} in a transaction, with a concurrent insert at its {@code |}. */
   private void assertCommitFails(String statements) throws SQLException {
     int index = statements.indexOf('|');

@@ -2,11 +2,13 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
 import dev.convoy.cluster.schema.Schema;
+import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -19,6 +21,9 @@ final class TableOrigins {
 
   /** The id before all rewrites and truncations, by later id. */
   private final Map<Long, Long> tableOriginIds = new ConcurrentHashMap<>();
+
+  /** Each committed table as the transaction first read it, by id. */
+  private final Map<Long, TableDescriptor> sourceTables = new ConcurrentHashMap<>();
 
   /** The committed tables at the transaction's first read. */
   private volatile @Nullable Map<Schema.Name, TableDescriptor> initialTables;
@@ -36,11 +41,26 @@ final class TableOrigins {
       boolean reassignsName,
       @Nullable Long replacementId) {}
 
-  /** Only the first call has an effect. */
-  void recordInitialTables(Schema committedSchema) {
+  void recordSource(TableDescriptor table, Schema committedSchema) {
+    sourceTables.putIfAbsent(table.tableId(), table);
     if (initialTables == null) {
       initialTables = committedSchema.tables();
     }
+  }
+
+  /**
+   * Throws 40001 if another transaction has changed the columns of {@code table} since its read.
+   */
+  void checkColumns(TableDescriptor table) {
+    TableDescriptor source = sourceTables.getOrDefault(table.tableId(), table);
+    if (!source.columns().equals(table.columns())
+        || !findStoredOrdinals(source).equals(findStoredOrdinals(table))) {
+      throw Schema.createConcurrentChangeFailure(table.name());
+    }
+  }
+
+  private static Optional<List<Integer>> findStoredOrdinals(TableDescriptor table) {
+    return Optional.ofNullable(table.history()).map(ColumnHistory::storedOrdinals);
   }
 
   /** Returns whether the removed table had the same id and name at the first read. */

@@ -55,7 +55,7 @@ final class TableRequirements {
 
   void recordRead(TableDescriptor relation, ClusterView view) {
     TableDescriptor table = getBaseTable(relation, view.catalog().schema());
-    origins.recordInitialTables(view.catalog().schema());
+    origins.recordSource(table, view.catalog().schema());
     if (readTables.putIfAbsent(table.tableId(), RequiredTable.of(table, view.version())) == null
         && view.isTableEmpty(table.tableId())) {
       emptyReadIds.add(table.tableId());
@@ -74,7 +74,7 @@ final class TableRequirements {
 
   void recordCopy(TableDescriptor relation, ClusterView view) {
     TableDescriptor table = getBaseTable(relation, view.catalog().schema());
-    origins.recordInitialTables(view.catalog().schema());
+    origins.recordSource(table, view.catalog().schema());
     copiedTables.putIfAbsent(table.tableId(), RequiredTable.of(table, view.version()));
   }
 
@@ -126,20 +126,28 @@ final class TableRequirements {
             Stream.concat(copiedTables.values().stream(), readTables.values().stream()).toList(),
             committedSchema,
             changedSchema);
-    return Streams.concat(
-            unconditional,
-            copiedTables.values().stream()
-                .flatMap(source -> requireSource(source, committedSchema, removals, _ -> true)),
-            readTables.values().stream()
-                .flatMap(
-                    source ->
-                        requireSource(
-                            source,
-                            committedSchema,
-                            removals,
-                            removal -> isClientCopy(source, removal))))
-        .distinct()
-        .toList();
+    List<RequiredTable> requirements =
+        Streams.concat(
+                unconditional,
+                copiedTables.values().stream()
+                    .flatMap(source -> requireSource(source, committedSchema, removals, _ -> true)),
+                readTables.values().stream()
+                    .flatMap(
+                        source ->
+                            requireSource(
+                                source,
+                                committedSchema,
+                                removals,
+                                removal -> isClientCopy(source, removal))))
+            .distinct()
+            .toList();
+    requirements.stream()
+        .filter(
+            required ->
+                required.writeVersion() == null && !columnSources.containsKey(required.tableId()))
+        .flatMap(source -> committedSchema.findTable(source.tableId()).stream())
+        .forEach(origins::checkColumns);
+    return requirements;
   }
 
   /** Returns whether the client's read of {@code source} counts as a copy for {@code removal}. */
