@@ -13,4 +13,4 @@ columns, and others unnest them.
 
 **Test.** `clients/sqlalchemy_client.py`.
 
-**Cost.** A result describes the columns as `text`. Array functions such as `generate_subscripts` still count from 1.
+**Cost.** A result describes the columns as `text`. Array functions such as `generate_subscripts` were missed; see [apps-1](apps-1_zero_based_vectors.md).

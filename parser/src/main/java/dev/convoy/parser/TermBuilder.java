@@ -196,12 +196,13 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
   public Term visitSubscript(PostgresParser.SubscriptContext context) {
     Term array = buildTerm(context.valueExpression());
     if (context.COLON() != null) {
+      // The default bounds also cover an array whose subscripts start at 0.
       return createCall(
           "array_slice",
           array,
-          context.lower == null ? new Term.NumberLiteral("1") : buildTerm(context.lower),
+          context.lower == null ? new Term.NumberLiteral("0") : buildTerm(context.lower),
           context.upper == null
-              ? new Term.NumberLiteral(Integer.toString(Integer.MAX_VALUE))
+              ? new Term.NumberLiteral(Integer.toString(Integer.MAX_VALUE - 1))
               : buildTerm(context.upper));
     }
     if (context.lower == null) {

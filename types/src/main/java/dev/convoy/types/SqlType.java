@@ -58,6 +58,16 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
     return new SqlType(TypeKind.NUMERIC, precision, scale, null);
   }
 
+  /** Returns the array type with the elements of this one, and subscripts that start at 0. */
+  public SqlType toZeroBasedArray() {
+    return new SqlType(TypeKind.ARRAY, CATALOG_VECTOR.precision - 1, 0, elementType);
+  }
+
+  /** Returns whether this is the type of a catalog's vector, or of a cast of one to an array. */
+  public boolean isZeroBasedArray() {
+    return kind == TypeKind.ARRAY && precision <= CATALOG_VECTOR.precision;
+  }
+
   public static SqlType createArray(SqlType elementType) {
     return new SqlType(TypeKind.ARRAY, -1, 0, elementType);
   }

@@ -85,7 +85,7 @@ final class CallBinder {
               + name
               + " is not an aggregate function");
     }
-    return result;
+    return ZeroBasedArrays.convertResult(context, name, arguments, result);
   }
 
   Expression bindScalarCall(String name, List<Expression> arguments) {
@@ -111,14 +111,20 @@ final class CallBinder {
           name,
           List.of(
               arguments.getFirst(),
-              context.coerceArgument("a subscript", arguments.get(1), SqlType.INTEGER),
-              context.coerceArgument("a subscript", arguments.get(2), SqlType.INTEGER)));
+              ZeroBasedArrays.convertSubscript(context, arguments.getFirst(), arguments.get(1)),
+              ZeroBasedArrays.convertSubscript(context, arguments.getFirst(), arguments.get(2))));
     }
     if (arguments.size() == 1
         && Set.of("date", "text", "int2", "int4", "int8", "float4", "float8", "bool", "timestamptz")
             .contains(name)) {
+      Expression argument = arguments.getFirst();
+      // PostgreSQL resolves date($1) to date(timestamptz), and only date('literal') to a cast.
+      boolean isInstant =
+          name.equals("date")
+              && argument instanceof Column
+              && argument.type().equals(SqlType.UNKNOWN);
       return context.coerce(
-          arguments.getFirst(),
+          isInstant ? context.coerce(argument, SqlType.TIMESTAMPTZ) : argument,
           TypeResolver.resolveType(new TypeName(name)),
           CoercionContext.EXPLICIT);
     }

@@ -109,9 +109,17 @@ final class ComparisonBinder {
 
   Expression bindInfix(String symbol, Term left, Term right) {
     if (symbol.equals("||")) {
-      CompositeValues values = new CompositeValues(scope, expressions);
+      List<Expression> operands = expressions.bindTerms(List.of(left, right));
+      boolean hasText = operands.stream().anyMatch(value -> TypeCoercion.isString(value.type()));
       return context.factory.createCall(
-          symbol, List.of(values.bindNamed(left), values.bindNamed(right)));
+          symbol,
+          operands.stream()
+              .map(
+                  value ->
+                      hasText || !value.type().isZeroBasedArray()
+                          ? ObjectNames.bindName(scope, expressions, value)
+                          : value)
+              .toList());
     }
     if (!OPERATORS.containsKey(symbol)) {
       return context.factory.createCall(symbol, expressions.bindTerms(List.of(left, right)));

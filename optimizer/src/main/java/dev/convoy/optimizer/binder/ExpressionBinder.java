@@ -6,6 +6,7 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -171,10 +172,7 @@ final class ExpressionBinder {
   }
 
   private Expression bindSubscript(Expression array, Expression subscript) {
-    Expression index = context.coerceArgument("a subscript", subscript, SqlType.INTEGER);
-    if (array.type().equals(SqlType.CATALOG_VECTOR)) {
-      index = context.factory.createCall("+", List.of(index, new Constant(SqlType.INTEGER, 1L)));
-    }
+    Expression index = ZeroBasedArrays.convertSubscript(context, array, subscript);
     return context.factory.createCall("array_element", List.of(array, index));
   }
 
@@ -294,6 +292,9 @@ final class ExpressionBinder {
       return context.factory.createCall("ascii", List.of(value));
     }
     Expression result = context.coerce(value, type, CoercionContext.EXPLICIT);
+    if (value.type().isZeroBasedArray() && elementType != null) {
+      return new Cast(result, type.toZeroBasedArray(), false);
+    }
     if (result instanceof Constant) {
       context.declaredValues.add(result);
     } else if (!typeName.modifiers().isEmpty()) {

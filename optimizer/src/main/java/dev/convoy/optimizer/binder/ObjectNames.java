@@ -45,13 +45,17 @@ final class ObjectNames {
   }
 
   static boolean isMarked(SqlType type) {
-    return isMarkedOid(type) || type.equals(SqlType.CATALOG_VECTOR);
+    return isMarkedOid(type) || type.isZeroBasedArray();
   }
 
   /** Returns the name of {@code value} if it is a marked OID, else {@code value}. */
   static Expression bindName(Scope scope, ExpressionBinder expressions, Expression value) {
     if (!isMarked(value.type())) {
       return value;
+    }
+    SqlType elementType = value.type().elementType();
+    if (elementType != null && !value.type().equals(SqlType.CATALOG_VECTOR)) {
+      return new Cast(value, SqlType.createArray(elementType), false);
     }
     CallBinder calls = new CallBinder(scope, expressions);
     return value.type().equals(SqlType.CATALOG_VECTOR)

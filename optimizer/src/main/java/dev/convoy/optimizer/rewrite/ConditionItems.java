@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.Nullability;
@@ -110,8 +111,16 @@ final class ConditionItems {
         node,
         condition -> {
           Map<Column, Expression> guardedItems = new HashMap<>(items);
+          boolean isGuarded = false;
           for (Expression conjunct : Expressions.getConjuncts(condition)) {
-            GuardedItems.visitUnconditionalReads(conjunct, guardedItems::remove);
+            // An equality may be a key, which must not fail.
+            if (!isGuarded
+                || (conjunct instanceof Comparison comparison
+                    && Predicates.isEquality(comparison.operator()))) {
+              GuardedItems.visitUnconditionalReads(conjunct, guardedItems::remove);
+            }
+            // An outer join cannot move a conjunct below the select list of its preserved input.
+            isGuarded = node instanceof Join join && join.kind() != JoinKind.INNER;
           }
           hasChanged |= Predicates.readsAny(condition, guardedItems.keySet());
           return Expressions.substitute(condition, guardedItems);

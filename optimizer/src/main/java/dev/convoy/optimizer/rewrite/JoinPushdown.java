@@ -9,7 +9,6 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Nullability;
 import dev.convoy.plan.expression.Or;
@@ -129,12 +128,13 @@ final class JoinPushdown {
               isDependent || kind != JoinKind.ANTI));
       // A copy that cannot fail still reduces the left input, and protects its expressions.
       for (Expression conjunct : protectedConjuncts) {
+        if (readsFailingItem(conjunct, original.left())) {
+          continue;
+        }
         leftConjuncts.addAll(
             context.simplifier.simplifyToConjuncts(Predicates.createTrueOrFailing(conjunct)));
         // The copy hides that the conjunct rejects NULLs, which reduces outer joins.
-        Expressions.getColumns(conjunct).stream()
-            .filter(column -> Nullability.rejectsNull(conjunct, Set.of(column)))
-            .forEach(column -> leftConjuncts.add(new Not(new IsNull(column))));
+        leftConjuncts.addAll(listNullTests(conjunct));
       }
       // A comparison with an uncorrelated value joins the condition, where it becomes a runtime
       // filter.
@@ -143,7 +143,8 @@ final class JoinPushdown {
               && properties.isCorrelated(original.right())
               && Plans.hasExactlyOneRow(original.right());
       if (kind == JoinKind.INNER && !isCorrelatedValue) {
-        condition.addAll(removeMovable(above, _ -> true, !isDependent));
+        condition.addAll(
+            removeMovable(above, conjunct -> !protectedConjuncts.contains(conjunct), !isDependent));
         // A failing equality must be in the condition to serve as a key; otherwise the join is a
         // cross product.
         List<Expression> keys =
@@ -195,7 +196,6 @@ final class JoinPushdown {
     private List<Expression> listProtectedConjuncts() {
       PlanNode subquery = original.right();
       if (!isDependent
-          || !movesFailingConjuncts
           || scope.isSubquery()
           || properties.isCorrelated(subquery)
           || !(kind == JoinKind.SINGLE
@@ -204,14 +204,49 @@ final class JoinPushdown {
         return List.of();
       }
       boolean hasCondition = original.kind() == JoinKind.INNER;
+      List<Expression> following =
+          above.stream().dropWhile(conjunct -> !hasCondition && belongsToLeft(conjunct)).toList();
+      // A conjunct on a failing item is sorted first, as if it could not fail.
       return above.stream()
-          .dropWhile(conjunct -> !hasCondition && belongsToLeft(conjunct))
           .filter(
               conjunct ->
-                  !ExpressionFailures.canOnlyOverflow(conjunct)
+                  ((movesFailingConjuncts
+                              && following.contains(conjunct)
+                              && !ExpressionFailures.canOnlyOverflow(conjunct))
+                          || (!following.isEmpty() && readsFailingItem(conjunct, original.left())))
                       && !Expressions.isVolatile(conjunct)
                       && readsOneLeftRelation(conjunct))
           .toList();
+    }
+
+    /** Returns conjuncts of IS NOT NULL tests that {@code conjunct} implies. */
+    private static List<Expression> listNullTests(Expression conjunct) {
+      Set<Column> columns = Expressions.getColumns(conjunct);
+      List<Expression> tests =
+          columns.stream()
+              .filter(column -> Nullability.rejectsNull(conjunct, Set.of(column)))
+              .map(Predicates::createIsNotNull)
+              .toList();
+      return tests.isEmpty() && columns.size() > 1 && Nullability.rejectsNull(conjunct, columns)
+          ? List.of(new Or(columns.stream().map(Predicates::createIsNotNull).toList()))
+          : tests;
+    }
+
+    /**
+     * Returns whether {@code conjunct} reads a division or cast of a select list at {@code node}.
+     */
+    private static boolean readsFailingItem(Expression conjunct, PlanNode node) {
+      return switch (node) {
+        case Filter filter -> readsFailingItem(conjunct, filter.input());
+        case Project project -> {
+          Map<Column, Expression> items = Plans.getDefinitions(project);
+          yield Expressions.getColumns(conjunct).stream()
+                  .map(column -> items.getOrDefault(column, column))
+                  .anyMatch(item -> !ExpressionFailures.canOnlyOverflow(item))
+              || readsFailingItem(Expressions.substitute(conjunct, items), project.input());
+        }
+        default -> false;
+      };
     }
 
     /** A conjunct on several relations may be the key of their join, which it has to reach. */

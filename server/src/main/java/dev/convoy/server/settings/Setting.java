@@ -123,6 +123,11 @@ public enum Setting {
                     "unrecognized configuration parameter \"" + name + "\""));
   }
 
+  /** Returns whether the value is a duration, whose default unit is the millisecond. */
+  public boolean isTimeout() {
+    return parameterName.endsWith("_timeout");
+  }
+
   public String getParameterName() {
     return parameterName;
   }

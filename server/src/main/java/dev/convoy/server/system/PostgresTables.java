@@ -37,6 +37,7 @@ final class PostgresTables {
   private static final SqlType OID = SqlType.CATALOG_OID;
   private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
   // These OIDs also appear in the SQL scripts.
+  private static final int OPERATOR_CLASS_OID = 13_003;
   private static final Map<String, Integer> SCHEMA_OIDS =
       Map.of(SCHEMA, 11, "public", 2200, "information_schema", 13_000, "convoy", 13_001);
 
@@ -195,8 +196,11 @@ final class PostgresTables {
             SqlType.CATALOG_VECTOR,
             index -> key.apply(index).stream().map(ordinal -> ordinal + 1).toList())
         .addColumn("indoption", SqlType.CATALOG_VECTOR, zeros)
-        .addColumn("indclass", SqlType.createArray(OID), zeros)
-        .addColumn("indcollation", SqlType.createArray(OID), zeros)
+        .addColumn(
+            "indclass",
+            SqlType.createArray(OID).toZeroBasedArray(),
+            index -> Collections.nCopies(keyCount.apply(index), OPERATOR_CLASS_OID))
+        .addColumn("indcollation", SqlType.createArray(OID).toZeroBasedArray(), zeros)
         .addColumn("indisunique", BOOLEAN, relation -> relation.index() == null)
         .addColumn("indisprimary", BOOLEAN, relation -> relation.index() == null)
         .addConstants("indimmediate indisvalid indisready indislive", BOOLEAN, true)
@@ -315,19 +319,19 @@ final class PostgresTables {
         .addConstants("is_holdable is_binary is_scrollable", BOOLEAN, false);
   }
 
-  private static VirtualTable<Map.Entry<String, String>> createSettingsTable() {
-    return new VirtualTable<Map.Entry<String, String>>(
-            SCHEMA,
-            "pg_settings",
+  private static VirtualTable<Setting> createSettingsTable() {
+    return new VirtualTable<Setting>(SCHEMA, "pg_settings", _ -> List.of(Setting.values()))
+        .addColumn("name", TEXT, Setting::getParameterName)
+        .addContextColumn(
+            "setting",
+            TEXT,
             context ->
-                Arrays.stream(Setting.values())
-                    .map(
-                        setting ->
-                            Map.entry(
-                                setting.getParameterName(), context.settings().getValue(setting)))
-                    .toList())
-        .addColumn("name", TEXT, Map.Entry::getKey)
-        .addColumn("setting", TEXT, Map.Entry::getValue)
-        .addConstants("unit category short_desc", TEXT, null);
+                setting ->
+                    setting.isTimeout()
+                        ? Long.toString(context.settings().getMilliseconds(setting))
+                        : context.settings().getValue(setting))
+        .addColumn("unit", TEXT, setting -> setting.isTimeout() ? "ms" : null)
+        .addConstants("category short_desc", TEXT, null)
+        .addContextColumn("shown_setting", TEXT, context -> context.settings()::getValue);
   }
 }

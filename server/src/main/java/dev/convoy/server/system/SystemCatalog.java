@@ -23,6 +23,7 @@ public final class SystemCatalog implements Catalog {
               StatementTables.createTables(),
               ConvoyTables.createTables(),
               PostgresTables.createTables(),
+              DependencyTables.createTables(),
               AccessTables.createTables())
           .flatMap(List::stream)
           .toList();

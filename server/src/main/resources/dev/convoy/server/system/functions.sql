@@ -7,7 +7,7 @@ CREATE FUNCTION convoy_retain_snapshot(integer) RETURN convoy_call(convoy_sessio
 CREATE FUNCTION convoy_release_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'release_snapshot', $1);
 
 CREATE FUNCTION current_setting(text, boolean) RETURN
-  (SELECT max(setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));
+  (SELECT max(shown_setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));
 CREATE FUNCTION current_setting(text) RETURN
   convoy_require(current_setting($1, true), 'UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"');
 -- asyncpg calls set_config('jit', 'off', false) before it reads types. The binder refuses other names and values.

@@ -157,13 +157,8 @@ CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, p
 
 CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 
-CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename text, ev_class oid, ev_type text, ev_enabled text);
-
 CREATE TABLE pg_catalog.pg_trigger (oid oid, tgrelid oid, tgparentid oid, tgname text, tgenabled text,
   tgisinternal boolean, tgconstraint oid);
-
-CREATE TABLE pg_catalog.pg_depend (classid oid, objid oid, objsubid integer, refclassid oid, refobjid oid,
-  refobjsubid integer, deptype text);
 
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
 
@@ -172,8 +167,9 @@ CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oi
 CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqtypid oid, seqstart bigint, seqincrement bigint, seqmax bigint,
   seqmin bigint, seqcache bigint, seqcycle boolean);
 
-CREATE TABLE pg_catalog.pg_opclass (oid oid, opcmethod oid, opcname text, opcnamespace oid, opcowner oid, opcfamily oid,
-  opcintype oid, opcdefault boolean, opckeytype oid);
+CREATE VIEW pg_catalog.pg_opclass AS
+SELECT 13003::oid AS oid, 403::oid AS opcmethod, 'default_ops' AS opcname, 11::oid AS opcnamespace, 10::oid AS opcowner,
+  0::oid AS opcfamily, 0::oid AS opcintype, true AS opcdefault, 0::oid AS opckeytype;
 
 CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extowner oid, extnamespace oid, extrelocatable boolean,
   extversion text);
