@@ -95,6 +95,9 @@ final class CallBinder {
     }
     Optional<SqlFunction> function = context.functions.findFunction(name, arguments.size());
     if (function.isPresent()) {
+      if ((name.equals("to_regtype") || name.equals("regtypein")) && arguments.getFirst() instanceof Constant(_, String text) && !TypeAliases.getCanonicalName(text).equals(text)) {
+        return expandFunction(name, function.get(), List.of(new Constant(SqlType.TEXT, TypeAliases.getCanonicalName(text))));
+      }
       return expandFunction(name, function.get(), arguments);
     }
     if (name.equals("coalesce") && !arguments.isEmpty()) {
@@ -254,8 +257,8 @@ final class CallBinder {
                       ? typedArguments.get(arguments.indexOf(value))
                       : context.coerce(value, signature.orderTypes().get(index))));
     }
-    if (order.isEmpty() && !call.isDistinct() && ORDER_SENSITIVE_AGGREGATES.contains(name)) {
-      typedOrder.addAll(Ordering.fromKeys(owner.inputOrder));
+    if (!call.isDistinct() && ORDER_SENSITIVE_AGGREGATES.contains(name)) {
+      Ordering.fromKeys(owner.inputOrder).stream().filter(key -> !orderValues.contains(key.value())).forEach(typedOrder::add);
     }
     Column output =
         owner.grouping.addAggregate(

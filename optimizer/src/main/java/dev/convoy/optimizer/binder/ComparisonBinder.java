@@ -134,7 +134,7 @@ final class ComparisonBinder {
       List<Expression> subqueryRow = bindRightRow(left, right);
       return compareRows(symbol, bindRow(left), subqueryRow);
     }
-    return compareRows(symbol, bindRow(left), bindRow(right));
+    return compareRows(symbol, bindRow(TypeAliases.adaptOperand(left, right)), bindRow(TypeAliases.adaptOperand(right, left)));
   }
 
   /**
@@ -258,7 +258,7 @@ final class ComparisonBinder {
       return compareRecords(ComparisonOperator.NOT_DISTINCT, test.left(), test.right());
     }
     return compareRows(
-        ComparisonOperator.NOT_DISTINCT, bindRow(test.left()), bindRow(test.right()));
+        ComparisonOperator.NOT_DISTINCT, bindRow(TypeAliases.adaptOperand(test.left(), test.right())), bindRow(TypeAliases.adaptOperand(test.right(), test.left())));
   }
 
   Expression bindBetween(Term.Between between) {
@@ -295,9 +295,10 @@ final class ComparisonBinder {
               .toList();
       return matches.size() == 1 ? matches.getFirst() : new Or(matches);
     }
+    List<Term> candidates = in.candidates().stream().map(term -> TypeAliases.adaptOperand(term, in.operand())).toList();
     Expression test =
         context.factory.createInList(
-            operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
+            operand.getFirst(), bindCandidates(operand.getFirst().type(), candidates));
     List<Constant> constants =
         test.getOperands().stream()
             .flatMap(part -> part instanceof InList list ? list.values().stream() : Stream.empty())

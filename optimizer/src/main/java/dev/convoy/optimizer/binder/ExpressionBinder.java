@@ -28,6 +28,7 @@ import dev.convoy.types.numeric.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ final class ExpressionBinder {
     if (!block.clause.allowsAggregates() || block.isInAggregate) {
       return context.parameters.inferTypes(translateTerm(term));
     }
-    Column key = block.grouping.findKeyBySyntax(term);
+    Column key = block.grouping.findUnfoldedKey(term);
     if (key != null) {
       return key;
     }
@@ -102,9 +103,15 @@ final class ExpressionBinder {
         : context.coerceArgument(construct, bindTerm(term), SqlType.BOOLEAN);
   }
 
+  /** Binds a partition or sort key, which matches a grouping key even if it is constant. */
+  Expression bindWindowKey(Term term) {
+    Column key = findImplicitKeys() == null ? null : scope.block().grouping.findKeyBySyntax(term);
+    return key == null ? bindTerm(term) : key;
+  }
+
   List<Ordering> bindOrderings(List<SortItem> items) {
     return items.stream()
-        .map(item -> new Ordering(context.resolveUnknown(bindTerm(item.term())), item))
+        .map(item -> new Ordering(context.resolveUnknown(bindWindowKey(item.term())), item))
         .toList();
   }
 
@@ -234,7 +241,7 @@ final class ExpressionBinder {
               ? bindCondition("CASE/WHEN", condition)
               : context.parameters.inferTypes(
                   context.factory.createComparison(
-                      ComparisonOperator.EQUAL, operand, bindTerm(condition))));
+                      ComparisonOperator.EQUAL, operand, bindTerm(TypeAliases.adaptOperand(condition, Objects.requireNonNull(caseWhen.operand()))))));
       branches.add(bindTerm(caseWhen.results().get(branches.size())));
     }
     // PostgreSQL gives the ELSE branch priority in choosing the result type.

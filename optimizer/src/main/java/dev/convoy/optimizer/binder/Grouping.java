@@ -140,6 +140,11 @@ final class Grouping {
     return key;
   }
 
+  /** As {@link #findKeyBySyntax}, except for a term that PostgreSQL folds to a constant. */
+  @Nullable Column findUnfoldedKey(Term term) {
+    return keysBySyntax.isEmpty() || ConstantTerms.isFolded(term) ? null : findKeyBySyntax(term);
+  }
+
   @Nullable Column findKeyBySyntax(Term term) {
     Map.Entry<Term, Column> match = keysBySyntax.isEmpty() ? null : keysBySyntax.get(term);
     if (match == null) {

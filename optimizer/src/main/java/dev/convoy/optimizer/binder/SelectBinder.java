@@ -263,11 +263,12 @@ final class SelectBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
-    List<SortKey> orderWithinKey =
-        order.isEmpty() && !block.grouping.isAggregated()
-            ? block.inputOrder
-            : List.copyOf(order.subList(leadingColumns.size(), order.size()));
-    builder.setPlan(new TopNPerKey(builder.getPlan(), keys, orderWithinKey, 1));
+    List<SortKey> orderWithinKey = new ArrayList<>(order.subList(leadingColumns.size(), order.size()));
+    if (!block.grouping.isAggregated()) {
+      List<Column> sortedColumns = order.stream().map(SortKey::column).toList();
+      block.inputOrder.stream().filter(key -> !sortedColumns.contains(key.column())).forEach(orderWithinKey::add);
+    }
+    builder.setPlan(new TopNPerKey(builder.getPlan(), keys, List.copyOf(orderWithinKey), 1));
   }
 
   private Expression bindRowCount(String clause, @Nullable Term term) {

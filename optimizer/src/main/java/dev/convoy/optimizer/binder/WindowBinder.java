@@ -209,7 +209,7 @@ final class WindowBinder {
 
   private WindowCalls.Invocation bindInvocation(
       String name, List<Expression> arguments, Expression filter, WindowDefinition definition) {
-    List<Expression> partitionKeys = expressions.bindTerms(definition.partitionBy());
+    List<Expression> partitionKeys = definition.partitionBy().stream().map(expressions::bindWindowKey).toList();
     List<Ordering> order = expressions.bindOrderings(definition.orderBy());
     WindowDefinition.Frame syntax = definition.frame();
     if (syntax == null) {
