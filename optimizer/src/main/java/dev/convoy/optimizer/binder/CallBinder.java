@@ -95,8 +95,13 @@ final class CallBinder {
     }
     Optional<SqlFunction> function = context.functions.findFunction(name, arguments.size());
     if (function.isPresent()) {
-      if ((name.equals("to_regtype") || name.equals("regtypein")) && arguments.getFirst() instanceof Constant(_, String text) && !TypeAliases.getCanonicalName(text).equals(text)) {
-        return expandFunction(name, function.get(), List.of(new Constant(SqlType.TEXT, TypeAliases.getCanonicalName(text))));
+      if ((name.equals("to_regtype") || name.equals("regtypein"))
+          && arguments.getFirst() instanceof Constant(_, String text)
+          && !TypeAliases.getCanonicalName(text).equals(text)) {
+        return expandFunction(
+            name,
+            function.get(),
+            List.of(new Constant(SqlType.TEXT, TypeAliases.getCanonicalName(text))));
       }
       return expandFunction(name, function.get(), arguments);
     }
@@ -258,7 +263,9 @@ final class CallBinder {
                       : context.coerce(value, signature.orderTypes().get(index))));
     }
     if (!call.isDistinct() && ORDER_SENSITIVE_AGGREGATES.contains(name)) {
-      Ordering.fromKeys(owner.inputOrder).stream().filter(key -> !orderValues.contains(key.value())).forEach(typedOrder::add);
+      Ordering.fromKeys(owner.inputOrder).stream()
+          .filter(key -> !orderValues.contains(key.value()))
+          .forEach(typedOrder::add);
     }
     Column output =
         owner.grouping.addAggregate(

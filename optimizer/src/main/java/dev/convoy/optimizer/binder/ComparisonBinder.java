@@ -134,7 +134,10 @@ final class ComparisonBinder {
       List<Expression> subqueryRow = bindRightRow(left, right);
       return compareRows(symbol, bindRow(left), subqueryRow);
     }
-    return compareRows(symbol, bindRow(TypeAliases.adaptOperand(left, right)), bindRow(TypeAliases.adaptOperand(right, left)));
+    return compareRows(
+        symbol,
+        bindRow(TypeAliases.adaptOperand(left, right)),
+        bindRow(TypeAliases.adaptOperand(right, left)));
   }
 
   /**
@@ -258,7 +261,9 @@ final class ComparisonBinder {
       return compareRecords(ComparisonOperator.NOT_DISTINCT, test.left(), test.right());
     }
     return compareRows(
-        ComparisonOperator.NOT_DISTINCT, bindRow(TypeAliases.adaptOperand(test.left(), test.right())), bindRow(TypeAliases.adaptOperand(test.right(), test.left())));
+        ComparisonOperator.NOT_DISTINCT,
+        bindRow(TypeAliases.adaptOperand(test.left(), test.right())),
+        bindRow(TypeAliases.adaptOperand(test.right(), test.left())));
   }
 
   Expression bindBetween(Term.Between between) {
@@ -295,7 +300,8 @@ final class ComparisonBinder {
               .toList();
       return matches.size() == 1 ? matches.getFirst() : new Or(matches);
     }
-    List<Term> candidates = in.candidates().stream().map(term -> TypeAliases.adaptOperand(term, in.operand())).toList();
+    List<Term> candidates =
+        in.candidates().stream().map(term -> TypeAliases.adaptOperand(term, in.operand())).toList();
     Expression test =
         context.factory.createInList(
             operand.getFirst(), bindCandidates(operand.getFirst().type(), candidates));

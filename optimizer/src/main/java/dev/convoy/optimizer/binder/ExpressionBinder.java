@@ -241,7 +241,11 @@ final class ExpressionBinder {
               ? bindCondition("CASE/WHEN", condition)
               : context.parameters.inferTypes(
                   context.factory.createComparison(
-                      ComparisonOperator.EQUAL, operand, bindTerm(TypeAliases.adaptOperand(condition, Objects.requireNonNull(caseWhen.operand()))))));
+                      ComparisonOperator.EQUAL,
+                      operand,
+                      bindTerm(
+                          TypeAliases.adaptOperand(
+                              condition, Objects.requireNonNull(caseWhen.operand()))))));
       branches.add(bindTerm(caseWhen.results().get(branches.size())));
     }
     // PostgreSQL gives the ELSE branch priority in choosing the result type.

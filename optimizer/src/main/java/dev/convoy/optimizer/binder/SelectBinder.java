@@ -263,10 +263,13 @@ final class SelectBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
-    List<SortKey> orderWithinKey = new ArrayList<>(order.subList(leadingColumns.size(), order.size()));
+    List<SortKey> orderWithinKey =
+        new ArrayList<>(order.subList(leadingColumns.size(), order.size()));
     if (!block.grouping.isAggregated()) {
       List<Column> sortedColumns = order.stream().map(SortKey::column).toList();
-      block.inputOrder.stream().filter(key -> !sortedColumns.contains(key.column())).forEach(orderWithinKey::add);
+      block.inputOrder.stream()
+          .filter(key -> !sortedColumns.contains(key.column()))
+          .forEach(orderWithinKey::add);
     }
     builder.setPlan(new TopNPerKey(builder.getPlan(), keys, List.copyOf(orderWithinKey), 1));
   }

@@ -31,7 +31,8 @@ final class TypeAliases {
     if (isTypeOfCall(other) && isRegtypeCast(operand)) {
       return new Term.TypeCast(operand, new TypeName("text"));
     }
-    return (isTypeOfCall(other) || isRegtypeCast(other)) && operand instanceof Term.StringLiteral literal
+    return (isTypeOfCall(other) || isRegtypeCast(other))
+            && operand instanceof Term.StringLiteral literal
         ? new Term.StringLiteral(getCanonicalName(literal.value()))
         : operand;
   }
@@ -41,7 +42,8 @@ final class TypeAliases {
       return text;
     }
     // The modifier of float(p) chooses the type, so it is kept.
-    String name = text.strip().toLowerCase(Locale.ROOT).replaceFirst("(?<!float)\\([0-9, ]+\\)", "");
+    String name =
+        text.strip().toLowerCase(Locale.ROOT).replaceFirst("(?<!float)\\([0-9, ]+\\)", "");
     String suffix = name.endsWith("[]") ? "[]" : "";
     String elementName = name.substring(0, name.length() - suffix.length());
     return CANONICAL_NAMES.getOrDefault(elementName, elementName) + suffix;
@@ -52,6 +54,8 @@ final class TypeAliases {
   }
 
   private static boolean isRegtypeCast(Term term) {
-    return term instanceof Term.TypeCast(_, TypeName type) && type.name().equals("regtype") && !type.isArray();
+    return term instanceof Term.TypeCast(_, TypeName type)
+        && type.name().equals("regtype")
+        && !type.isArray();
   }
 }

@@ -209,7 +209,8 @@ final class WindowBinder {
 
   private WindowCalls.Invocation bindInvocation(
       String name, List<Expression> arguments, Expression filter, WindowDefinition definition) {
-    List<Expression> partitionKeys = definition.partitionBy().stream().map(expressions::bindWindowKey).toList();
+    List<Expression> partitionKeys =
+        definition.partitionBy().stream().map(expressions::bindWindowKey).toList();
     List<Ordering> order = expressions.bindOrderings(definition.orderBy());
     WindowDefinition.Frame syntax = definition.frame();
     if (syntax == null) {

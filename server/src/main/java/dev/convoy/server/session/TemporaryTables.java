@@ -148,10 +148,11 @@ final class TemporaryTables {
   }
 
   private void addIndex(Statement.CreateIndex create) {
-    changeIndexes(
-        indexes ->
-            indexes.putIfAbsent(
-                IndexBinder.chooseName(create, indexes::containsKey), create.table().name()));
+    String name = IndexBinder.chooseName(create, state.tableNamesByIndex()::containsKey);
+    if (state.tableNamesByIndex().containsKey(name) && !create.ifNotExists()) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+    }
+    changeIndexes(indexes -> indexes.putIfAbsent(name, create.table().name()));
   }
 
   private void removeIndexes(Predicate<String> tableFilter) {
