@@ -87,6 +87,25 @@ final class KnownIssueTest {
     }
   }
 
+  /** audit-3. PostgreSQL delays the insert until the commit, and then refuses its second value. */
+  @Test
+  void missesAWriteBesideAClientCopyOfAColumn() throws SQLException {
+    try (SqlClient copier = new SqlClient(cluster.connect(1));
+        SqlClient writer = new SqlClient(cluster.connect(2))) {
+      writer.execute("CREATE TABLE split_loads AS SELECT 1 AS id, 10 AS cost");
+      writer.execute("CREATE TABLE split_costs (cost integer)");
+      copier.execute("BEGIN");
+      String cost = copier.queryValue("SELECT cost FROM split_loads");
+      copier.execute("INSERT INTO split_costs VALUES (" + cost + ")");
+      copier.execute("ALTER TABLE split_loads DROP COLUMN cost");
+      writer.execute("INSERT INTO split_loads VALUES (2, 20)");
+      copier.execute("COMMIT");
+      assertThat(writer.queryValue("SELECT sum(cost) FROM split_costs"))
+          .as(UNEXPECTED_PASS, "audit-3")
+          .isEqualTo("10");
+    }
+  }
+
   /** K69. PostgreSQL stops at the first statement. */
   @Test
   void reportsADuplicateKeyForTheLastStatementOfABatch() throws SQLException {

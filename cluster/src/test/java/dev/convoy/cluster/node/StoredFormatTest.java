@@ -26,7 +26,6 @@ import java.util.stream.LongStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,7 +43,7 @@ final class StoredFormatTest {
   private static final List<Integer> INDEXED_ORDINALS = List.of(1, 2, 0, 3, 4);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void readsAndExtendsDataDirectory(int formatVersion, @TempDir Path directory) throws IOException {
     extractFixture("data-directory-" + formatVersion, directory);
     try (TestCluster cluster = new TestCluster(directory, 1, 2, 1);
@@ -62,9 +61,10 @@ final class StoredFormatTest {
     }
   }
 
-  @Test
-  void readsAndMaintainsIndexOfFormatVersion2(@TempDir Path directory) throws IOException {
-    extractFixture("data-directory-2", directory);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void readsAndMaintainsIndex(int formatVersion, @TempDir Path directory) throws IOException {
+    extractFixture("data-directory-" + formatVersion, directory);
     try (TestCluster cluster = new TestCluster(directory, 1, 2, 1)) {
       TableDescriptor shipments = checkShipments(cluster, SHIPMENT_COUNT);
       insertShipments(cluster, shipments, SHIPMENT_COUNT, 2 * SHIPMENT_COUNT);
