@@ -128,6 +128,8 @@ record BackupManifest(
                 sql));
       } else if (index < parts.size()) {
         definitions.add(new Definition("table", parts.get(index).table(), sql));
+      } else if (sql.startsWith("CREATE VIEW ")) {
+        definitions.add(new Definition("view", "", sql));
       } else {
         definitions.add(new Definition("other", "", RoleUpgrade.upgradeDefinition(sql)));
       }
