@@ -69,6 +69,7 @@ final class CsvFile implements TableFile {
               + found.row().getNames()
               + "; give every column a name, or use --skip-lines or --no-header");
     }
+    found.checkBooleanNames();
     return names;
   }
 

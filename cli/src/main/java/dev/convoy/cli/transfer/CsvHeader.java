@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param fittingRowCount the sampled rows that have its width; 0 for a single column, which fits
  *     any file
  * @param precedingRows the rows above it, which are taken for a title
+ * @param followingRows the sampled rows below it
  */
 record CsvHeader(
     String delimiter,
     CsvRecords.Row row,
     long score,
     long fittingRowCount,
-    List<CsvRecords.Row> precedingRows) {
+    List<CsvRecords.Row> precedingRows,
+    List<CsvRecords.Row> followingRows) {
   static final int SAMPLE_ROW_COUNT = 30;
 
   /**
@@ -79,6 +81,40 @@ record CsvHeader(
                     row.line() - 1));
       }
     }
+  }
+
+  /**
+   * Refuses a row with a boolean above booleans, unless another of its fields is a name above typed
+   * values.
+   */
+  void checkBooleanNames() {
+    List<String> names = row.getNames();
+    boolean hasBooleanColumn = false;
+    for (int index = 0; index < names.size(); index++) {
+      List<String> values = listSampledValues(index);
+      if (TypeInference.isBoolean(names.get(index))
+          && values.stream().allMatch(TypeInference::isBoolean)) {
+        hasBooleanColumn |= !values.isEmpty();
+      } else if (values.stream()
+          .anyMatch(
+              value ->
+                  TypeInference.isTyped(value)
+                      || value.codePoints().noneMatch(Character::isLetter))) {
+        return;
+      }
+    }
+    if (hasBooleanColumn) {
+      throw new IllegalArgumentException(
+          "line %d has a boolean above booleans, so it could be data: %s; use --no-header, or, if it is the header, create the table first"
+              .formatted(row.line(), names));
+    }
+  }
+
+  private List<String> listSampledValues(int columnIndex) {
+    return followingRows.stream()
+        .flatMap(other -> other.getNames().stream().skip(columnIndex).limit(1))
+        .filter(value -> !value.isEmpty())
+        .toList();
   }
 
   /**
@@ -183,7 +219,8 @@ record CsvHeader(
                 row,
                 score,
                 width == 1 ? 0 : rows.stream().filter(other -> other.hasFieldCount(width)).count(),
-                rows.subList(0, rows.indexOf(row)));
+                rows.subList(0, rows.indexOf(row)),
+                rows.subList(rows.indexOf(row) + 1, rows.size()));
       }
     }
     return best;

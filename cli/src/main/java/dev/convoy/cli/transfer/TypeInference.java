@@ -97,6 +97,15 @@ final class TypeInference {
   private boolean hasExponent;
   private boolean exceedsDoublePrecision;
 
+  static boolean isBoolean(String value) {
+    return Candidate.BOOLEAN.acceptsValue(value);
+  }
+
+  /** Returns whether {@code value} is a boolean, a number, a date or a timestamp. */
+  static boolean isTyped(String value) {
+    return Stream.of(Candidate.values()).anyMatch(type -> type.acceptsValue(value));
+  }
+
   /** Adds the type that a file declares for the column. */
   void addDeclaredType(String type) {
     declaredTypes.add(type);
@@ -115,8 +124,7 @@ final class TypeInference {
     if (firstLocation.isEmpty()) {
       firstLocation = file + ": " + CopyRowWriter.formatLocation(line, columnName, text);
     }
-    if (!candidates.isEmpty()
-        || Stream.of(Candidate.values()).anyMatch(type -> type.acceptsValue(value))) {
+    if (!candidates.isEmpty() || isTyped(value)) {
       typedCount++;
     } else {
       hasCode = CODE.matcher(value).matches();

@@ -57,7 +57,7 @@ public enum Setting {
           "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning",
           "error")),
   // Accepted for drivers and dump files. They change nothing.
-  EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
+  EXTRA_FLOAT_DIGITS("extra_float_digits", "1", Setting::normalizeFloatDigits),
   SYNCHRONOUS_COMMIT(
       "synchronous_commit",
       "on",
@@ -180,6 +180,14 @@ public enum Setting {
       case "off", "false", "no", "f", "0" -> "off";
       default -> throw new IllegalArgumentException("expected on or off");
     };
+  }
+
+  private static String normalizeFloatDigits(String value) {
+    // PostgreSQL rounds its output for -15 to 0.
+    if (value.matches("0|-(\\d|1[0-5])")) {
+      throw new UnsupportedOperationException("only 1, 2 and 3 are supported");
+    }
+    return oneOf("1", "2", "3").apply(value);
   }
 
   private static String normalizeIsolation(String value) {
