@@ -15,7 +15,13 @@ class BooleanHeaderTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"x,true\ny,false\n", "x;FALSE\ny;\n\nz;TRUE\n", "true\nfalse\n", "x,true,false\ny,true,false\n"})
+  @ValueSource(
+      strings = {
+        "x,true\ny,false\n",
+        "x;FALSE\ny;\n\nz;TRUE\n",
+        "true\nfalse\n",
+        "x,true,false\ny,true,false\n"
+      })
   void refusesABooleanAboveBooleans(String content) {
     assertThatThrownBy(() -> readColumnNames(content)).hasMessageContaining("--no-header");
   }

@@ -36,11 +36,17 @@ public final class StoredViews {
     this(context.catalog, context.functions);
   }
 
-  /** Returns the types of the columns of {@code view} without derived modifiers, or nothing if it is invalid. */
+  /**
+   * Returns the types of the columns of {@code view} without derived modifiers, or nothing if it is
+   * invalid.
+   */
   public Optional<List<SqlType>> findColumnTypes(ViewDescriptor view) {
     BindingContext context = createContext(catalog);
     return tryBinding(() -> bindView(context, view))
-        .map(relation -> DeclaredModifiers.getDeclaredTypes(context, relation.plan()).subList(0, relation.values().size()));
+        .map(
+            relation ->
+                DeclaredModifiers.getDeclaredTypes(context, relation.plan())
+                    .subList(0, relation.values().size()));
   }
 
   /**
