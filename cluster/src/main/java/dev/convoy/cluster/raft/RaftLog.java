@@ -67,6 +67,8 @@ final class RaftLog implements LogStorage {
   /** Fails every later write, so that the replica restarts and opens the log again. */
   private volatile @Nullable IOException failure;
 
+  private volatile boolean hasReadFailure;
+
   /** Opens a log of which no snapshot covers any entry. */
   RaftLog(Path directory, boolean isLossAllowed) throws IOException {
     this(directory, isLossAllowed, 0);
@@ -172,6 +174,11 @@ final class RaftLog implements LogStorage {
   boolean isWriteOverdue(Duration timeout) {
     OptionalLong dueNanos = writeDueNanos;
     return dueNanos.isPresent() && System.nanoTime() - dueNanos.getAsLong() > timeout.toNanos();
+  }
+
+  /** Returns whether an unreadable entry will fail the next write. */
+  boolean hasReadFailure() {
+    return hasReadFailure;
   }
 
   Optional<ConfigurationEntry> findLastConfiguration() {
@@ -359,6 +366,7 @@ final class RaftLog implements LogStorage {
     // A single replica keeps running, because its next snapshot may make the entry unnecessary.
     if (isLossAllowed) {
       failure = cause;
+      hasReadFailure = true;
     }
     if (StackWalker.getInstance()
         .walk(

@@ -60,8 +60,10 @@ final class SnapshotScheduler {
     boolean isUrgent =
         index != savedIndex
             && (isLogTooLong(logBytes - savedLogBytes, maxLogBytes) || hasGarbage());
+    // A save covers an unreadable entry, and its truncation of the log restarts the replica.
+    boolean shouldTruncate = isIdleIntervalOver() || log.hasReadFailure();
     // Without a new entry, a save drops the log that JRaft keeps for lagging followers.
-    boolean isDue = isUrgent || (isIdleIntervalOver() && node.getFirstIndex() <= index);
+    boolean isDue = isUrgent || (shouldTruncate && node.getFirstIndex() <= index);
     if (isDue && !state.needsLogReplay()) {
       isSaving = true;
       executor.execute(
