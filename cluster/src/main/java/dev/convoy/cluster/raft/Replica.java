@@ -1,6 +1,7 @@
 package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
 import dev.convoy.transport.RetryHint;
@@ -138,8 +139,10 @@ public final class Replica<S extends ReplicatedState> {
   private List<Integer> pollUntilQuorum(RunningReplica<S> running) {
     long deadlineNanos = System.nanoTime() + WITNESS_TIMEOUT_NANOS;
     while (true) {
-      Set<Integer> peerIds = host.pollReplicas(groupId, running.listReachablePeerIds()).keySet();
+      Map<Integer, ReplicaStatus> replies =
+          host.pollReplicas(groupId, running.listReachablePeerIds());
       Voters voters = running.getNode().getVoters();
+      Set<Integer> peerIds = excludeStalledPeers(replies, voters);
       if (voters.hasQuorum(id -> id == host.getLocalNodeId() || peerIds.contains(id))
           || System.nanoTime() - deadlineNanos > 0) {
         return CleanShutdown.chooseWitnesses(
@@ -147,6 +150,18 @@ public final class Replica<S extends ReplicatedState> {
       }
       waitBeforeRetry(MIN_RETRY_MILLIS);
     }
+  }
+
+  /**
+   * Returns the ids in {@code replies}, without the stalled peers unless a quorum needs them. Such
+   * a peer answers no poll of the next process, whose incarnation it cannot save.
+   */
+  private Set<Integer> excludeStalledPeers(Map<Integer, ReplicaStatus> replies, Voters voters) {
+    Set<Integer> healthyIds =
+        Maps.filterValues(replies, reply -> reply.phase() != Phase.STALLED).keySet();
+    return voters.hasQuorum(id -> id == host.getLocalNodeId() || healthyIds.contains(id))
+        ? healthyIds
+        : replies.keySet();
   }
 
   CompletableFuture<RaftProtocol.Reply> handleCall(int senderId, RaftProtocol.Call call) {
@@ -207,6 +222,9 @@ public final class Replica<S extends ReplicatedState> {
     if (running.isLeader()) {
       return running.isStableLeader() ? Phase.STABLE_LEADER : Phase.LEADER;
     }
+    if (running.isDiskStalled()) {
+      return Phase.STALLED;
+    }
     return running.isCurrent() && !host.isStopping() ? Phase.CURRENT : Phase.STARTED;
   }
 
@@ -231,7 +249,7 @@ public final class Replica<S extends ReplicatedState> {
     }
   }
 
-  /** An unreadable entry also restarts this replica, which then fetches it from a peer. */
+  /** An unreadable entry also makes this replica save a snapshot and restart. */
   void verifyLog(LogPosition minPosition) {
     Session<S> current = getSession();
     if (current.getLog().getLastPosition().isBefore(minPosition)) {

@@ -47,11 +47,13 @@ public record ReplicaStatus(
     /** The leader, during a membership change. */
     LEADER,
     /** The leader, with no membership change in progress. */
-    STABLE_LEADER
+    STABLE_LEADER,
+    /** Takes part in the group and does not lead, but a write of its log or vote is overdue. */
+    STALLED
   }
 
   public boolean isRunning() {
-    return phase == Phase.STARTED || phase == Phase.CURRENT || isLeader();
+    return phase == Phase.STARTED || phase == Phase.CURRENT || phase == Phase.STALLED || isLeader();
   }
 
   boolean isLeader() {

@@ -122,7 +122,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     return isCurrent && !isDiskStalled();
   }
 
-  private boolean isDiskStalled() {
+  boolean isDiskStalled() {
     return disk.getLog().isWriteOverdue(stallTimeout)
         || disk.getVotes().isSaveOverdue(stallTimeout);
   }

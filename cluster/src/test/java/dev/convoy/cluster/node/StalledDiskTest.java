@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,40 @@ final class StalledDiskTest {
           }
         }
       }
+    }
+  }
+
+  @Test
+  void restartsCleanlyWhileAPeerHasAStalledDisk(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int clientId = awaitPreferredLeader(cluster);
+      int stalledId = clientId == 3 ? 2 : 3;
+      int restartedId = clientId == 1 ? 2 : 1;
+      ClusterNode stalled = cluster.getNode(stalledId);
+      Replica<?> metadata = (Replica<?>) readField(stalled, "metadataService.replica");
+      Replica<?> shard = findShardReplica(stalled);
+      synchronized (findLastLogFile(metadata)) {
+        synchronized (findLastLogFile(shard)) {
+          accounts.commitInsert(clientId, 0, 10);
+          for (RunningReplica<?> replica : List.of(metadata.getRunning(), shard.getRunning())) {
+            waitUntil("the stall is detected", () -> !replica.isCurrent() && !replica.isLeader());
+          }
+          backdateLogWrite(metadata);
+          backdateLogWrite(shard);
+          // The monitor blocks the save of the restarted node's incarnation.
+          synchronized (readField(stalled, "directory")) {
+            cluster.stopCleanly(restartedId);
+            cluster.start(restartedId);
+            waitUntil(
+                "the restarted node is up",
+                () -> cluster.getNode(restartedId).getState() == NodeState.UP);
+            accounts.commitInsert(restartedId, 10, 20);
+          }
+        }
+      }
+      cluster.waitUntilUp();
+      assertThat(accounts.read(stalledId)).hasSize(20);
     }
   }
 
@@ -208,6 +243,14 @@ final class StalledDiskTest {
 
   private static Replica<?> findShardReplica(ClusterNode node) throws Exception {
     return (Replica<?>) ((Map<?, ?>) readField(node, "shardService.replicas")).get(0);
+  }
+
+  /** Makes the blocked write of {@code replica} so old that the replica counts as down. */
+  private static void backdateLogWrite(Replica<?> replica) throws Exception {
+    Object log = readField(replica, "session.disk.log");
+    Field field = log.getClass().getDeclaredField("writeDueNanos");
+    field.setAccessible(true);
+    field.set(log, OptionalLong.of(System.nanoTime() - Duration.ofMinutes(1).toNanos()));
   }
 
   private static Object findLastLogFile(Object replica) throws Exception {
