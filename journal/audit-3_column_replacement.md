@@ -10,8 +10,8 @@ Found by an independent tester (a model). All are relatives of [K8](K8_table_rep
 
 **Test.** `ColumnReplacementTest`; 13 of its 18 cases failed before.
 
-**Not built.** Tracking which columns a statement copies: the bound plan of an `UPDATE` reads them all. A query counts only together with an update of the same table,
-because a migration often queries a table, drops a column and inserts into its own history table. So values that a client moves to another table before the drop are not checked;
+**Not built.** Tracking which columns a statement copies: the bound plan of an `UPDATE` reads them all. A query counts only together with an update of the same table or [an insert before the drop](columns-1_client_copies_of_a_column.md),
+because a migration often queries a table, drops a column and inserts into its own history table. So values that a client inserts into another table after the drop are not checked;
 `KnownIssueTest` shows it.
 
 **Cost.** Any update or copy of a table, followed in its transaction by the drop of any column, fails with 40001 beside a write. A drop in a transaction of its own still succeeds.

@@ -96,8 +96,8 @@ final class KnownIssueTest {
       writer.execute("CREATE TABLE split_costs (cost integer)");
       copier.execute("BEGIN");
       String cost = copier.queryValue("SELECT cost FROM split_loads");
-      copier.execute("INSERT INTO split_costs VALUES (" + cost + ")");
       copier.execute("ALTER TABLE split_loads DROP COLUMN cost");
+      copier.execute("INSERT INTO split_costs VALUES (" + cost + ")");
       writer.execute("INSERT INTO split_loads VALUES (2, 20)");
       copier.execute("COMMIT");
       assertThat(writer.queryValue("SELECT sum(cost) FROM split_costs"))

@@ -54,7 +54,9 @@ final class ColumnReplacementTest {
         ADD
             + "MERGE INTO widened USING (SELECT 1) one ON true WHEN MATCHED THEN UPDATE SET wide = amount |"
             + SWAP,
-        "CREATE TABLE widened_copy AS TABLE widened |" + DROP
+        "CREATE TABLE widened_copy AS TABLE widened |" + DROP,
+        "TABLE widened; CREATE TABLE widened_copy AS SELECT 10 |" + DROP,
+        "TABLE widened;" + DROP + ADD + "| UPDATE widened SET wide = 10 WHERE id = 1;"
       })
   void failsTheDropOfAColumnWhoseCopyLacksAValue(String statements) throws SQLException {
     assertCommitFails(statements);
@@ -78,8 +80,7 @@ final class ColumnReplacementTest {
         DROP + ADD + "UPDATE widened SET wide = id",
         COPY + "SAVEPOINT copied;" + DROP + "ROLLBACK TO copied",
         "SAVEPOINT start;" + COPY + "ROLLBACK TO start;" + DROP,
-        "TABLE widened; DELETE FROM widened WHERE id = 3; CREATE TABLE widened_copy AS SELECT 1;"
-            + DROP
+        "TABLE widened; DELETE FROM widened WHERE id = 3;" + DROP + "CREATE TABLE widened_copy AS SELECT 1"
       })
   void commitsUnlessADropFollowsACopy(String statements) throws SQLException {
     replacer.execute("BEGIN;" + statements);
@@ -116,6 +117,14 @@ final class ColumnReplacementTest {
     replacer.execute("BEGIN; CREATE TABLE widened_copy AS TABLE widened");
     writer.execute(change);
     replacer.execute("DROP TABLE widened; ALTER TABLE widened_copy RENAME TO widened");
+    replacer.assertFails("40001", "COMMIT");
+  }
+
+  @Test
+  void failsASwapAfterAColumnDropThatWouldUndoAnAddedColumn() throws SQLException {
+    replacer.execute("BEGIN; CREATE TABLE widened_copy AS TABLE widened");
+    writer.execute(ADD);
+    replacer.execute(DROP + "DROP TABLE widened; ALTER TABLE widened_copy RENAME TO widened");
     replacer.assertFails("40001", "COMMIT");
   }
 

@@ -28,6 +28,9 @@ final class TableRequirements {
   /** The tables that lost a column after an update or a copy, by id. */
   private final Map<Long, RequiredTable> columnSources = new ConcurrentHashMap<>();
 
+  /** The entries of {@link #readTables} whose table lost a column after the read. */
+  private final Map<Long, RequiredTable> droppedColumnReads = new ConcurrentHashMap<>();
+
   /** Each table as the client first read it, by id. No rollback undoes a read. */
   private final Map<Long, RequiredTable> readTables;
 
@@ -79,18 +82,28 @@ final class TableRequirements {
   }
 
   void recordUpdate(long tableId, long snapshotVersion) {
-    updateVersions.putIfAbsent(origins.getRowOriginId(tableId), snapshotVersion);
+    long originId = origins.getRowOriginId(tableId);
+    updateVersions.putIfAbsent(originId, snapshotVersion);
+    // The client may be writing back the values of the dropped column.
+    RequiredTable read = droppedColumnReads.get(originId);
+    if (read != null) {
+      columnSources.putIfAbsent(originId, read);
+    }
   }
 
   void recordColumnDrop(TableDescriptor table) {
+    RequiredTable read = readTables.get(table.tableId());
+    if (read != null) {
+      droppedColumnReads.put(table.tableId(), read);
+    }
     Long updateVersion = updateVersions.get(table.tableId());
-    // The values of an update may have passed through the client.
+    // The values of an update, or of an insert into another table, may have passed through the client.
     Stream<RequiredTable> updateSources =
         updateVersion == null
-            ? Stream.empty()
+            ? Stream.ofNullable(copiedReadIds.contains(table.tableId()) ? read : null)
             : Stream.concat(
                 Stream.of(RequiredTable.of(table, updateVersion)),
-                Stream.ofNullable(readTables.get(table.tableId())));
+                Stream.ofNullable(read));
     Stream.concat(updateSources, Stream.ofNullable(copiedTables.get(table.tableId())))
         .mapToLong(RequiredTable::maxVersion)
         .min()
@@ -126,9 +139,8 @@ final class TableRequirements {
             Stream.concat(copiedTables.values().stream(), readTables.values().stream()).toList(),
             committedSchema,
             changedSchema);
-    List<RequiredTable> requirements =
-        Streams.concat(
-                unconditional,
+    List<RequiredTable> sources =
+        Stream.concat(
                 copiedTables.values().stream()
                     .flatMap(source -> requireSource(source, committedSchema, removals, _ -> true)),
                 readTables.values().stream()
@@ -141,13 +153,10 @@ final class TableRequirements {
                                 removal -> isClientCopy(source, removal))))
             .distinct()
             .toList();
-    requirements.stream()
-        .filter(
-            required ->
-                required.writeVersion() == null && !columnSources.containsKey(required.tableId()))
+    sources.stream()
         .flatMap(source -> committedSchema.findTable(source.tableId()).stream())
         .forEach(origins::checkColumns);
-    return requirements;
+    return Stream.concat(unconditional, sources.stream()).distinct().toList();
   }
 
   /** Returns whether the client's read of {@code source} counts as a copy for {@code removal}. */
@@ -198,6 +207,7 @@ final class TableRequirements {
         + copiedReadIds.size()
         + targetIds.size()
         + updateVersions.size()
+        + droppedColumnReads.size()
         + columnSources.size();
   }
 
@@ -208,6 +218,7 @@ final class TableRequirements {
     copy.writtenTables.putAll(writtenTables);
     copy.copiedTables.putAll(copiedTables);
     copy.updateVersions.putAll(updateVersions);
+    copy.droppedColumnReads.putAll(droppedColumnReads);
     copy.columnSources.putAll(columnSources);
     return copy;
   }
