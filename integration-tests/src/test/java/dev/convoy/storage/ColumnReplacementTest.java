@@ -80,7 +80,9 @@ final class ColumnReplacementTest {
         DROP + ADD + "UPDATE widened SET wide = id",
         COPY + "SAVEPOINT copied;" + DROP + "ROLLBACK TO copied",
         "SAVEPOINT start;" + COPY + "ROLLBACK TO start;" + DROP,
-        "TABLE widened; DELETE FROM widened WHERE id = 3;" + DROP + "CREATE TABLE widened_copy AS SELECT 1"
+        "TABLE widened; DELETE FROM widened WHERE id = 3;"
+            + DROP
+            + "CREATE TABLE widened_copy AS SELECT 1"
       })
   void commitsUnlessADropFollowsACopy(String statements) throws SQLException {
     replacer.execute("BEGIN;" + statements);

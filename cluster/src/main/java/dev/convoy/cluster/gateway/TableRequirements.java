@@ -1,7 +1,6 @@
 package dev.convoy.cluster.gateway;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
 import dev.convoy.cluster.gateway.TableOrigins.Removal;
 import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
@@ -97,13 +96,13 @@ final class TableRequirements {
       droppedColumnReads.put(table.tableId(), read);
     }
     Long updateVersion = updateVersions.get(table.tableId());
-    // The values of an update, or of an insert into another table, may have passed through the client.
+    // The values of an update, or of an insert into another table, may have passed through the
+    // client.
     Stream<RequiredTable> updateSources =
         updateVersion == null
             ? Stream.ofNullable(copiedReadIds.contains(table.tableId()) ? read : null)
             : Stream.concat(
-                Stream.of(RequiredTable.of(table, updateVersion)),
-                Stream.ofNullable(read));
+                Stream.of(RequiredTable.of(table, updateVersion)), Stream.ofNullable(read));
     Stream.concat(updateSources, Stream.ofNullable(copiedTables.get(table.tableId())))
         .mapToLong(RequiredTable::maxVersion)
         .min()

@@ -34,6 +34,7 @@ final class RewriteArchive {
     List<Integer> shardIds =
         request.participants().stream().map(CommitRequest.Participant::shardId).toList();
     SchemaChange.DropTable sourceDrop = null;
+    boolean hasRewrite = false;
     for (SchemaChange change : request.schemaChanges()) {
       if (change instanceof SchemaChange.DropTable drop) {
         sourceDrop = drop;
@@ -47,11 +48,16 @@ final class RewriteArchive {
                   eraseDefaults(target),
                   shardIds,
                   ordinals));
+          hasRewrite = true;
         }
         sourceDrop = null;
       }
     }
     droppedTableIds.forEach(rewrites::remove);
+    if (hasRewrite) {
+      // This encodes the whole archive, so it must not run for each rewrite of the commit.
+      evictExcess();
+    }
   }
 
   /** The repair only asks whether a column has a default, whose text may be large. */
@@ -108,7 +114,6 @@ final class RewriteArchive {
     sequence.add(rewrite);
     rewrites.remove(rewrite.source().tableId());
     rewrites.put(rewrite.target().tableId(), List.copyOf(sequence));
-    evictExcess();
   }
 
   /** Every replica of the shard has resolved {@code version}. */

@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class RewriteArchiveTest {
-  private static final TableDescriptor SOURCE =
-      new TableDescriptor(
-          1, "public", "t", List.of(), TableDistribution.SHARDED, 0, List.of(), List.of());
+  private static final TableDescriptor SOURCE = describeTable(1, "t");
+  private static final ColumnDescriptor LARGE_COLUMN =
+      new ColumnDescriptor("c".repeat(3 << 20), SqlType.BIGINT, true, null);
   private static final long TARGET_ID = 2;
   private static final String KEY = LostRewrites.getPropertyKey(TARGET_ID);
   private static final MetadataCommand LOSS = new MetadataCommand.AcceptShardLoss(List.of(0));
@@ -65,26 +65,40 @@ final class RewriteArchiveTest {
         new ColumnDescriptor("c".repeat(200_000), SqlType.BIGINT, true, "1".repeat(3 << 20));
     TableDescriptor source = SOURCE.withTableId(TARGET_ID);
     for (int count = 0; count < 20; count++) {
-      TableDescriptor target =
-          new TableDescriptor(
-              source.tableId() + 1,
-              "public",
-              "t",
-              List.of(column),
-              TableDistribution.SHARDED,
-              0,
-              List.of(),
-              List.of());
-      commitWrite(
-          target.tableId(),
-          new SchemaChange.DropTable(source, index, List.of()),
-          new SchemaChange.CreateTable(target));
-      source = target;
+      source = commitRewriteToColumn(source, column);
     }
     applyCommand(LOSS);
 
     assertThat(state.getProperties().values().stream().mapToInt(String::length).sum())
         .isBetween(1, 6 << 20);
+  }
+
+  @Test
+  void evictsOnlyAtTheEndOfACommit() {
+    commitRewrite();
+    applyCommand(new MetadataCommand.ReleaseOutcomes(Map.of(0, 1L)));
+    TableDescriptor staged = describeTable(3, "staged", LARGE_COLUMN);
+    assertThat(
+            commitWrite(
+                new SchemaChange.CreateTable(staged),
+                new SchemaChange.DropTable(staged, index, List.of()),
+                new SchemaChange.CreateTable(staged.withTableId(4)),
+                new SchemaChange.DropTable(staged.withTableId(4), index, null)))
+        .isInstanceOf(MetadataReply.Committed.class);
+    applyCommand(LOSS);
+
+    assertThat(state.getProperties()).containsOnlyKeys(KEY);
+  }
+
+  /** The known issue rebuild-2. */
+  @Test
+  void plansNoRepairForATableWhoseRewritesExceedTheLimit() {
+    commitRewrite();
+    TableDescriptor large = commitRewriteToColumn(SOURCE.withTableId(TARGET_ID), LARGE_COLUMN);
+    var _ = commitRewriteToColumn(large, LARGE_COLUMN);
+    applyCommand(LOSS);
+
+    assertThat(state.getProperties()).isEmpty();
   }
 
   @Test
@@ -94,6 +108,28 @@ final class RewriteArchiveTest {
     applyCommand(LOSS);
 
     assertThat(commitWrite()).isEqualTo(new MetadataReply.Committed(3));
+  }
+
+  private TableDescriptor commitRewriteToColumn(TableDescriptor source, ColumnDescriptor column) {
+    TableDescriptor target = describeTable(source.tableId() + 1, "t", column);
+    commitWrite(
+        target.tableId(),
+        new SchemaChange.DropTable(source, index, List.of()),
+        new SchemaChange.CreateTable(target));
+    return target;
+  }
+
+  private static TableDescriptor describeTable(
+      long tableId, String name, ColumnDescriptor... columns) {
+    return new TableDescriptor(
+        tableId,
+        "public",
+        name,
+        List.of(columns),
+        TableDistribution.SHARDED,
+        0,
+        List.of(),
+        List.of());
   }
 
   private void commitRewrite() {
