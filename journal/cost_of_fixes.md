@@ -1,8 +1,24 @@
 # What the fixes of 0.2.0 cost
 
-Each bug's file names its own cost. This is their sum on the freight benchmark: 1ab9eb4e against a471b000, alternately, on a machine with 32 virtual cores.
+Each bug's file names its own cost. This is their sum on the freight benchmark: 1ab9eb4e against e65c3eaa, alternately, on a machine with 32 virtual cores.
 Three nodes with 8 cores and 12 GB each held 45 days of 200,000 shipments, without indexes, cache or warm-up. Each run sent 2,000 queries a minute and
-100 writes a second for 40 s, after 20 s of the same.
+100 writes a second for 40 s, after 20 s of the same. A second period of 30 s followed, in which node 1 was killed and started again 8 s later.
+
+| Build | Dashboard p50, p99, ms | Write p50, p99, ms | With the kill: dashboard p99, maximum, ms | Write p99, ms | Failed writes |
+|---|---|---|---|---|---|
+| 1ab9eb4e | 20.4, 80 | 8.7, 35 | 131, 348 | 36 | 3 |
+| e65c3eaa | 18.3, 63 | 9.4, 26 | 155, 456 | 37 | 5 |
+| 1ab9eb4e | 17.5, 59 | 8.0, 26 | 89, 259 | 38 | 5 |
+| e65c3eaa | 17.9, 60 | 8.4, 26 | 126, 427 | 39 | 4 |
+| 1ab9eb4e | 16.3, 62 | 7.8, 27 | 112, 314 | 45 | 3 |
+| e65c3eaa | 19.8, 69 | 9.3, 36 | 106, 595 | 50 | 2 |
+
+Two figures are worse in every run. The median write takes 9.3 instead of 8.0 ms, and the slowest query around a kill 456 instead of 314 ms (medians of the runs).
+Neither was traced to a fix. The other ranges overlap. No dashboard query failed. Each run had 28 answers and about 6,500 inserts checked; none was wrong.
+
+## Earlier builds
+
+Three runs of 0f919756 had a write p50 of 8.6 to 9.3 ms against 7.8 to 9.8 ms, and a query p50 of 17.2 to 19.2 ms against 16.5 to 21.7 ms. These are the runs of a471b000, also without a kill:
 
 | Build | Load, s | Dashboard p50, ms | Dashboard p99, ms | Core-seconds per query | Write p50, ms | Write p99, ms | Wait for the host's CPUs, s |
 |---|---|---|---|---|---|---|---|

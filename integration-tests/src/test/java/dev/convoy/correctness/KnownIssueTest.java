@@ -106,6 +106,20 @@ final class KnownIssueTest {
     }
   }
 
+  /** columns-leads. PostgreSQL delays the ADD COLUMN until the swap has committed. */
+  @Test
+  void undoesAColumnThatWasAddedAfterLike() throws SQLException {
+    try (SqlClient copier = new SqlClient(cluster.connect(1));
+        SqlClient writer = new SqlClient(cluster.connect(2))) {
+      writer.execute("CREATE TABLE like_source AS SELECT 1 AS id");
+      copier.execute("BEGIN; CREATE TABLE like_copy (LIKE like_source)");
+      writer.execute("ALTER TABLE like_source ADD cost integer");
+      copier.execute("INSERT INTO like_copy SELECT id FROM like_source");
+      copier.execute("DROP TABLE like_source; ALTER TABLE like_copy RENAME TO like_source; COMMIT");
+      writer.assertFails("42703", "SELECT cost FROM like_source");
+    }
+  }
+
   /** K69. PostgreSQL stops at the first statement. */
   @Test
   void reportsADuplicateKeyForTheLastStatementOfABatch() throws SQLException {
