@@ -83,7 +83,7 @@ final class WorkloadClient implements AutoCloseable {
     if (suite == Suite.BASIC) {
       connection = cluster.openConnection(nodeId - 1, socketTimeout);
     } else {
-      connection = cluster.openStreamingConnection(nodeId - 1);
+      connection = cluster.openExtendedConnection(nodeId - 1);
       connection.setNetworkTimeout(Runnable::run, Math.toIntExact(socketTimeout.toMillis()));
       connection.unwrap(PGConnection.class).setPrepareThreshold(1);
     }

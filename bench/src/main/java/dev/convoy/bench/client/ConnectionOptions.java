@@ -70,6 +70,11 @@ public final class ConnectionOptions {
     return openConnection(getHost(hostIndex), socketTimeout, "simple");
   }
 
+  /** Connects with the extended protocol to host number {@code hostIndex}, and to no other. */
+  public Connection openExtendedConnection(int hostIndex) throws SQLException {
+    return openConnection(getHost(hostIndex), Duration.ZERO, "extended");
+  }
+
   /** Connects to the first available host from number {@code hostIndex} on. */
   public Connection openAvailableConnection(int hostIndex) throws SQLException {
     return openAvailableConnection(hostIndex, "simple");
