@@ -71,6 +71,15 @@ class RecoverySimulationTest {
     assertThat(runRandomSchedules(false, Schedule::runRandomEvents)).isEmpty();
   }
 
+  /** A known issue: see journal/simulation-1_disk_loss_during_member_change.md. */
+  @Test
+  void doesNotRecoverFromADiskLossDuringAMemberChange() {
+    Schedule schedule = new Schedule(Layout.THREE_NODES, 5_069_988, false);
+    assertThat(runSchedule("simulation-1", schedule, Schedule::runRandomEvents))
+        .map(finding -> finding.violation().getKind())
+        .contains(Violation.Kind.NO_RECOVERY);
+  }
+
   @Test
   void keepsEveryPromiseInRandomSchedulesWithCopiedDirectories() {
     assertThat(runRandomSchedules(false, schedule -> schedule.useFileCopies().runRandomEvents()))
