@@ -2,9 +2,9 @@ package dev.convoy.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.cluster.access.Role;
 import dev.convoy.server.NodePorts;
 import dev.convoy.server.http.HttpEndpoint;
-import dev.convoy.server.security.Role;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;

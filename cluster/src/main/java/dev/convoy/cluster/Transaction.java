@@ -1,6 +1,6 @@
 package dev.convoy.cluster;
 
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -157,13 +157,13 @@ public interface Transaction extends AutoCloseable {
   void incrementProperty(String key);
 
   /** Makes the commit fail with 40001 unless a table or view has {@code name}. */
-  void requireRelation(Schema.Name name);
+  void requireRelation(CatalogContents.Name name);
 
   /**
    * Makes the commit fail with 40001 unless the table or view {@code name} has the columns or the
    * query that it has in the current statement's snapshot.
    */
-  void requireUnchangedDefinition(Schema.Name name);
+  void requireUnchangedDefinition(CatalogContents.Name name);
 
   /**
    * Makes the commit fail with 40001 unless the views that read {@code relationName} are those of
@@ -175,7 +175,7 @@ public interface Transaction extends AutoCloseable {
    * Returns the schema with this transaction's changes. At every isolation level, it has the
    * commits that precede the current statement, and the same ones throughout that statement.
    */
-  Schema readLatestSchema();
+  CatalogContents readLatestSchema();
 
   /** A state to which its transaction can return, until that rolls back to an earlier one. */
   interface Savepoint {

@@ -2,8 +2,8 @@ package dev.convoy.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.server.security.AccessControlList;
-import dev.convoy.server.security.Privilege;
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Privilege;
 import dev.convoy.server.security.Securable;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
@@ -92,7 +92,7 @@ final class DefaultPrivilegeScopeTest {
         stored.withDefaultChange("reader", Set.of(Privilege.DELETE), true, isInSchema);
     assertThat(changed.getScopedPrivileges("reader").global()).containsExactly(Privilege.SELECT);
     assertThat(changed.withDefaultChange("reader", Set.of(Privilege.SELECT), true, isInSchema))
-        .isEqualTo(AccessControlList.createDefault(Securable.ofFutureRelations("loader")));
+        .isEqualTo(Securable.ofFutureRelations("loader").createDefaultList());
   }
 
   private static String chooseText(Random random, String... texts) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cluster.index.IndexProjection;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.Binder;
@@ -88,7 +88,8 @@ final class RefusedDefinitionTest {
   }
 
   private static BoundStatement bindStatement(String sql) {
-    Schema schema = Schema.EMPTY.applyChanges(List.of(new SchemaChange.CreateTable(JOBS)));
+    CatalogContents schema =
+        CatalogContents.EMPTY.applyChanges(List.of(new SchemaChange.CreateTable(JOBS)));
     return new Binder(
             new SchemaCatalog(schema, Map.of()),
             EvaluationContext.DEFAULT,

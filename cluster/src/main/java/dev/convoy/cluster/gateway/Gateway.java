@@ -6,17 +6,17 @@ import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.index.RemoteScanService;
-import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -44,7 +44,7 @@ public final class Gateway {
   private final RemoteScanService scans;
   private final TopologyCache topology;
   private final Executor encodingExecutor;
-  private final ViewReader views;
+  private final MetadataReader views;
   private final GatewayLease lease;
   private final Committer committer;
   private final WriteMemory writeMemory;
@@ -71,7 +71,7 @@ public final class Gateway {
     this.scans = scans;
     this.topology = topology;
     this.encodingExecutor = encodingExecutor;
-    views = new ViewReader(metadata, topology);
+    views = new MetadataReader(metadata, topology);
     lease = new GatewayLease(localNode, metadata, topology);
     committer = new Committer(metadata, lease);
     writeMemory = new WriteMemory(memoryPool);
@@ -82,7 +82,7 @@ public final class Gateway {
   }
 
   public Snapshot acquireSnapshot() {
-    return new ViewSnapshot(this, views.readPinned(), null);
+    return new GatewaySnapshot(this, views.readPinned(), null);
   }
 
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
@@ -109,13 +109,13 @@ public final class Gateway {
   }
 
   /** Returns the schema after a linearizable read. */
-  public Schema readSchema() {
-    return Futures.await(readView()).catalog().schema();
+  public CatalogContents readSchema() {
+    return Futures.await(readMetadata()).catalog().schema();
   }
 
   /** Returns the newest schema that this node has read. */
-  Schema getLatestSchema() {
-    return views.getLatestView().catalog().schema();
+  CatalogContents getLatestSchema() {
+    return views.getLatestMetadata().catalog().schema();
   }
 
   public RowReservation reserveRows(long tableId) {
@@ -131,7 +131,7 @@ public final class Gateway {
   }
 
   /** Makes a linearizable read of the metadata, which also refreshes the topology. */
-  public CompletableFuture<ClusterView> readView() {
+  public CompletableFuture<MetadataSnapshot> readMetadata() {
     return views.read();
   }
 
@@ -219,7 +219,7 @@ public final class Gateway {
     return deadlockBreaker;
   }
 
-  ViewReader getViews() {
+  MetadataReader getMetadataReader() {
     return views;
   }
 

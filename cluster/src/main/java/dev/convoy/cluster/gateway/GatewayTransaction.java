@@ -4,13 +4,13 @@ import com.google.common.collect.Maps;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
-import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogLimit;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.LostColumns;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -69,18 +69,18 @@ final class GatewayTransaction implements Transaction {
   private final Set<Long> reservedTableIds = new HashSet<>();
   private final TableOrigins tableOrigins = new TableOrigins();
   private TableRequirements tableRequirements = new TableRequirements(tableOrigins);
-  private @Nullable ClusterView view;
+  private @Nullable MetadataSnapshot view;
 
   /** The newest committed schema, once the current statement has read it. */
-  private @Nullable Schema latestSchema;
+  private @Nullable CatalogContents latestSchema;
 
   /** The last committed schema that passed {@link #checkPreconditions}. */
-  private @Nullable Schema checkedSchema;
+  private @Nullable CatalogContents checkedSchema;
 
   /** The {@link LostColumns#getBoundary boundary} in the view of the first write. */
   private long lossBoundary;
 
-  private ViewReader.@Nullable PinnedView repeatableView;
+  private MetadataReader.@Nullable PinnedMetadata repeatableView;
   private volatile @Nullable Participants participants;
   private volatile Duration lockTimeout = Duration.ZERO;
   private int statementNumber = 1;
@@ -120,11 +120,11 @@ final class GatewayTransaction implements Transaction {
   public Snapshot acquireSnapshot() {
     flush();
     statementNumber++;
-    ViewReader views = gateway.getViews();
+    MetadataReader views = gateway.getMetadataReader();
     if (isolationLevel == IsolationLevel.REPEATABLE_READ && repeatableView == null) {
       repeatableView = views.readPinned();
     }
-    ViewReader.PinnedView pinned =
+    MetadataReader.PinnedMetadata pinned =
         repeatableView == null ? views.readPinned() : views.pin(repeatableView.view());
     view = pinned.view();
     latestSchema = null;
@@ -133,7 +133,7 @@ final class GatewayTransaction implements Transaction {
         checkPreconditions(pinned.view().catalog().schema());
         checkRewrittenTables(pinned.view());
       }
-      return new ViewSnapshot(gateway, pinned, describeOwnWrites(pinned.view()));
+      return new GatewaySnapshot(gateway, pinned, describeOwnWrites(pinned.view()));
     } catch (SqlException e) {
       pinned.pin().close();
       throw e;
@@ -144,7 +144,7 @@ final class GatewayTransaction implements Transaction {
    * Throws 40001 if {@code committedSchema} contradicts what the schema changes have read, or if a
    * READ COMMITTED statement would read it without the earlier writes, because their table is gone.
    */
-  private void checkPreconditions(Schema committedSchema) {
+  private void checkPreconditions(CatalogContents committedSchema) {
     if (!committedSchema.equals(checkedSchema)) {
       var _ = removeLateIndexes(committedSchema).applyChanges(schemaChanges);
       if (repeatableView == null) {
@@ -155,22 +155,22 @@ final class GatewayTransaction implements Transaction {
   }
 
   /** Throws 40001 if a rewrite lacks a commit that {@code statementView} shows in other tables. */
-  private void checkRewrittenTables(ClusterView statementView) {
+  private void checkRewrittenTables(MetadataSnapshot statementView) {
     for (SchemaChange change : schemaChanges) {
       if (change instanceof SchemaChange.DropTable drop
           && statementView.tableVersions().getOrDefault(drop.table().tableId(), 0L)
               > drop.maxVersion()) {
-        throw Schema.createConcurrentWriteFailure(drop.table().name());
+        throw CatalogContents.createConcurrentWriteFailure(drop.table().name());
       }
     }
   }
 
-  private ViewSnapshot.@Nullable OwnWrites describeOwnWrites(ClusterView statementView) {
+  private GatewaySnapshot.@Nullable OwnWrites describeOwnWrites(MetadataSnapshot statementView) {
     Participants current = participants;
     if (current == null) {
       return null;
     }
-    return new ViewSnapshot.OwnWrites(
+    return new GatewaySnapshot.OwnWrites(
         -gateway.allocateIds(1),
         Maps.toMap(
             listPreparedShardIds(),
@@ -249,9 +249,10 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void recordRead(TableDescriptor table) {
-    Schema committedSchema = getView().catalog().schema();
+    CatalogContents committedSchema = getView().catalog().schema();
     // The lookup by id takes linear time. Only a table that this transaction changed needs it.
-    Optional.ofNullable(committedSchema.tables().get(new Schema.Name(table.schema(), table.name())))
+    Optional.ofNullable(
+            committedSchema.tables().get(new CatalogContents.Name(table.schema(), table.name())))
         .filter(committed -> committed.tableId() == table.tableId())
         .or(() -> committedSchema.findTable(table.tableId()))
         .ifPresent(committed -> tableRequirements.recordRead(committed, getView()));
@@ -330,10 +331,10 @@ final class GatewayTransaction implements Transaction {
   void writeIndex(long indexId, Consumer<IndexWriter> statement) {
     flush();
     statementNumber++;
-    ViewReader.PinnedView pinned = gateway.getViews().readPinned();
+    MetadataReader.PinnedMetadata pinned = gateway.getMetadataReader().readPinned();
     try (var _ = pinned.pin()) {
       view = pinned.view();
-      Schema schema = getSchema();
+      CatalogContents schema = getSchema();
       IndexState index = schema.findIndex(indexId).orElse(null);
       if (index != null) {
         IndexWriter writer =
@@ -357,7 +358,7 @@ final class GatewayTransaction implements Transaction {
    * Adapts the writes to the indexes that were created, copied or dropped since they were made.
    * Returns whether there were any.
    */
-  private boolean reconcileIndexes(Schema committedSchema) {
+  private boolean reconcileIndexes(CatalogContents committedSchema) {
     boolean hasLateIndexes =
         !truncations.listLateIndexDrops(committedSchema, schemaChanges).isEmpty();
     if (hasLateIndexes) {
@@ -366,7 +367,7 @@ final class GatewayTransaction implements Transaction {
       retainSchemaChanges(0);
       schemaChanges.addAll(changes);
     }
-    Schema schema = committedSchema.applyChanges(schemaChanges);
+    CatalogContents schema = committedSchema.applyChanges(schemaChanges);
     List<Long> droppedIds = maintainedIndexes.removeDroppedIndexes(schema);
     droppedIds.forEach(tableChanges::remove);
     List<IndexState> staleIndexes = maintainedIndexes.listStaleIndexes(schema);
@@ -498,12 +499,12 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void requireRelation(Schema.Name name) {
+  public void requireRelation(CatalogContents.Name name) {
     checkAndAddPrecondition(new SchemaChange.RequireRelation(name, null));
   }
 
   @Override
-  public void requireUnchangedDefinition(Schema.Name name) {
+  public void requireUnchangedDefinition(CatalogContents.Name name) {
     checkAndAddPrecondition(
         new SchemaChange.RequireRelation(
             name, getSchema().findDefinitionDigest(name).orElseThrow()));
@@ -517,7 +518,7 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public Schema readLatestSchema() {
+  public CatalogContents readLatestSchema() {
     if (latestSchema == null) {
       latestSchema = repeatableView == null ? getView().catalog().schema() : gateway.readSchema();
     }
@@ -569,18 +570,18 @@ final class GatewayTransaction implements Transaction {
    * Returns {@code committed} without the indexes that the commit will move; see {@link
    * Truncations}.
    */
-  private Schema removeLateIndexes(Schema committed) {
+  private CatalogContents removeLateIndexes(CatalogContents committed) {
     return committed.applyChanges(truncations.listLateIndexDrops(committed, schemaChanges));
   }
 
-  private synchronized Schema getSchema() {
+  private synchronized CatalogContents getSchema() {
     return snapshotOverlay.applyChanges(
         removeLateIndexes(getView().catalog().schema()), schemaChanges);
   }
 
-  private ClusterView getView() {
+  private MetadataSnapshot getView() {
     if (view == null) {
-      view = Futures.await(gateway.readView());
+      view = Futures.await(gateway.readMetadata());
     }
     return view;
   }

@@ -8,11 +8,11 @@ import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.index.IndexRouter;
 import dev.convoy.cluster.index.KeySample;
 import dev.convoy.cluster.index.RemoteScan;
-import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardService;
@@ -92,7 +92,7 @@ public final class IndexBuildWorker {
   }
 
   private void runStep(Step step) {
-    Schema schema = gateway.readSchema();
+    CatalogContents schema = gateway.readSchema();
     IndexState index = schema.findIndex(step.indexId()).orElse(null);
     IndexBuild build = index == null ? null : index.build();
     if (index == null || build == null) {
@@ -162,7 +162,7 @@ public final class IndexBuildWorker {
           while (!awaitCompletion(stepEnd, CATALOG_POLL_INTERVAL)) {
             // While the catalog is unavailable, the step continues.
             if (gateway
-                .readView()
+                .readMetadata()
                 .thenApply(view -> view.catalog().schema().findIndex(indexId).isEmpty())
                 .exceptionally(_ -> false)
                 .join()) {
@@ -187,7 +187,7 @@ public final class IndexBuildWorker {
     if (!KeySample.canSpread(table, router)) {
       return;
     }
-    ClusterView view = Futures.await(gateway.readView());
+    MetadataSnapshot view = Futures.await(gateway.readMetadata());
     KeySample sample = new KeySample();
     LongAdder rowCount = new LongAdder();
     for (int shardId = 0;

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +44,7 @@ final class MaintainedIndexes {
    * Returns the indexes that lack some of the writes: new ones, and those whose copy has finished,
    * so that their build will not see the transaction's deletes.
    */
-  synchronized List<IndexState> listStaleIndexes(Schema schema) {
+  synchronized List<IndexState> listStaleIndexes(CatalogContents schema) {
     return schema.indexes().values().stream()
         .filter(
             index -> tableIds.contains(index.descriptor().tableId()) && !isBuiltAfterCommit(index))
@@ -60,7 +60,7 @@ final class MaintainedIndexes {
    * Returns the ids of the indexes that the transaction's own queries must ignore: the stale ones,
    * and those in which it may have spread keys that {@code schema} does not have.
    */
-  synchronized Set<Long> listUnusableIds(Schema schema, Schema latestSchema) {
+  synchronized Set<Long> listUnusableIds(CatalogContents schema, CatalogContents latestSchema) {
     Set<Long> indexIds = new HashSet<>();
     listStaleIndexes(schema).forEach(index -> indexIds.add(index.descriptor().getIndexId()));
     initialStates.keySet().stream()
@@ -71,7 +71,7 @@ final class MaintainedIndexes {
   }
 
   /** Removes the indexes that {@code schema} lacks, and returns their ids. */
-  synchronized List<Long> removeDroppedIndexes(Schema schema) {
+  synchronized List<Long> removeDroppedIndexes(CatalogContents schema) {
     List<Long> indexIds =
         initialStates.keySet().stream()
             .filter(indexId -> schema.findIndex(indexId).isEmpty())
@@ -90,7 +90,7 @@ final class MaintainedIndexes {
   }
 
   /** Returns -1 for a missing index. */
-  private static int countSpreadKeys(Schema schema, long indexId) {
+  private static int countSpreadKeys(CatalogContents schema, long indexId) {
     return schema
         .findIndex(indexId)
         .map(index -> index.descriptor().spreadKeys().size())

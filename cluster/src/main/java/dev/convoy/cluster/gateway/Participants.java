@@ -1,8 +1,8 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.Transaction;
-import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.ReadToken;
@@ -218,7 +218,7 @@ final class Participants {
    * Returns the token for {@code view} and the writes of the statements before {@code
    * statementNumber}.
    */
-  synchronized ReadToken createReadToken(ClusterView view, int shardId, int statementNumber) {
+  synchronized ReadToken createReadToken(MetadataSnapshot view, int shardId, int statementNumber) {
     requireUnchangedEras();
     Shard shard = shards.get(shardId);
     Map.Entry<Integer, Long> fingerprint =
@@ -437,7 +437,7 @@ final class Participants {
       backoffMillis = Math.clamp(2 * backoffMillis, 1, MAX_BACKOFF_MILLIS);
       var _ =
           Futures.delay(backoffMillis)
-              .thenCompose(_ -> gateway.readView())
+              .thenCompose(_ -> gateway.readMetadata())
               .whenComplete((_, cause) -> sendUnlessFailed(cause));
     }
 

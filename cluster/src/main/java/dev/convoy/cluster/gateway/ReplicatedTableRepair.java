@@ -3,9 +3,9 @@ package dev.convoy.cluster.gateway;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.DamagedCopies;
 import dev.convoy.cluster.schema.LostRewrites;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -18,7 +18,7 @@ public record ReplicatedTableRepair(Gateway gateway) {
 
   /** Blocks. After a failure, another call continues. */
   public void repairTables() {
-    Schema schema = gateway.readSchema();
+    CatalogContents schema = gateway.readSchema();
     for (TableDescriptor table : schema.tables().values()) {
       DamagedCopies copies = DamagedCopies.readFrom(schema, table);
       if (!copies.shardIds().isEmpty() && !LostRewrites.isRepairPending(schema, table.tableId())) {
@@ -27,7 +27,7 @@ public record ReplicatedTableRepair(Gateway gateway) {
     }
   }
 
-  private void repairTable(Schema schema, DamagedCopies copies) {
+  private void repairTable(CatalogContents schema, DamagedCopies copies) {
     TableDescriptor table = copies.table();
     String key = DamagedCopies.getPropertyKey(table);
     try (Transaction transaction = gateway.beginTransaction(IsolationLevel.READ_COMMITTED);

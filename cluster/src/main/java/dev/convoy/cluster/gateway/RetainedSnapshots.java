@@ -2,11 +2,11 @@ package dev.convoy.cluster.gateway;
 
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogLimit;
 import dev.convoy.cluster.schema.RetainedSnapshot;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -32,14 +32,14 @@ public record RetainedSnapshots(Gateway gateway) {
    * id.
    */
   public void retainSnapshot(int snapshotId) {
-    ViewReader.PinnedView pinned = gateway.getViews().readPinned();
+    MetadataReader.PinnedMetadata pinned = gateway.getMetadataReader().readPinned();
     try (var _ = pinned.pin()) {
-      Schema schema = pinned.view().catalog().schema();
+      CatalogContents schema = pinned.view().catalog().schema();
       String key = RetainedSnapshot.getPropertyKey(snapshotId);
       if (!schema.properties().containsKey(key)) {
         CatalogLimit.checkSnapshotCapacity(schema);
         // Throws 57P03 for a table under repair, which the snapshot could never read.
-        for (Schema.Name name : schema.tables().keySet()) {
+        for (CatalogContents.Name name : schema.tables().keySet()) {
           var _ = pinned.view().catalog().findTable(name.schema(), name.name());
         }
       }
@@ -74,8 +74,8 @@ public record RetainedSnapshots(Gateway gateway) {
 
   /** Returns the retained state, which the caller closes. Throws 72000 if there is none. */
   public Snapshot acquireSnapshot(int snapshotId) {
-    ClusterView latest = Futures.await(gateway.readView());
-    Schema schema = latest.catalog().schema();
+    MetadataSnapshot latest = Futures.await(gateway.readMetadata());
+    CatalogContents schema = latest.catalog().schema();
     RetainedSnapshot snapshot =
         RetainedSnapshot.listAll(schema).get(RetainedSnapshot.getPropertyKey(snapshotId));
     if (snapshot == null) {
@@ -86,20 +86,20 @@ public record RetainedSnapshots(Gateway gateway) {
     SchemaCatalog catalog =
         new SchemaCatalog(snapshot.schema(), selectStatistics(snapshot.schema(), latest.catalog()));
     // The catalog version is unique, so that no cached plan has it.
-    ClusterView view =
-        new ClusterView(
+    MetadataSnapshot view =
+        new MetadataSnapshot(
             latest.index(),
             snapshot.version(),
             -gateway.allocateIds(1),
             catalog,
             snapshot.tableVersions(),
             latest.shards());
-    return new ViewSnapshot(gateway, gateway.getViews().pin(view), null);
+    return new GatewaySnapshot(gateway, gateway.getMetadataReader().pin(view), null);
   }
 
   /** The statistics of a table that has lost a column have a placeholder of another type for it. */
   private static Map<Long, Supplier<TableStatistics>> selectStatistics(
-      Schema retained, SchemaCatalog latest) {
+      CatalogContents retained, SchemaCatalog latest) {
     Map<Long, TableDescriptor> latestTables =
         Maps.uniqueIndex(latest.schema().tables().values(), TableDescriptor::tableId);
     Map<Long, Supplier<TableStatistics>> statistics = new HashMap<>(latest.statistics());

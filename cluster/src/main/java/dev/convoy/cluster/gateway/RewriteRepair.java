@@ -5,8 +5,8 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.LostRewrites;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.TableRewrite;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardClient;
@@ -34,7 +34,7 @@ public record RewriteRepair(Gateway gateway, ShardClient shards) {
 
   /** Blocks. After a failure, another call continues. */
   public void repairTables() {
-    Schema schema = gateway.getLatestSchema();
+    CatalogContents schema = gateway.getLatestSchema();
     for (LostRewrites lost : LostRewrites.listAll(schema)) {
       try {
         restoreRows(schema, lost);
@@ -50,7 +50,7 @@ public record RewriteRepair(Gateway gateway, ShardClient shards) {
     }
   }
 
-  private void restoreRows(Schema schema, LostRewrites lost) {
+  private void restoreRows(CatalogContents schema, LostRewrites lost) {
     try {
       repairTable(schema, lost, false);
     } catch (SqlException e) {
@@ -65,7 +65,7 @@ public record RewriteRepair(Gateway gateway, ShardClient shards) {
     }
   }
 
-  private void repairTable(Schema schema, LostRewrites lost, boolean usesSeparateTable) {
+  private void repairTable(CatalogContents schema, LostRewrites lost, boolean usesSeparateTable) {
     TableDescriptor table = schema.findTable(lost.getTableId()).orElseThrow();
     String key = LostRewrites.getPropertyKey(table.tableId());
     try (Transaction transaction = gateway.beginTransaction(IsolationLevel.READ_COMMITTED);

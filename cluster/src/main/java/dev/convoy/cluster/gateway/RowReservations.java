@@ -3,7 +3,7 @@ package dev.convoy.cluster.gateway;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
@@ -74,7 +74,8 @@ final class RowReservations {
    * Waits while one of {@code shardKeys} is reserved, until {@code writer} fails or the wait closes
    * a deadlock.
    */
-  void awaitRelease(Schema schema, long tableId, Supplier<Vector> shardKeys, Participants writer) {
+  void awaitRelease(
+      CatalogContents schema, long tableId, Supplier<Vector> shardKeys, Participants writer) {
     String nodeId = schema.properties().get(PROPERTY_PREFIX + tableId);
     if (nodeId != null) {
       Check check = new Check(tableId, hashKeys(shardKeys.get()));

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaChange;
 import java.util.List;
 
@@ -9,8 +9,8 @@ import java.util.List;
  * their preconditions, which are about the newest state and need not hold in a snapshot.
  */
 final class SchemaOverlay {
-  private Schema base = Schema.EMPTY;
-  private Schema result = Schema.EMPTY;
+  private CatalogContents base = CatalogContents.EMPTY;
+  private CatalogContents result = CatalogContents.EMPTY;
   private int changeCount;
 
   static List<SchemaChange> listEffects(List<SchemaChange> changes) {
@@ -18,7 +18,7 @@ final class SchemaOverlay {
   }
 
   /** {@code changes} must start with those of the last call since {@link #discardChanges}. */
-  synchronized Schema applyChanges(Schema committed, List<SchemaChange> changes) {
+  synchronized CatalogContents applyChanges(CatalogContents committed, List<SchemaChange> changes) {
     if (!committed.equals(base)) {
       discardChanges();
     }

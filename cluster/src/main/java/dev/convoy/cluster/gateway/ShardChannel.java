@@ -26,7 +26,7 @@ final class ShardChannel {
 
   private final int shardId;
   private final ShardClient shards;
-  private final ViewReader views;
+  private final MetadataReader views;
   private final Batcher<ShardCommand, Result> batcher =
       new Batcher<>(
           commands -> append(commands, new CompletableFuture<>()),
@@ -39,7 +39,7 @@ final class ShardChannel {
   /** The result of one command, and the entry that held it. */
   record Result(CommandResult result, ShardReply.Applied entry) {}
 
-  ShardChannel(int shardId, ShardClient shards, ViewReader views) {
+  ShardChannel(int shardId, ShardClient shards, MetadataReader views) {
     this.shardId = shardId;
     this.shards = shards;
     this.views = views;
@@ -89,7 +89,7 @@ final class ShardChannel {
 
   private CompletableFuture<List<Result>> append(
       List<ShardCommand> commands, CompletableFuture<?> cancellation) {
-    Resolution resolution = views.getLatestView().getResolution(shardId);
+    Resolution resolution = views.getLatestMetadata().getResolution(shardId);
     return shards
         .append(
             shardId,

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ final class TableOrigins {
   private final Map<Long, TableDescriptor> sourceTables = new ConcurrentHashMap<>();
 
   /** The committed tables at the transaction's first read. */
-  private volatile @Nullable Map<Schema.Name, TableDescriptor> initialTables;
+  private volatile @Nullable Map<CatalogContents.Name, TableDescriptor> initialTables;
 
   /**
    * A committed table that the transaction drops, truncates or replaces.
@@ -36,12 +36,12 @@ final class TableOrigins {
    */
   record Removal(
       long tableId,
-      Schema.Name name,
+      CatalogContents.Name name,
       boolean deletesRows,
       boolean reassignsName,
       @Nullable Long replacementId) {}
 
-  void recordSource(TableDescriptor table, Schema committedSchema) {
+  void recordSource(TableDescriptor table, CatalogContents committedSchema) {
     sourceTables.putIfAbsent(table.tableId(), table);
     if (initialTables == null) {
       initialTables = committedSchema.tables();
@@ -55,7 +55,7 @@ final class TableOrigins {
     TableDescriptor source = sourceTables.getOrDefault(table.tableId(), table);
     if (!source.columns().equals(table.columns())
         || !findStoredOrdinals(source).equals(findStoredOrdinals(table))) {
-      throw Schema.createConcurrentChangeFailure(table.name());
+      throw CatalogContents.createConcurrentChangeFailure(table.name());
     }
   }
 
@@ -65,7 +65,7 @@ final class TableOrigins {
 
   /** Returns whether the removed table had the same id and name at the first read. */
   boolean isInitialTable(Removal removal) {
-    Map<Schema.Name, TableDescriptor> tables = initialTables;
+    Map<CatalogContents.Name, TableDescriptor> tables = initialTables;
     TableDescriptor table = tables == null ? null : tables.get(removal.name());
     return table != null && table.tableId() == removal.tableId();
   }
@@ -92,8 +92,8 @@ final class TableOrigins {
    * another transaction has renamed can also be replaced under its former name.
    */
   List<Removal> listRemovals(
-      List<RequiredTable> sources, Schema committedSchema, Schema changedSchema) {
-    Map<Schema.Name, Long> tableIds = new HashMap<>();
+      List<RequiredTable> sources, CatalogContents committedSchema, CatalogContents changedSchema) {
+    Map<CatalogContents.Name, Long> tableIds = new HashMap<>();
     committedSchema.tables().forEach((name, table) -> tableIds.put(name, table.tableId()));
     sources.stream()
         .filter(source -> !committedSchema.containsRelation(source.name()))

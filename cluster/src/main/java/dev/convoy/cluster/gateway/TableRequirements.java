@@ -2,9 +2,9 @@ package dev.convoy.cluster.gateway;
 
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.gateway.TableOrigins.Removal;
-import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest.RequiredTable;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ final class TableRequirements {
     this.emptyReadIds = emptyReadIds;
   }
 
-  void recordRead(TableDescriptor relation, ClusterView view) {
+  void recordRead(TableDescriptor relation, MetadataSnapshot view) {
     TableDescriptor table = getBaseTable(relation, view.catalog().schema());
     origins.recordSource(table, view.catalog().schema());
     if (readTables.putIfAbsent(table.tableId(), RequiredTable.of(table, view.version())) == null
@@ -74,7 +74,7 @@ final class TableRequirements {
     writtenTables.putIfAbsent(table.tableId(), RequiredTable.ofWrite(table, snapshotVersion));
   }
 
-  void recordCopy(TableDescriptor relation, ClusterView view) {
+  void recordCopy(TableDescriptor relation, MetadataSnapshot view) {
     TableDescriptor table = getBaseTable(relation, view.catalog().schema());
     origins.recordSource(table, view.catalog().schema());
     copiedTables.putIfAbsent(table.tableId(), RequiredTable.of(table, view.version()));
@@ -110,7 +110,7 @@ final class TableRequirements {
   }
 
   /** Returns the indexed table if {@code relation} is the storage of an index. */
-  private static TableDescriptor getBaseTable(TableDescriptor relation, Schema schema) {
+  private static TableDescriptor getBaseTable(TableDescriptor relation, CatalogContents schema) {
     return schema
         .findIndex(relation.tableId())
         .flatMap(index -> schema.findTable(index.descriptor().tableId()))
@@ -118,16 +118,17 @@ final class TableRequirements {
   }
 
   /** Throws 40001 if {@code committedSchema} has dropped or replaced a written table. */
-  void checkWrittenTables(Schema committedSchema) {
+  void checkWrittenTables(CatalogContents committedSchema) {
     for (RequiredTable table : writtenTables.values()) {
       if (isDroppedOrReplaced(table, committedSchema)) {
-        throw Schema.createConcurrentChangeFailure(table.name().name());
+        throw CatalogContents.createConcurrentChangeFailure(table.name().name());
       }
     }
   }
 
   /** {@code changedSchema} includes the transaction's own changes. */
-  List<RequiredTable> listRequirements(Schema committedSchema, Schema changedSchema) {
+  List<RequiredTable> listRequirements(
+      CatalogContents committedSchema, CatalogContents changedSchema) {
     Stream<RequiredTable> unconditional =
         Stream.concat(writtenTables.values().stream(), columnSources.values().stream());
     if (changedSchema.equals(committedSchema) || (copiedTables.isEmpty() && readTables.isEmpty())) {
@@ -179,7 +180,7 @@ final class TableRequirements {
    */
   private Stream<RequiredTable> requireSource(
       RequiredTable source,
-      Schema committedSchema,
+      CatalogContents committedSchema,
       List<Removal> removals,
       Predicate<Removal> isCopy) {
     boolean isDisplaced = isDroppedOrReplaced(source, committedSchema);
@@ -222,7 +223,7 @@ final class TableRequirements {
     return copy;
   }
 
-  private static boolean isDroppedOrReplaced(RequiredTable table, Schema schema) {
+  private static boolean isDroppedOrReplaced(RequiredTable table, CatalogContents schema) {
     return schema.findTable(table.tableId()).isEmpty() || table.isReplacedIn(schema);
   }
 }

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -29,7 +29,7 @@ final class Truncations {
   /**
    * Returns the steps that must precede {@code changes} so that they apply to {@code committed}.
    */
-  List<SchemaChange> listLateIndexDrops(Schema committed, List<SchemaChange> changes) {
+  List<SchemaChange> listLateIndexDrops(CatalogContents committed, List<SchemaChange> changes) {
     if (replacementIds.isEmpty()) {
       return List.of();
     }
@@ -56,7 +56,7 @@ final class Truncations {
 
   /** Returns {@code changes} with steps that build the late indexes on the replacements. */
   List<SchemaChange> moveLateIndexes(
-      Schema committed, List<SchemaChange> changes, LongSupplier idAllocator) {
+      CatalogContents committed, List<SchemaChange> changes, LongSupplier idAllocator) {
     List<SchemaChange> result = new ArrayList<>();
     for (int position = 0; position < changes.size(); position++) {
       TableDescriptor replacement = findReplacement(changes, position);

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import java.util.List;
@@ -20,7 +20,7 @@ record WriteContext(
     WriteMemory.Account memory,
     AtomicInteger lastWriteNumber,
     int statementNumber,
-    ClusterView view,
+    MetadataSnapshot view,
     KeySpreader keySpreader,
     Executor encoder) {
   /** Makes keys spread for every snapshot that can see the rows which are written afterwards. */

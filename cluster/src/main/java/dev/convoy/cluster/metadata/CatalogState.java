@@ -1,11 +1,11 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.DamagedCopies;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.RetainedSnapshot;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.StoredSchema;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -36,7 +36,7 @@ final class CatalogState {
   private static final long CATALOG_VERSIONS_PER_ERA = 1L << 44;
 
   private final Map<Long, TableState> tables = new TreeMap<>();
-  private Schema schema = Schema.EMPTY;
+  private CatalogContents schema = CatalogContents.EMPTY;
   private long schemaIndex;
   private long catalogIndex;
   private long lastTableId;
@@ -68,7 +68,7 @@ final class CatalogState {
     limitStatistics(catalogIndex);
   }
 
-  Schema getSchema() {
+  CatalogContents getSchema() {
     return schema;
   }
 
@@ -91,7 +91,7 @@ final class CatalogState {
 
   /** Returns the ids of the tables that {@code request} drops. Changes nothing if it throws. */
   List<Long> commit(CommitRequest request, long version, long index) {
-    Schema newSchema = schema.applyChanges(request.schemaChanges(), version);
+    CatalogContents newSchema = schema.applyChanges(request.schemaChanges(), version);
     requireIndexChanges(request, newSchema);
     List<Long> createdIds = new ArrayList<>();
     List<Long> droppedIds = new ArrayList<>();
@@ -142,7 +142,7 @@ final class CatalogState {
   }
 
   /** The repair would take a shard with a later commit for one that has the rewrite. */
-  private static void requireNoPendingRepair(Schema newSchema, long tableId) {
+  private static void requireNoPendingRepair(CatalogContents newSchema, long tableId) {
     if (LostRewrites.isRepairPending(newSchema, tableId)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
@@ -157,19 +157,19 @@ final class CatalogState {
             && tables
                 .getOrDefault(table.tableId(), TableState.EMPTY)
                 .isReplacedAfter(writeVersion))) {
-      throw Schema.createConcurrentChangeFailure(table.name().name());
+      throw CatalogContents.createConcurrentChangeFailure(table.name().name());
     }
     requireUnchangedRows(table.tableId(), table.name().name(), table.maxVersion());
   }
 
   private void requireUnchangedRows(long tableId, String tableName, long maxVersion) {
     if (tables.getOrDefault(tableId, TableState.EMPTY).version() > maxVersion) {
-      throw Schema.createConcurrentWriteFailure(tableName);
+      throw CatalogContents.createConcurrentWriteFailure(tableName);
     }
   }
 
   /** Rejects a transaction that wrote to a table without knowing one of its indexes. */
-  private void requireIndexChanges(CommitRequest request, Schema newSchema) {
+  private void requireIndexChanges(CommitRequest request, CatalogContents newSchema) {
     Set<Long> changedIds =
         request.tableChanges().stream()
             .map(CommitRequest.TableChange::tableId)
@@ -263,7 +263,7 @@ final class CatalogState {
     return versions;
   }
 
-  ViewUpdate.CatalogUpdate createUpdate(long knownIndex, long knownVersion, long era) {
+  MetadataUpdate.CatalogUpdate createUpdate(long knownIndex, long knownVersion, long era) {
     Map<Long, Long> versions = new HashMap<>();
     Map<Long, EncodedStatistics> statistics = new HashMap<>();
     tables.forEach(
@@ -275,7 +275,7 @@ final class CatalogState {
             statistics.put(tableId, table.statistics());
           }
         });
-    return new ViewUpdate.CatalogUpdate(
+    return new MetadataUpdate.CatalogUpdate(
         era * CATALOG_VERSIONS_PER_ERA + catalogIndex,
         schemaIndex > knownIndex ? schema : null,
         versions,

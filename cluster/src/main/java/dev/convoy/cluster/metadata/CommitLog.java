@@ -147,8 +147,8 @@ final class CommitLog {
    * Returns the shards changed after {@code knownIndex}, with the outcomes above {@code
    * knownVersion}.
    */
-  List<ViewUpdate.ShardUpdate> listUpdates(long knownIndex, long knownVersion) {
-    List<ViewUpdate.ShardUpdate> updates = new ArrayList<>();
+  List<MetadataUpdate.ShardUpdate> listUpdates(long knownIndex, long knownVersion) {
+    List<MetadataUpdate.ShardUpdate> updates = new ArrayList<>();
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       Shard shard = shards.get(shardId);
       if (shard.changeIndex > knownIndex) {
@@ -159,7 +159,8 @@ final class CommitLog {
                 .takeWhile(outcome -> outcome.version() > Math.max(knownVersion, baseVersion))
                 .toList();
         updates.add(
-            new ViewUpdate.ShardUpdate(shardId, shard.position, baseVersion, outcomes.reversed()));
+            new MetadataUpdate.ShardUpdate(
+                shardId, shard.position, baseVersion, outcomes.reversed()));
       }
     }
     return updates;

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.raft.LogPosition;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.TransactionId;
@@ -47,16 +47,22 @@ public record CommitRequest(
    *     replaces.
    */
   public record RequiredTable(
-      long tableId, Schema.Name name, long maxVersion, @Appended @Nullable Long writeVersion) {
+      long tableId,
+      CatalogContents.Name name,
+      long maxVersion,
+      @Appended @Nullable Long writeVersion) {
     public static RequiredTable of(TableDescriptor table, long maxVersion) {
       return new RequiredTable(
-          table.tableId(), new Schema.Name(table.schema(), table.name()), maxVersion, null);
+          table.tableId(),
+          new CatalogContents.Name(table.schema(), table.name()),
+          maxVersion,
+          null);
     }
 
     public static RequiredTable ofWrite(TableDescriptor table, long writeVersion) {
       return new RequiredTable(
           table.tableId(),
-          new Schema.Name(table.schema(), table.name()),
+          new CatalogContents.Name(table.schema(), table.name()),
           Long.MAX_VALUE,
           writeVersion);
     }
@@ -65,7 +71,7 @@ public record CommitRequest(
       return maxVersion != Long.MAX_VALUE;
     }
 
-    public boolean isReplacedIn(Schema schema) {
+    public boolean isReplacedIn(CatalogContents schema) {
       TableDescriptor current = schema.tables().get(name);
       return current != null ? current.tableId() != tableId : schema.views().containsKey(name);
     }

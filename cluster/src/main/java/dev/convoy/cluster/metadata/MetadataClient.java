@@ -104,7 +104,7 @@ public final class MetadataClient {
   }
 
   /** Makes a linearizable read. */
-  public CompletableFuture<ViewUpdate> read(ViewUpdate.Request request) {
+  public CompletableFuture<MetadataUpdate> read(MetadataUpdate.Request request) {
     return readConfirmed(
             MetadataProtocol.READ, request, TIMEOUT, MetadataProtocol.ClaimedUpdate::claim)
         .thenApply(MetadataProtocol.ClaimedUpdate::update);

@@ -125,7 +125,7 @@ final class MetadataLeader {
     return replica.propose(RecordCodec.encode(command), MetadataReply.class);
   }
 
-  MetadataProtocol.ClaimedUpdate read(ViewUpdate.Request request) {
+  MetadataProtocol.ClaimedUpdate read(MetadataUpdate.Request request) {
     return new MetadataProtocol.ClaimedUpdate(
         replica.claimLeadership(), state.createUpdate(request));
   }

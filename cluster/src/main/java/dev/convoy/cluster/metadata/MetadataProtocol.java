@@ -14,8 +14,8 @@ import java.util.Set;
 final class MetadataProtocol {
   static final Operation<MetadataCommand, MetadataReply> EXECUTE =
       new Operation<>("metadata.execute", MetadataCommand.class, MetadataReply.class);
-  static final Operation<ViewUpdate.Request, ClaimedUpdate> READ =
-      new Operation<>("metadata.read", ViewUpdate.Request.class, ClaimedUpdate.class);
+  static final Operation<MetadataUpdate.Request, ClaimedUpdate> READ =
+      new Operation<>("metadata.read", MetadataUpdate.Request.class, ClaimedUpdate.class);
   static final Operation<FloorRequest, ClaimedFloor> READ_FLOOR =
       new Operation<>("metadata.readFloor", FloorRequest.class, ClaimedFloor.class);
   static final Operation<Heartbeat, Heartbeat.Reply> HEARTBEAT =
@@ -48,7 +48,7 @@ final class MetadataProtocol {
 
   record StatusRequest() {}
 
-  record ClaimedUpdate(LeaderClaim claim, ViewUpdate update) {}
+  record ClaimedUpdate(LeaderClaim claim, MetadataUpdate update) {}
 
   record FloorRequest(int shardId) {}
 

@@ -377,8 +377,8 @@ public final class MetadataState implements ReplicatedState {
     return requireNonNull(topology, "the first entry initializes the topology");
   }
 
-  synchronized ViewUpdate createUpdate(ViewUpdate.Request request) {
-    return new ViewUpdate(
+  synchronized MetadataUpdate createUpdate(MetadataUpdate.Request request) {
+    return new MetadataUpdate(
         index,
         commitLog.getVersion(),
         findNewerTopology(request.knownTopologyVersion()),

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.LostRewrites;
-import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.TableRewrite;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -128,7 +128,7 @@ final class RewriteArchive {
   }
 
   /** Returns the changes that mark the tables of which {@code lostShardIds} may lack a rewrite. */
-  List<SchemaChange> planRepairs(Schema schema, List<Integer> lostShardIds) {
+  List<SchemaChange> planRepairs(CatalogContents schema, List<Integer> lostShardIds) {
     List<SchemaChange> changes = new ArrayList<>();
     // A shard that a rewrite did not write has old rows if it also lost their deletion.
     rewrites.forEach(

@@ -79,7 +79,7 @@ final class GroupReconciler {
   private void advanceMove(int groupId, RunningReplica<?> leader) {
     long term = leader.getLeaderTerm();
     // A stale topology would undo the move that another leader has made.
-    Futures.await(gateway.readView());
+    Futures.await(gateway.readMetadata());
     Topology current = topology.getTopology();
     ReplicaSet group = current.getGroup(groupId);
     List<Integer> targetIds = current.listLiveTargetIds(groupId);

@@ -229,7 +229,7 @@ final class IndexBuilder {
       runSteps(List.of(new IndexBuildWorker.SampleKeys(index.getIndexId())));
     }
     statistics.analyzeTable(index.tableId(), other -> other.getIndexId() == index.getIndexId());
-    SchemaCatalog catalog = Futures.await(gateway.readView()).catalog();
+    SchemaCatalog catalog = Futures.await(gateway.readMetadata()).catalog();
     catalog
         .schema()
         .findTable(index.tableId())

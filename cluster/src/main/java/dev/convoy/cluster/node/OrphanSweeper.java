@@ -85,7 +85,7 @@ final class OrphanSweeper {
       return CompletableFuture.allOf();
     }
     return gateway
-        .readView()
+        .readMetadata()
         .thenCompose(
             view ->
                 shards.append(

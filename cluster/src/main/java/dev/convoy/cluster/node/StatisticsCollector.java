@@ -3,10 +3,10 @@ package dev.convoy.cluster.node;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.KeySample;
-import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.EncodedStatistics;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
@@ -73,7 +73,7 @@ final class StatisticsCollector {
 
   /** Also spreads the frequent keys of the indexes that {@code indexFilter} accepts. */
   void analyzeTable(long tableId, Predicate<IndexDescriptor> indexFilter) {
-    ClusterView view = Futures.await(gateway.readView());
+    MetadataSnapshot view = Futures.await(gateway.readMetadata());
     TableDescriptor table = view.catalog().schema().findTable(tableId).orElse(null);
     if (table == null) {
       return;
@@ -149,7 +149,7 @@ final class StatisticsCollector {
 
   /** A shard summarizes only resolved rows, so it first gets the outcomes that it may lack. */
   private CompletableFuture<TableSummary> summarizeTable(
-      ClusterView view, int shardId, TableDescriptor table) {
+      MetadataSnapshot view, int shardId, TableDescriptor table) {
     Resolution resolution = view.getResolution(shardId);
     CompletableFuture<?> resolved =
         resolution.outcomes().isEmpty()

@@ -89,7 +89,7 @@ public final class CatalogLimit {
    * Throws 54000 if {@code schema} may retain no further snapshot. Each has a copy of the
    * definitions, and the first is always allowed.
    */
-  public static void checkSnapshotCapacity(Schema schema) {
+  public static void checkSnapshotCapacity(CatalogContents schema) {
     Map<String, String> snapshots =
         Maps.filterKeys(schema.properties(), RetainedSnapshot::isPropertyKey);
     long byteCount = snapshots.values().stream().mapToLong(CatalogLimit::measureText).sum();
@@ -102,7 +102,7 @@ public final class CatalogLimit {
   }
 
   /** A catalog of an earlier release may exceed the limit, as long as it does not grow. */
-  static void requireSize(Schema previous, Schema changed, long maxBytes) {
+  static void requireSize(CatalogContents previous, CatalogContents changed, long maxBytes) {
     long byteCount = measureSchema(changed);
     if (byteCount > maxBytes && byteCount > measureSchema(previous)) {
       throw new SqlException(
@@ -126,7 +126,7 @@ public final class CatalogLimit {
     };
   }
 
-  private static long measureSchema(Schema schema) {
+  private static long measureSchema(CatalogContents schema) {
     return schema.tables().values().stream().mapToLong(CatalogLimit::measureTable).sum()
         + schema.views().values().stream().mapToLong(CatalogLimit::measureView).sum()
         + schema.indexes().values().stream()

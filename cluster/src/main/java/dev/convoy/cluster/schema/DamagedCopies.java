@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * property of the catalog until the table is repaired.
  */
 public record DamagedCopies(TableDescriptor table, List<Integer> shardIds) {
-  public static DamagedCopies readFrom(Schema schema, TableDescriptor table) {
+  public static DamagedCopies readFrom(CatalogContents schema, TableDescriptor table) {
     return new DamagedCopies(
         table,
         Stream.ofNullable(schema.properties().get(getPropertyKey(table)))

@@ -21,12 +21,12 @@ public final class LostColumns {
         new SchemaChange.SetProperty(NULL_CHECK_KEY, Long.toString(tableId)));
   }
 
-  static boolean mayExistIn(Schema schema, long tableId) {
+  static boolean mayExistIn(CatalogContents schema, long tableId) {
     return tableId < getBoundary(schema);
   }
 
   /** Returns a table id that rises with each accepted loss of metadata; 0 before the first. */
-  public static long getBoundary(Schema schema) {
+  public static long getBoundary(CatalogContents schema) {
     return Long.parseLong(schema.properties().getOrDefault(PROPERTY_KEY, "0"));
   }
 }

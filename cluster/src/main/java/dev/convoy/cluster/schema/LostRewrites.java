@@ -20,16 +20,17 @@ public record LostRewrites(List<TableRewrite> rewrites, List<Integer> lostShardI
     return PROPERTY_PREFIX + tableId;
   }
 
-  public static boolean isRepairPending(Schema schema, long tableId) {
+  public static boolean isRepairPending(CatalogContents schema, long tableId) {
     return schema.properties().containsKey(getPropertyKey(tableId));
   }
 
-  public static Optional<LostRewrites> findForTable(Schema schema, long tableId) {
+  public static Optional<LostRewrites> findForTable(CatalogContents schema, long tableId) {
     return readProperty(schema, getPropertyKey(tableId));
   }
 
   /** Returns the ids of the sources whose repairs {@code changes} complete. */
-  public static List<Long> listReleasedSourceIds(Schema schema, List<SchemaChange> changes) {
+  public static List<Long> listReleasedSourceIds(
+      CatalogContents schema, List<SchemaChange> changes) {
     List<Long> sourceIds = new ArrayList<>();
     for (SchemaChange change : changes) {
       if (change instanceof SchemaChange.SetProperty(String key, String value)
@@ -43,12 +44,12 @@ public record LostRewrites(List<TableRewrite> rewrites, List<Integer> lostShardI
     return sourceIds;
   }
 
-  private static Optional<LostRewrites> readProperty(Schema schema, String key) {
+  private static Optional<LostRewrites> readProperty(CatalogContents schema, String key) {
     return Optional.ofNullable(schema.properties().get(key))
         .map(value -> RecordCodec.decode(Base64.getDecoder().decode(value), LostRewrites.class));
   }
 
-  public static List<LostRewrites> listAll(Schema schema) {
+  public static List<LostRewrites> listAll(CatalogContents schema) {
     return schema.tables().values().stream()
         .flatMap(table -> findForTable(schema, table.tableId()).stream())
         .toList();

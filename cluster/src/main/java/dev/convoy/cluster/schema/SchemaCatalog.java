@@ -13,14 +13,14 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A schema and its statistics, by table id, as the optimizer's catalog. */
-public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> statistics)
+public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStatistics>> statistics)
     implements Catalog {
   @Override
   public Optional<TableDescriptor> findTable(String schemaName, String name) {
     if (schemaName.equals(IndexDescriptor.STORAGE_SCHEMA)) {
       return schema.findIndex(name).map(SchemaCatalog::describeContents);
     }
-    TableDescriptor table = schema.tables().get(new Schema.Name(schemaName, name));
+    TableDescriptor table = schema.tables().get(new CatalogContents.Name(schemaName, name));
     if (table != null && schema.properties().containsKey(DamagedCopies.getPropertyKey(table))) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -36,7 +36,7 @@ public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> 
 
   @Override
   public Optional<ViewDescriptor> findView(String schemaName, String name) {
-    return Optional.ofNullable(schema.views().get(new Schema.Name(schemaName, name)));
+    return Optional.ofNullable(schema.views().get(new CatalogContents.Name(schemaName, name)));
   }
 
   @Override

@@ -91,11 +91,13 @@ public sealed interface SchemaChange {
 
   /**
    * Fails unless a table or view has {@code name} and, unless it is null, the {@link
-   * Schema#findDefinitionDigest digest} {@code definitionDigest}.
+   * CatalogContents#findDefinitionDigest digest} {@code definitionDigest}.
    */
-  record RequireRelation(Schema.Name name, @Nullable String definitionDigest)
+  record RequireRelation(CatalogContents.Name name, @Nullable String definitionDigest)
       implements SchemaChange {}
 
-  /** Fails unless {@code viewNames} are the {@link Schema#listDependentNames dependents}. */
+  /**
+   * Fails unless {@code viewNames} are the {@link CatalogContents#listDependentNames dependents}.
+   */
   record RequireDependents(String relationName, List<String> viewNames) implements SchemaChange {}
 }

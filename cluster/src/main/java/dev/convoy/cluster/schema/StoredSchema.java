@@ -6,25 +6,37 @@ import java.util.Map;
 
 /** A schema as the snapshots of the metadata group store it. */
 public sealed interface StoredSchema {
-  dev.convoy.cluster.schema.Schema toSchema();
+  CatalogContents toSchema();
 
   /** The format of version 0.1.0, which has no indexes. The record's name is part of the format. */
   record Schema(
-      Map<dev.convoy.cluster.schema.Schema.Name, TableDescriptor> tables,
-      Map<dev.convoy.cluster.schema.Schema.Name, ViewDescriptor> views,
+      Map<CatalogContents.Name, TableDescriptor> tables,
+      Map<CatalogContents.Name, ViewDescriptor> views,
       Map<String, String> properties)
       implements StoredSchema {
     @Override
-    public dev.convoy.cluster.schema.Schema toSchema() {
-      return new dev.convoy.cluster.schema.Schema(tables, views, properties, Map.of());
+    public CatalogContents toSchema() {
+      return new CatalogContents(tables, views, properties, Map.of());
     }
   }
 
   /** The current format. */
-  record IndexedSchema(dev.convoy.cluster.schema.Schema schema) implements StoredSchema {
+  record IndexedSchema(IndexedSchema.Schema schema) implements StoredSchema {
+    record Schema(
+        Map<CatalogContents.Name, TableDescriptor> tables,
+        Map<CatalogContents.Name, ViewDescriptor> views,
+        Map<String, String> properties,
+        Map<Long, IndexState> indexes) {}
+
+    public IndexedSchema(CatalogContents contents) {
+      this(
+          new IndexedSchema.Schema(
+              contents.tables(), contents.views(), contents.properties(), contents.indexes()));
+    }
+
     @Override
-    public dev.convoy.cluster.schema.Schema toSchema() {
-      return schema;
+    public CatalogContents toSchema() {
+      return new CatalogContents(schema.tables, schema.views, schema.properties, schema.indexes);
     }
   }
 }

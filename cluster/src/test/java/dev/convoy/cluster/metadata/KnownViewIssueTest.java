@@ -1,10 +1,10 @@
 package dev.convoy.cluster.metadata;
 
-import static dev.convoy.cluster.metadata.ClusterViewTest.receiveSchema;
+import static dev.convoy.cluster.metadata.MetadataSnapshotTest.receiveSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,15 +12,15 @@ import org.junit.jupiter.api.Test;
 final class KnownViewIssueTest {
   @Test
   void copiesTheMapOfAllTablesAfterManySchemaChanges() {
-    Schema first =
-        Schema.EMPTY.applyChanges(
-            LongStream.range(0, 1000).mapToObj(ClusterViewTest::createTable).toList());
-    ClusterView firstView = receiveSchema(ClusterView.EMPTY, first);
-    ClusterView secondView =
+    CatalogContents first =
+        CatalogContents.EMPTY.applyChanges(
+            LongStream.range(0, 1000).mapToObj(MetadataSnapshotTest::createTable).toList());
+    MetadataSnapshot firstView = receiveSchema(MetadataSnapshot.EMPTY, first);
+    MetadataSnapshot secondView =
         receiveSchema(
             firstView,
             first.applyChanges(
-                LongStream.range(1000, 1100).mapToObj(ClusterViewTest::createTable).toList()));
+                LongStream.range(1000, 1100).mapToObj(MetadataSnapshotTest::createTable).toList()));
     assertThatThrownBy(
             () ->
                 assertThat(DeltaMap.getBase(secondView.catalog().schema().tables()))

@@ -50,7 +50,8 @@ public final class MetadataDriver {
     return state.getFloor(shardId);
   }
 
-  public ClusterView createView() {
-    return ClusterView.EMPTY.applyUpdate(state.createUpdate(new ViewUpdate.Request(0, 0, 0)));
+  public MetadataSnapshot createView() {
+    return MetadataSnapshot.EMPTY.applyUpdate(
+        state.createUpdate(new MetadataUpdate.Request(0, 0, 0)));
   }
 }

@@ -68,9 +68,9 @@ final class MetadataStateTest {
         : reply;
   }
 
-  private static ClusterView refresh(ClusterView view, MetadataState source) {
+  private static MetadataSnapshot refresh(MetadataSnapshot view, MetadataState source) {
     return view.applyUpdate(
-        source.createUpdate(new ViewUpdate.Request(view.index(), view.version(), 0)));
+        source.createUpdate(new MetadataUpdate.Request(view.index(), view.version(), 0)));
   }
 
   @Test
@@ -121,14 +121,14 @@ final class MetadataStateTest {
   void requiresPositionsOfAllCommittedPreparesAndOfTheResolution() {
     commit(1, 9);
     commit(2, 5);
-    ClusterView view = refresh(ClusterView.EMPTY, state);
+    MetadataSnapshot view = refresh(MetadataSnapshot.EMPTY, state);
     assertThat(view.getPosition(0).index()).isEqualTo(9);
     apply(
         new MetadataCommand.RecordProgress(
             0, List.of(new MetadataCommand.ShardProgress(0, new LogPosition(1, 12), 1, 0))));
     commit(3, 10);
     view = refresh(view, state);
-    assertThat(view).isEqualTo(refresh(ClusterView.EMPTY, state));
+    assertThat(view).isEqualTo(refresh(MetadataSnapshot.EMPTY, state));
     assertThat(view.getPosition(0).index()).isEqualTo(12);
     assertThat(view.getResolution(0).outcomes())
         .extracting(Outcome::version)
@@ -142,7 +142,8 @@ final class MetadataStateTest {
     state.capture().writeTo(directory);
     MetadataState restored = new MetadataState();
     restored.restore(directory);
-    assertThat(refresh(ClusterView.EMPTY, restored)).isEqualTo(refresh(ClusterView.EMPTY, state));
+    assertThat(refresh(MetadataSnapshot.EMPTY, restored))
+        .isEqualTo(refresh(MetadataSnapshot.EMPTY, state));
     assertThat(restored.listLiveEpochs()).containsExactly(epoch);
   }
 

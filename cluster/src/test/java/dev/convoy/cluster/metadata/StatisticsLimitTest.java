@@ -3,7 +3,7 @@ package dev.convoy.cluster.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.StoredSchema;
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.catalog.TableStatistics;
@@ -37,7 +37,7 @@ final class StatisticsLimitTest {
     CatalogState catalog = new CatalogState();
     catalog.restore(
         new CatalogState.Image(
-            new StoredSchema.IndexedSchema(Schema.EMPTY),
+            new StoredSchema.IndexedSchema(CatalogContents.EMPTY),
             0,
             0,
             20,

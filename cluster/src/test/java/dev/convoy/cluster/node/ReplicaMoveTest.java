@@ -8,7 +8,7 @@ import com.google.common.base.Stopwatch;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
-import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.cluster.metadata.MetadataUpdate;
 import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.scan.ScanRequest;
@@ -57,7 +57,7 @@ final class ReplicaMoveTest {
       cluster.stop(3);
     }
     MetadataClient metadata = cluster.createMetadataClient();
-    Topology moved = metadata.read(new ViewUpdate.Request(0, 0, 0)).join().topology();
+    Topology moved = metadata.read(new MetadataUpdate.Request(0, 0, 0)).join().topology();
     Topology cancelled =
         moved.withGroup(0, ReplicaSet.createStable(List.of(2))).withLeavingNode(3, false);
     metadata.execute(new MetadataCommand.ReplaceTopology(moved.version(), cancelled)).join();

@@ -9,7 +9,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
-import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.cluster.metadata.MetadataUpdate;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.Resolution;
@@ -229,7 +229,7 @@ final class StalledDiskTest {
     int nodeId =
         cluster
             .createMetadataClient()
-            .read(new ViewUpdate.Request(0, 0, 0))
+            .read(new MetadataUpdate.Request(0, 0, 0))
             .join()
             .topology()
             .getGroup(0)

@@ -11,7 +11,7 @@ import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
-import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.cluster.metadata.MetadataUpdate;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
@@ -207,7 +207,7 @@ final class TestCluster implements AutoCloseable {
         () -> {
           Topology topology =
               Objects.requireNonNull(
-                  metadata.read(new ViewUpdate.Request(0, 0, 0)).join().topology());
+                  metadata.read(new MetadataUpdate.Request(0, 0, 0)).join().topology());
           ReplicaSet group = topology.getGroup(groupId);
           if (!group.targetNodeIds().equals(targetIds)) {
             metadata

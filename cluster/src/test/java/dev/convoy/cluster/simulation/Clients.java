@@ -1,10 +1,10 @@
 package dev.convoy.cluster.simulation;
 
 import com.google.common.collect.Sets;
-import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
@@ -151,7 +151,8 @@ final class Clients {
   }
 
   private void read(NodeProcess gateway) {
-    ClusterView view = gateway.membership.callLeader(leader -> leader.readState().createView());
+    MetadataSnapshot view =
+        gateway.membership.callLeader(leader -> leader.readState().createView());
     Disk.Log log =
         findReplica(gateway, replica -> hasApplied(replica, view.getPosition(SHARD_ID))).log;
     Set<TransactionId> committed =

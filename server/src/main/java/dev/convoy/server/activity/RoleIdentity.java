@@ -1,6 +1,6 @@
 package dev.convoy.server.activity;
 
-import dev.convoy.server.security.Role;
+import dev.convoy.cluster.access.Role;
 
 /** The owner of a session or a statement. It differs from a later role of the same name. */
 public record RoleIdentity(String name, long id) {

@@ -2,7 +2,7 @@ package dev.convoy.server.activity;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.server.security.Role;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

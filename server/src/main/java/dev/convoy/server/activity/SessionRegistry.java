@@ -2,7 +2,7 @@ package dev.convoy.server.activity;
 
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeState;
-import dev.convoy.server.security.Role;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;

@@ -1,12 +1,12 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.security.Credentials;
-import dev.convoy.server.security.Privilege;
-import dev.convoy.server.security.Role;
 import dev.convoy.server.security.ScramExchange;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Settings;

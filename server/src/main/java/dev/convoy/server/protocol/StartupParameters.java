@@ -1,6 +1,6 @@
 package dev.convoy.server.protocol;
 
-import dev.convoy.server.security.Role;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;

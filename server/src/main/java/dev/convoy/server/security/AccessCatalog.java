@@ -2,6 +2,8 @@ package dev.convoy.server.security;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.settings.Settings;
@@ -128,7 +130,7 @@ public record AccessCatalog(Map<String, String> properties) {
   static AccessControlList decodeList(Securable object, Optional<String> property) {
     return property
         .map(text -> decodeRecord(text, AccessControlList.class))
-        .orElseGet(() -> AccessControlList.createDefault(object));
+        .orElseGet(() -> object.createDefaultList());
   }
 
   static String encodeRecord(Record value) {

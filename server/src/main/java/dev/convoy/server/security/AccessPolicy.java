@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.types.SqlException;
 import java.time.Duration;
 import java.util.Optional;
@@ -71,7 +72,10 @@ public record AccessPolicy(
 
   public Challenge getChallenge(AccessCatalog catalog, String userName) {
     Role role = catalog.findRole(userName).filter(Role::canLogin).orElse(null);
-    PasswordVerifier password = role == null ? null : role.password();
+    PasswordVerifier password =
+        role == null || role.passwordVerifier() == null
+            ? null
+            : PasswordVerifier.parse(role.passwordVerifier());
     if (password == null && credentials != null && userName.equals(Role.ADMINISTRATOR.name())) {
       password = credentials.administratorPassword();
     }

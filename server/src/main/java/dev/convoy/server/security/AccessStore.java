@@ -3,7 +3,9 @@ package dev.convoy.server.security;
 import com.google.common.collect.Sets;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.plan.catalog.Catalog;
 import java.util.Map;
@@ -68,7 +70,7 @@ public record AccessStore(Transaction transaction) {
   public void requireSameRelation(Securable relation, Snapshot snapshot) {
     if (!RelationIdentity.read(snapshot, relation.name())
         .equals(RelationIdentity.read(transaction.readLatestSchema(), relation.name()))) {
-      throw Schema.createConcurrentChangeFailure(relation.name());
+      throw CatalogContents.createConcurrentChangeFailure(relation.name());
     }
     requireSameRelation(relation);
   }
@@ -78,7 +80,7 @@ public record AccessStore(Transaction transaction) {
    */
   public void requireUnusedName(Securable relation) {
     if (transaction.readLatestSchema().containsRelation(relation.getRelationName())) {
-      throw Schema.createConcurrentChangeFailure(relation.name());
+      throw CatalogContents.createConcurrentChangeFailure(relation.name());
     }
     transaction.requireUnchangedProperty(RelationIdentity.getKey(relation.name()));
   }

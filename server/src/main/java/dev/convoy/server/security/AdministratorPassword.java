@@ -4,6 +4,7 @@ import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.cluster.raft.DurableFiles;
 import dev.convoy.transport.Endpoint;
@@ -126,11 +127,7 @@ public final class AdministratorPassword implements AutoCloseable {
   private static SavedPassword extractPassword(long version, AccessCatalog catalog) {
     return new SavedPassword(
         version,
-        catalog
-            .findRole(Role.ADMINISTRATOR.name())
-            .map(Role::password)
-            .map(PasswordVerifier::toStoredForm)
-            .orElse(null));
+        catalog.findRole(Role.ADMINISTRATOR.name()).map(Role::passwordVerifier).orElse(null));
   }
 
   @Override

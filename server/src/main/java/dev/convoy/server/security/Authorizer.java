@@ -3,7 +3,10 @@ package dev.convoy.server.security;
 import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the newest state, where the relation may have another name, and must still exist.
  */
 public final class Authorizer {
-  private final Supplier<Schema> latest;
+  private final Supplier<CatalogContents> latest;
 
   /** The state in which the statement resolves names, or null for the newest one. */
   private final @Nullable Snapshot snapshot;
@@ -32,7 +35,10 @@ public final class Authorizer {
   private final boolean isSuperuserSession;
 
   private Authorizer(
-      Supplier<Schema> latest, @Nullable Snapshot snapshot, Role role, boolean isSuperuserSession) {
+      Supplier<CatalogContents> latest,
+      @Nullable Snapshot snapshot,
+      Role role,
+      boolean isSuperuserSession) {
     this.isSuperuserSession = isSuperuserSession;
     this.latest = latest;
     this.snapshot = snapshot;
@@ -43,7 +49,7 @@ public final class Authorizer {
 
   /** Raises 28000 if {@code loginRole} has been dropped. */
   public static Authorizer create(Transaction transaction, Snapshot snapshot, Role loginRole) {
-    Supplier<Schema> latest = Suppliers.memoize(transaction::readLatestSchema);
+    Supplier<CatalogContents> latest = Suppliers.memoize(transaction::readLatestSchema);
     // Nothing can take the administrator's privileges away.
     Role role =
         loginRole.isAdministrator() ? loginRole : getCatalog(latest).getSessionRole(loginRole);
@@ -191,7 +197,7 @@ public final class Authorizer {
     return (isView ? "view " : "table ") + object.name();
   }
 
-  private static AccessCatalog getCatalog(Supplier<Schema> schema) {
+  private static AccessCatalog getCatalog(Supplier<CatalogContents> schema) {
     return new AccessCatalog(schema.get().properties());
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.server.security;
 
+import dev.convoy.cluster.access.Privilege;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.convoy.server.security;
 
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import java.util.Optional;
 
 /**
@@ -20,7 +20,7 @@ record RelationIdentity(String value) {
     return decode(relationName, snapshot.findProperty(getKey(relationName)));
   }
 
-  static RelationIdentity read(Schema schema, String relationName) {
+  static RelationIdentity read(CatalogContents schema, String relationName) {
     return decode(relationName, Optional.ofNullable(schema.properties().get(getKey(relationName))));
   }
 
@@ -32,7 +32,7 @@ record RelationIdentity(String value) {
    * Returns the relation of {@code schema} that has this identity, and had {@code formerName} in
    * another state.
    */
-  Optional<Securable> findRelation(Schema schema, String formerName) {
+  Optional<Securable> findRelation(CatalogContents schema, String formerName) {
     if (isIdentityOf(schema, formerName)) {
       return Optional.of(Securable.ofRelation(formerName));
     }
@@ -44,7 +44,7 @@ record RelationIdentity(String value) {
         .map(Securable::ofRelation);
   }
 
-  private boolean isIdentityOf(Schema schema, String relationName) {
+  private boolean isIdentityOf(CatalogContents schema, String relationName) {
     return equals(read(schema, relationName))
         && schema.containsRelation(Securable.ofRelation(relationName).getRelationName());
   }

@@ -1,6 +1,8 @@
 package dev.convoy.server.security;
 
+import dev.convoy.cluster.access.Role;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +23,59 @@ final class RoleCodec {
         Map<String, String> settings) {}
   }
 
+  private interface Format2 {
+    record Role(
+        String name,
+        long id,
+        boolean canLogin,
+        boolean isSuperuser,
+        @Nullable PasswordVerifier password,
+        Set<String> groupNames,
+        int connectionLimit,
+        @Nullable Long validUntil,
+        Map<String, String> settings,
+        Map<String, String> ownSettings) {}
+  }
+
   private RoleCodec() {}
 
+  private static @Nullable String formatVerifier(@Nullable PasswordVerifier verifier) {
+    return verifier == null ? null : verifier.toStoredForm();
+  }
+
   static String encodeRole(Role role) {
-    return FORMAT_2_PREFIX + AccessCatalog.encodeRecord(role);
+    return FORMAT_2_PREFIX
+        + AccessCatalog.encodeRecord(
+            new Format2.Role(
+                role.name(),
+                role.id(),
+                role.canLogin(),
+                role.isSuperuser(),
+                role.passwordVerifier() == null
+                    ? null
+                    : PasswordVerifier.parse(role.passwordVerifier()),
+                role.groupNames(),
+                role.connectionLimit(),
+                role.validUntil(),
+                role.settings(),
+                role.ownSettings()));
   }
 
   static Role decodeRole(String text) {
     if (text.startsWith(FORMAT_2_PREFIX)) {
-      return AccessCatalog.decodeRecord(text.substring(FORMAT_2_PREFIX.length()), Role.class);
+      Format2.Role role =
+          AccessCatalog.decodeRecord(text.substring(FORMAT_2_PREFIX.length()), Format2.Role.class);
+      return new Role(
+          role.name(),
+          role.id(),
+          role.canLogin(),
+          role.isSuperuser(),
+          formatVerifier(role.password()),
+          role.groupNames(),
+          role.connectionLimit(),
+          role.validUntil(),
+          role.settings(),
+          role.ownSettings());
     }
     Format1.Role stored = AccessCatalog.decodeRecord(text, Format1.Role.class);
     return Role.create(stored.name(), 0)
@@ -37,7 +83,7 @@ final class RoleCodec {
             role -> {
               role.canLogin = stored.canLogin();
               role.isSuperuser = stored.isSuperuser();
-              role.password = stored.password();
+              role.passwordVerifier = formatVerifier(stored.password());
               role.settings.putAll(stored.settings());
               // Every role could read all tables, and a writer could also alter and drop them.
               role.groupNames.add(PredefinedRole.READER.getRoleName());

@@ -1,6 +1,9 @@
 package dev.convoy.server.security;
 
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -9,6 +12,7 @@ import dev.convoy.types.SqlState;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -29,7 +33,7 @@ public record Securable(Kind kind, String name) {
     /** Returns the privileges that exist on this kind of object. */
     public Set<Privilege> getPrivileges() {
       return switch (this) {
-        case RELATION, FUTURE_RELATIONS -> EnumSet.range(Privilege.INSERT, Privilege.TRIGGER);
+        case RELATION, FUTURE_RELATIONS -> Privilege.listRelationPrivileges();
         case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
         case DATABASE -> EnumSet.range(Privilege.CREATE, Privilege.CONNECT);
       };
@@ -56,8 +60,24 @@ public record Securable(Kind kind, String name) {
   }
 
   /** Returns the key of this relation in a schema. */
-  public Schema.Name getRelationName() {
-    return new Schema.Name(SCHEMA.name, name);
+  public CatalogContents.Name getRelationName() {
+    return new CatalogContents.Name(SCHEMA.name, name);
+  }
+
+  /** Returns the list that this object has while none is stored. */
+  public AccessControlList createDefaultList() {
+    String administrator = Role.ADMINISTRATOR.name();
+    return switch (kind) {
+      case RELATION -> AccessControlList.create(administrator, Map.of());
+      case FUTURE_RELATIONS -> AccessControlList.create(name, Map.of());
+      case SCHEMA ->
+          AccessControlList.create(
+              administrator, Map.of(Role.PUBLIC_NAME, Set.of(Privilege.USAGE)));
+      case DATABASE ->
+          AccessControlList.create(
+              administrator,
+              Map.of(Role.PUBLIC_NAME, EnumSet.of(Privilege.TEMPORARY, Privilege.CONNECT)));
+    };
   }
 
   /** Raises 3D000 unless {@code name} is that of the only database. */

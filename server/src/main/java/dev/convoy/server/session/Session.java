@@ -3,6 +3,7 @@ package dev.convoy.server.session;
 import static dev.convoy.server.statement.StatementResult.runCommand;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.cluster.access.Role;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.StatementDescription;
@@ -13,7 +14,6 @@ import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.AccessCatalog;
-import dev.convoy.server.security.Role;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.AccessControlRunner;

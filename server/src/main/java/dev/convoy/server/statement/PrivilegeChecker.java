@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.access.Privilege;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.ReadListener;
@@ -12,7 +13,6 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.Authorizer;
-import dev.convoy.server.security.Privilege;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.SqlException;
 import java.util.EnumSet;

@@ -1,5 +1,7 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Privilege;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.GrantTarget;
 import dev.convoy.parser.syntax.QualifiedName;
@@ -8,10 +10,8 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.AccessCatalog;
-import dev.convoy.server.security.AccessControlList;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Authorizer;
-import dev.convoy.server.security.Privilege;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
@@ -92,7 +92,7 @@ record PrivilegeWriter(
     for (String role : drop.roles()) {
       String roleName = getOwnRoleName(role);
       Securable defaults = Securable.ofFutureRelations(roleName);
-      AccessControlList initial = AccessControlList.createDefault(defaults);
+      AccessControlList initial = defaults.createDefaultList();
       if (!store.readCatalog().getList(defaults).equals(initial)) {
         store.putList(defaults, initial);
       }

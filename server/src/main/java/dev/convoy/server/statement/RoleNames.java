@@ -1,9 +1,9 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.access.Role;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.PredefinedRole;
-import dev.convoy.server.security.Role;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 

@@ -1,12 +1,12 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.security.AccessCatalog;
-import dev.convoy.server.security.AccessControlList;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.PasswordVerifier;
-import dev.convoy.server.security.Role;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
@@ -138,10 +138,10 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       case "login", "nologin" -> role.canLogin = option.name().equals("login");
       case "superuser", "nosuperuser" -> role.isSuperuser = option.name().equals("superuser");
       case "password" ->
-          role.password =
+          role.passwordVerifier =
               option.values().isEmpty() || option.getValue().isEmpty()
                   ? null
-                  : parsePassword(option.getValue());
+                  : parsePassword(option.getValue()).toStoredForm();
       case "in_role" -> addGroups(roleName, option.values(), role);
       case "connection_limit" -> {
         role.connectionLimit = Integer.parseInt(option.getValue());

@@ -2,7 +2,7 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
@@ -58,11 +58,11 @@ public record StatementContext(
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
     long startNanos = System.nanoTime();
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
-    Set<Schema.Name> readNames = new HashSet<>();
+    Set<CatalogContents.Name> readNames = new HashSet<>();
     ReadListener listener =
         (schema, name, enclosingView) -> {
           checker.handleRead(schema, name, enclosingView);
-          readNames.add(new Schema.Name(schema, name));
+          readNames.add(new CatalogContents.Name(schema, name));
         };
     BoundStatement bound =
         callInSlices(

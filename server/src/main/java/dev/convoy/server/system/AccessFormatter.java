@@ -3,12 +3,12 @@ package dev.convoy.server.system;
 import static dev.convoy.server.system.SchemaFormatter.quoteLiteral;
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.access.ScopedPrivileges;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.security.AccessCatalog;
-import dev.convoy.server.security.AccessControlList;
-import dev.convoy.server.security.Privilege;
-import dev.convoy.server.security.Role;
-import dev.convoy.server.security.ScopedPrivileges;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.types.SqlType;
@@ -80,9 +80,9 @@ record AccessFormatter(AccessCatalog catalog) {
             + " INHERIT"
             + (role.canLogin() ? " LOGIN" : "")
             + (role.isSuperuser() ? " SUPERUSER" : "")
-            + (role.password() == null
+            + (role.passwordVerifier() == null
                 ? ""
-                : " PASSWORD " + quoteLiteral(role.password().toStoredForm()))
+                : " PASSWORD " + quoteLiteral(role.passwordVerifier()))
             + (role.connectionLimit() < 0 ? "" : " CONNECTION LIMIT " + role.connectionLimit())
             + (role.validUntil() == null
                 ? ""
@@ -139,7 +139,7 @@ record AccessFormatter(AccessCatalog catalog) {
 
   private List<String> formatList(Securable object) {
     AccessControlList list = catalog.getList(object);
-    AccessControlList initial = AccessControlList.createDefault(object);
+    AccessControlList initial = object.createDefaultList();
     String name =
         object.kind() == Securable.Kind.RELATION
             ? SchemaFormatter.qualifyName(object.name())

@@ -7,12 +7,12 @@ import static dev.convoy.types.SqlType.TEXT;
 import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 
 import com.google.common.collect.Sets;
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessCatalog;
-import dev.convoy.server.security.AccessControlList;
 import dev.convoy.server.security.PredefinedRole;
-import dev.convoy.server.security.Privilege;
-import dev.convoy.server.security.Role;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;

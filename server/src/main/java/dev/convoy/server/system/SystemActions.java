@@ -1,10 +1,10 @@
 package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.security.AccessCatalog;
-import dev.convoy.server.security.Role;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.function.NodeActions;

@@ -2,7 +2,7 @@ package dev.convoy.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import java.util.List;
@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** The relations of an earlier release, which have no stored identity. */
 class RelationIdentityTest {
-  private static final Schema ORIGINAL = addRelation(Schema.EMPTY, "ledger");
+  private static final CatalogContents ORIGINAL = addRelation(CatalogContents.EMPTY, "ledger");
   private static final RelationIdentity IDENTITY = RelationIdentity.read(ORIGINAL, "ledger");
 
   @Test
@@ -22,18 +22,18 @@ class RelationIdentityTest {
 
   @Test
   void findsNothingAfterADrop() {
-    assertThat(IDENTITY.findRelation(Schema.EMPTY, "ledger")).isEmpty();
+    assertThat(IDENTITY.findRelation(CatalogContents.EMPTY, "ledger")).isEmpty();
     assertThat(IDENTITY.findRelation(createSchema("ledger", RelationIdentity.create(1)), "ledger"))
         .isEmpty();
   }
 
-  private static Schema createSchema(String name, RelationIdentity identity) {
-    return addRelation(Schema.EMPTY, name)
+  private static CatalogContents createSchema(String name, RelationIdentity identity) {
+    return addRelation(CatalogContents.EMPTY, name)
         .applyChanges(
             List.of(new SchemaChange.SetProperty(RelationIdentity.getKey(name), identity.value())));
   }
 
-  private static Schema addRelation(Schema schema, String name) {
+  private static CatalogContents addRelation(CatalogContents schema, String name) {
     ViewDescriptor view = new ViewDescriptor("public", name, List.of("a"), "SELECT 1", List.of());
     return schema.applyChanges(List.of(new SchemaChange.CreateView(view, false)));
   }

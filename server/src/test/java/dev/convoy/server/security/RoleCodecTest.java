@@ -2,6 +2,7 @@ package dev.convoy.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cluster.access.Role;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package dev.convoy.server.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.OptimizerSettings;
@@ -93,7 +93,7 @@ class PlanCacheTest {
     OptimizerSettings settings = new OptimizerSettings(SubqueryStrategy.AUTO, 1, 1, 1, 1);
     return cache.getPlan(
         values,
-        new SchemaCatalog(Schema.EMPTY, Map.of()),
+        new SchemaCatalog(CatalogContents.EMPTY, Map.of()),
         new PlanCache.Environment(catalogVersion, settings, 1, 0, FalseStatistics.NONE, "UTC"),
         logical -> {
           planningCount++;

@@ -2,10 +2,10 @@ package dev.convoy.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.runtime.NodeResources;
-import dev.convoy.server.security.Role;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.system.SystemActions;
 import dev.convoy.types.SqlType;

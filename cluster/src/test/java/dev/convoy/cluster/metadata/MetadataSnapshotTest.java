@@ -2,7 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-final class ClusterViewTest {
+final class MetadataSnapshotTest {
   static SchemaChange createTable(long tableId) {
     return new SchemaChange.CreateTable(
         new TableDescriptor(
@@ -28,32 +28,32 @@ final class ClusterViewTest {
             List.of()));
   }
 
-  static ClusterView receiveSchema(ClusterView view, Schema schema) {
+  static MetadataSnapshot receiveSchema(MetadataSnapshot view, CatalogContents schema) {
     long index = view.index() + 1;
-    Schema decoded = RecordCodec.decode(RecordCodec.encode(schema), Schema.class);
+    CatalogContents decoded = RecordCodec.decode(RecordCodec.encode(schema), CatalogContents.class);
     return view.applyUpdate(
-        new ViewUpdate(
+        new MetadataUpdate(
             index,
             index,
             null,
-            new ViewUpdate.CatalogUpdate(index, decoded, Map.of(), Map.of()),
+            new MetadataUpdate.CatalogUpdate(index, decoded, Map.of(), Map.of()),
             List.of()));
   }
 
   /** Each open transaction keeps a view, so views must not each have a copy of the catalog. */
   @Test
   void sharesUnchangedObjectsWithPreviousView() {
-    Schema first =
-        Schema.EMPTY.applyChanges(
+    CatalogContents first =
+        CatalogContents.EMPTY.applyChanges(
             List.of(
                 createTable(1),
                 new SchemaChange.SetProperty("unchanged", "value"),
                 new SchemaChange.SetProperty("changed", "old")));
-    Schema second =
+    CatalogContents second =
         first.applyChanges(List.of(createTable(2), new SchemaChange.SetProperty("changed", "new")));
-    ClusterView firstView = receiveSchema(ClusterView.EMPTY, first);
-    Schema previous = firstView.catalog().schema();
-    Schema current = receiveSchema(firstView, second).catalog().schema();
+    MetadataSnapshot firstView = receiveSchema(MetadataSnapshot.EMPTY, first);
+    CatalogContents previous = firstView.catalog().schema();
+    CatalogContents current = receiveSchema(firstView, second).catalog().schema();
     assertThat(current).isEqualTo(second);
     assertThat(current.findTable(1).orElseThrow()).isSameAs(previous.findTable(1).orElseThrow());
     assertThat(current.properties().get("unchanged"))
@@ -62,12 +62,12 @@ final class ClusterViewTest {
 
   @Test
   void sharesTheMapOfTablesWithPreviousView() {
-    Schema first =
-        Schema.EMPTY.applyChanges(
-            LongStream.range(0, 1000).mapToObj(ClusterViewTest::createTable).toList());
-    Schema second = first.applyChanges(List.of(createTable(1000)));
-    ClusterView firstView = receiveSchema(ClusterView.EMPTY, first);
-    Schema current = receiveSchema(firstView, second).catalog().schema();
+    CatalogContents first =
+        CatalogContents.EMPTY.applyChanges(
+            LongStream.range(0, 1000).mapToObj(MetadataSnapshotTest::createTable).toList());
+    CatalogContents second = first.applyChanges(List.of(createTable(1000)));
+    MetadataSnapshot firstView = receiveSchema(MetadataSnapshot.EMPTY, first);
+    CatalogContents current = receiveSchema(firstView, second).catalog().schema();
 
     assertThat(RecordCodec.encode(current)).isEqualTo(RecordCodec.encode(second));
     assertThat(DeltaMap.getBase(current.tables())).isSameAs(firstView.catalog().schema().tables());

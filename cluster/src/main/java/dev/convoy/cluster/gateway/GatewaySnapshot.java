@@ -1,7 +1,7 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ReadToken;
@@ -15,10 +15,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A pinned view, plus what the reader's own transaction has done. */
-final class ViewSnapshot implements Snapshot {
+final class GatewaySnapshot implements Snapshot {
   private final Gateway gateway;
-  private final ViewReader.PinnedView pinned;
-  private final ClusterView view;
+  private final MetadataReader.PinnedMetadata pinned;
+  private final MetadataSnapshot view;
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
@@ -37,7 +37,8 @@ final class ViewSnapshot implements Snapshot {
       Set<Long> unusableIndexIds) {}
 
   /** Takes ownership of the pin, unless it throws because the schema changes no longer apply. */
-  ViewSnapshot(Gateway gateway, ViewReader.PinnedView pinned, @Nullable OwnWrites ownWrites) {
+  GatewaySnapshot(
+      Gateway gateway, MetadataReader.PinnedMetadata pinned, @Nullable OwnWrites ownWrites) {
     this.gateway = gateway;
     this.pinned = pinned;
     this.view = pinned.view();

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.MetadataClient;
-import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
+import dev.convoy.cluster.metadata.MetadataUpdate;
 import dev.convoy.cluster.raft.Futures;
 import java.util.Collections;
 import java.util.List;
@@ -12,16 +12,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads the metadata for this node's statements, and tracks which versions they still use. */
-final class ViewReader {
+final class MetadataReader {
   private final MetadataClient metadata;
   private final TopologyCache topology;
-  private final Batcher<Boolean, ClusterView> reads = new Batcher<>(this::readFor, _ -> 0, 1);
+  private final Batcher<Boolean, MetadataSnapshot> reads = new Batcher<>(this::readFor, _ -> 0, 1);
   private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
 
   /** No read that starts from now on returns a lower version. */
   private final AtomicLong knownVersion = new AtomicLong();
 
-  private volatile ClusterView view = ClusterView.EMPTY;
+  private volatile MetadataSnapshot view = MetadataSnapshot.EMPTY;
 
   /** The era of the metadata group in which {@link #view} was read. */
   private volatile long viewEra;
@@ -42,31 +42,31 @@ final class ViewReader {
   }
 
   /** A view whose row versions are retained until {@code pin} is closed. */
-  record PinnedView(ClusterView view, Pin pin) {}
+  record PinnedMetadata(MetadataSnapshot view, Pin pin) {}
 
-  ViewReader(MetadataClient metadata, TopologyCache topology) {
+  MetadataReader(MetadataClient metadata, TopologyCache topology) {
     this.metadata = metadata;
     this.topology = topology;
   }
 
   /** Returns a view that has every commit published before this call. */
-  CompletableFuture<ClusterView> read() {
+  CompletableFuture<MetadataSnapshot> read() {
     return reads.submit(true);
   }
 
   /** As {@link #read}, but blocks and pins the result. */
-  PinnedView readPinned() {
+  PinnedMetadata readPinned() {
     try (Pin _ = new Pin(knownVersion.get())) {
       return pin(Futures.await(read()));
     }
   }
 
   /** Pins {@code pinnedView} once more; another pin must cover it during the call. */
-  synchronized PinnedView pin(ClusterView pinnedView) {
-    return new PinnedView(pinnedView, new Pin(pinnedView.version()));
+  synchronized PinnedMetadata pin(MetadataSnapshot pinnedView) {
+    return new PinnedMetadata(pinnedView, new Pin(pinnedView.version()));
   }
 
-  ClusterView getLatestView() {
+  MetadataSnapshot getLatestMetadata() {
     return view;
   }
 
@@ -87,13 +87,14 @@ final class ViewReader {
     return pins.size();
   }
 
-  private CompletableFuture<List<ClusterView>> readFor(List<Boolean> readers) {
+  private CompletableFuture<List<MetadataSnapshot>> readFor(List<Boolean> readers) {
     long era = metadata.getEra();
     // A new era may have dropped entries that the view has.
-    ClusterView base = era == viewEra ? view : ClusterView.EMPTY;
+    MetadataSnapshot base = era == viewEra ? view : MetadataSnapshot.EMPTY;
     return metadata
         .read(
-            new ViewUpdate.Request(base.index(), base.version(), topology.getTopology().version()))
+            new MetadataUpdate.Request(
+                base.index(), base.version(), topology.getTopology().version()))
         .thenCompose(
             update -> {
               if (metadata.getEra() != era) {

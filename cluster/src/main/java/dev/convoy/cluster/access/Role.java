@@ -1,4 +1,4 @@
-package dev.convoy.server.security;
+package dev.convoy.cluster.access;
 
 import java.util.Map;
 import java.util.Set;
@@ -9,9 +9,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A user or a group. Stored: see {@link RoleCodec}.
+ * A user or a group.
  *
  * @param id distinguishes the role from a dropped one of the same name
+ * @param passwordVerifier in PostgreSQL's text form
  * @param groupNames the roles of which it is a direct member
  * @param connectionLimit the most sessions on all nodes together, or -1 for no limit
  * @param validUntil the timestamp from which it cannot log in
@@ -23,7 +24,7 @@ public record Role(
     long id,
     boolean canLogin,
     boolean isSuperuser,
-    @Nullable PasswordVerifier password,
+    @Nullable String passwordVerifier,
     Set<String> groupNames,
     int connectionLimit,
     @Nullable Long validUntil,
@@ -40,7 +41,7 @@ public record Role(
   public static final class Builder {
     public boolean canLogin;
     public boolean isSuperuser;
-    public @Nullable PasswordVerifier password;
+    public @Nullable String passwordVerifier;
     public int connectionLimit;
     public @Nullable Long validUntil;
     public final Set<String> groupNames;
@@ -50,7 +51,7 @@ public record Role(
     private Builder(Role role) {
       canLogin = role.canLogin;
       isSuperuser = role.isSuperuser;
-      password = role.password;
+      passwordVerifier = role.passwordVerifier;
       connectionLimit = role.connectionLimit;
       validUntil = role.validUntil;
       groupNames = new TreeSet<>(role.groupNames);
@@ -72,7 +73,7 @@ public record Role(
         id,
         builder.canLogin,
         builder.isSuperuser,
-        builder.password,
+        builder.passwordVerifier,
         builder.groupNames,
         builder.connectionLimit,
         builder.validUntil,
@@ -84,7 +85,7 @@ public record Role(
     return name.equals(ADMINISTRATOR.name);
   }
 
-  boolean isExpired() {
+  public boolean isExpired() {
     return validUntil != null
         && validUntil < TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
   }

@@ -1,8 +1,10 @@
-package dev.convoy.server.security;
+package dev.convoy.cluster.access;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** A privilege, with its letter in PostgreSQL's access control lists. Stored by name. */
 public enum Privilege {
@@ -35,6 +37,11 @@ public enum Privilege {
                 () ->
                     new SqlException(
                         SqlState.SYNTAX_ERROR, "unrecognized privilege type \"" + name + "\""));
+  }
+
+  /** Returns the privileges that exist on a table or view. */
+  public static Set<Privilege> listRelationPrivileges() {
+    return EnumSet.range(INSERT, TRIGGER);
   }
 
   public String getLetter() {

@@ -1,4 +1,4 @@
-package dev.convoy.server.security;
+package dev.convoy.cluster.access;
 
 import com.google.common.collect.Sets;
 import java.util.Set;

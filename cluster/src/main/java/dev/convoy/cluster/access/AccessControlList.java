@@ -1,4 +1,4 @@
-package dev.convoy.server.security;
+package dev.convoy.cluster.access;
 
 import com.google.common.collect.Sets;
 import dev.convoy.types.io.Appended;
@@ -38,22 +38,8 @@ public record AccessControlList(
     }
   }
 
-  private static AccessControlList create(String ownerName, Map<String, Set<Privilege>> grants) {
+  public static AccessControlList create(String ownerName, Map<String, Set<Privilege>> grants) {
     return new AccessControlList(ownerName, grants, null, null);
-  }
-
-  /** Returns the list of an object for which none is stored. */
-  public static AccessControlList createDefault(Securable object) {
-    String administrator = Role.ADMINISTRATOR.name();
-    return switch (object.kind()) {
-      case RELATION -> create(administrator, Map.of());
-      case FUTURE_RELATIONS -> create(object.name(), Map.of());
-      case SCHEMA -> create(administrator, Map.of(Role.PUBLIC_NAME, Set.of(Privilege.USAGE)));
-      case DATABASE ->
-          create(
-              administrator,
-              Map.of(Role.PUBLIC_NAME, EnumSet.of(Privilege.TEMPORARY, Privilege.CONNECT)));
-    };
   }
 
   /** Returns the privileges that have been revoked from the owner. */
@@ -105,7 +91,7 @@ public record AccessControlList(
    */
   public AccessControlList createRelationList() {
     Set<Privilege> revoked = withMergedScopes().getRevokedPrivileges();
-    return grants.isEmpty() && revoked.containsAll(Securable.Kind.RELATION.getPrivileges())
+    return grants.isEmpty() && revoked.containsAll(Privilege.listRelationPrivileges())
         ? create(ownerName, grants)
         : new AccessControlList(ownerName, grants, revoked, null);
   }

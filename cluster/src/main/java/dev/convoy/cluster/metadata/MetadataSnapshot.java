@@ -5,7 +5,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.raft.LogPosition;
-import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.plan.catalog.TableStatistics;
@@ -21,26 +21,27 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's immutable copy of the metadata at one version. */
-public record ClusterView(
+public record MetadataSnapshot(
     long index,
     long version,
     long catalogVersion,
     SchemaCatalog catalog,
     Map<Long, Long> tableVersions,
-    Map<Integer, ShardView> shards) {
-  public static final ClusterView EMPTY =
-      new ClusterView(0, 0, 0, new SchemaCatalog(Schema.EMPTY, Map.of()), Map.of(), Map.of());
+    Map<Integer, ShardCommits> shards) {
+  public static final MetadataSnapshot EMPTY =
+      new MetadataSnapshot(
+          0, 0, 0, new SchemaCatalog(CatalogContents.EMPTY, Map.of()), Map.of(), Map.of());
 
   private static final Interner<Object> CATALOG_OBJECTS = Interners.newWeakInterner();
 
   /** {@code outcomes} are the shard's commits above {@code resolvedVersion}, ascending. */
-  public record ShardView(LogPosition position, long resolvedVersion, List<Outcome> outcomes) {
-    static final ShardView EMPTY = new ShardView(LogPosition.START, 0, List.of());
+  public record ShardCommits(LogPosition position, long resolvedVersion, List<Outcome> outcomes) {
+    static final ShardCommits EMPTY = new ShardCommits(LogPosition.START, 0, List.of());
   }
 
   /** Returns the position that a replica must have applied to read this version. */
   public LogPosition getPosition(int shardId) {
-    return shards.getOrDefault(shardId, ShardView.EMPTY).position();
+    return shards.getOrDefault(shardId, ShardCommits.EMPTY).position();
   }
 
   /** Returns whether the table has no rows. Its estimated row count is 0 only then. */
@@ -50,26 +51,26 @@ public record ClusterView(
   }
 
   public Resolution getResolution(int shardId) {
-    ShardView shard = shards.getOrDefault(shardId, ShardView.EMPTY);
+    ShardCommits shard = shards.getOrDefault(shardId, ShardCommits.EMPTY);
     return new Resolution(shard.resolvedVersion(), version, shard.outcomes());
   }
 
   /** Applies the reply to a request for this view's index and version. */
-  public ClusterView applyUpdate(ViewUpdate update) {
+  public MetadataSnapshot applyUpdate(MetadataUpdate update) {
     if (update.index() == index) {
       return this;
     }
-    Map<Integer, ShardView> newShards = new HashMap<>(shards);
-    for (ViewUpdate.ShardUpdate shard : update.shards()) {
+    Map<Integer, ShardCommits> newShards = new HashMap<>(shards);
+    for (MetadataUpdate.ShardUpdate shard : update.shards()) {
       List<Outcome> outcomes =
           new ArrayList<>(
               getResolution(shard.shardId()).removeThrough(shard.resolvedVersion()).outcomes());
       outcomes.addAll(shard.newOutcomes());
       newShards.put(
-          shard.shardId(), new ShardView(shard.position(), shard.resolvedVersion(), outcomes));
+          shard.shardId(), new ShardCommits(shard.position(), shard.resolvedVersion(), outcomes));
     }
-    ViewUpdate.CatalogUpdate changes = update.catalog();
-    Schema schema = changes.schema();
+    MetadataUpdate.CatalogUpdate changes = update.catalog();
+    CatalogContents schema = changes.schema();
     // Decoded on first use, and not on the event loop that runs this.
     Map<Long, Supplier<TableStatistics>> statistics =
         Maps.transformValues(changes.statistics(), encoded -> Suppliers.memoize(encoded::decode));
@@ -77,7 +78,7 @@ public record ClusterView(
         new SchemaCatalog(
             schema == null ? catalog.schema() : shareObjects(catalog.schema(), schema),
             merge(catalog.statistics(), statistics, schema));
-    return new ClusterView(
+    return new MetadataSnapshot(
         update.index(),
         update.version(),
         changes.catalogVersion(),
@@ -87,12 +88,12 @@ public record ClusterView(
   }
 
   /** Every open transaction keeps a view, and each schema change sends the whole schema. */
-  private static Schema shareObjects(Schema previous, Schema decoded) {
-    return new Schema(
+  private static CatalogContents shareObjects(CatalogContents previous, CatalogContents decoded) {
+    return new CatalogContents(
         shareEntries(previous.tables(), decoded.tables(), StoredColumns::intern),
-        shareEntries(previous.views(), decoded.views(), ClusterView::intern),
-        shareEntries(previous.properties(), decoded.properties(), ClusterView::intern),
-        shareEntries(previous.indexes(), decoded.indexes(), ClusterView::intern));
+        shareEntries(previous.views(), decoded.views(), MetadataSnapshot::intern),
+        shareEntries(previous.properties(), decoded.properties(), MetadataSnapshot::intern),
+        shareEntries(previous.indexes(), decoded.indexes(), MetadataSnapshot::intern));
   }
 
   private static <K, V> Map<K, V> shareEntries(
@@ -108,7 +109,7 @@ public record ClusterView(
   }
 
   private static <V> Map<Long, V> merge(
-      Map<Long, V> byTableId, Map<Long, V> changes, @Nullable Schema newSchema) {
+      Map<Long, V> byTableId, Map<Long, V> changes, @Nullable CatalogContents newSchema) {
     if (changes.isEmpty() && newSchema == null) {
       return byTableId;
     }

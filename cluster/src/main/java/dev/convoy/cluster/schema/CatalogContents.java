@@ -27,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  * The user's objects. Immutable; the maps keep the order of creation. {@code indexes} is keyed by
  * index id.
  */
-public record Schema(
+public record CatalogContents(
     Map<Name, TableDescriptor> tables,
     Map<Name, ViewDescriptor> views,
     Map<String, String> properties,
     Map<Long, IndexState> indexes) {
-  public static final Schema EMPTY = new Schema(Map.of(), Map.of(), Map.of(), Map.of());
+  public static final CatalogContents EMPTY =
+      new CatalogContents(Map.of(), Map.of(), Map.of(), Map.of());
 
   /** Tables, views and indexes share one name space. */
   public record Name(String schema, String name) {
@@ -110,35 +111,35 @@ public record Schema(
         .map(definition -> Hashing.sha256().hashBytes(RecordCodec.encode(definition)).toString());
   }
 
-  public Schema withProperties(Map<String, String> newProperties) {
-    return new Schema(tables, views, newProperties, indexes);
+  public CatalogContents withProperties(Map<String, String> newProperties) {
+    return new CatalogContents(tables, views, newProperties, indexes);
   }
 
   /** Returns this schema for a reader that must not use the indexes with the ids. */
-  public Schema withUnreadyIndexes(Set<Long> indexIds) {
+  public CatalogContents withUnreadyIndexes(Set<Long> indexIds) {
     Map<Long, IndexState> newIndexes = new LinkedHashMap<>(indexes);
     indexIds.forEach(
         indexId ->
             newIndexes.computeIfPresent(
                 indexId,
                 (_, index) -> index.withDescriptor(index.descriptor().withReadiness(false))));
-    return new Schema(tables, views, properties, newIndexes);
+    return new CatalogContents(tables, views, properties, newIndexes);
   }
 
   /** Applies changes that are not committed. See {@link #applyChanges(List, long)}. */
-  public Schema applyChanges(List<SchemaChange> changes) {
+  public CatalogContents applyChanges(List<SchemaChange> changes) {
     return applyChanges(changes, 0);
   }
 
   /**
    * Throws 42P07 for a name in use, and 40001 for an object that another transaction has changed.
    */
-  public Schema applyChanges(List<SchemaChange> changes, long commitVersion) {
+  public CatalogContents applyChanges(List<SchemaChange> changes, long commitVersion) {
     if (changes.isEmpty()) {
       return this;
     }
-    Schema copy =
-        new Schema(
+    CatalogContents copy =
+        new CatalogContents(
             new LinkedHashMap<>(tables),
             new LinkedHashMap<>(views),
             new LinkedHashMap<>(properties),
@@ -147,7 +148,7 @@ public record Schema(
     return copy;
   }
 
-  private void applyInPlace(SchemaChange change, long commitVersion, Schema original) {
+  private void applyInPlace(SchemaChange change, long commitVersion, CatalogContents original) {
     switch (change) {
       case SchemaChange.RequireDefinitionSize(long maxBytes) ->
           CatalogLimit.requireSize(
