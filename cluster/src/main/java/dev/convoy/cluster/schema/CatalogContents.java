@@ -3,6 +3,7 @@ package dev.convoy.cluster.schema;
 import com.google.common.hash.Hashing;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
@@ -61,6 +62,35 @@ public record CatalogContents(
     return findIndex(tableId)
         .map(index -> index.descriptor().storage())
         .or(() -> tables.values().stream().filter(table -> table.tableId() == tableId).findFirst());
+  }
+
+  public Optional<RelationDescriptor> findRelation(Name name) {
+    String identity =
+        name.schema().equals("public")
+            ? properties.getOrDefault("identity/" + name.name(), "name " + name.name())
+            : name.toString();
+    long relationId = Hashing.sha256().hashUnencodedChars(identity).asLong() >>> 1;
+    return Optional.ofNullable(tables.get(name))
+        .<RelationDescriptor>map(
+            table -> new RelationDescriptor.Table(relationId, table, List.of()))
+        .or(
+            () ->
+                Optional.ofNullable(views.get(name))
+                    .map(view -> new RelationDescriptor.View(relationId, view, List.of())));
+  }
+
+  public Optional<RelationDescriptor> findRelation(long relationId) {
+    return Stream.concat(tables.keySet().stream(), views.keySet().stream())
+        .flatMap(name -> findRelation(name).stream())
+        .filter(relation -> relation.relationId() == relationId)
+        .findFirst();
+  }
+
+  /** Returns the relation whose rows are stored under {@code tableId}. */
+  public Optional<RelationDescriptor.Table> findRelationOfTable(long tableId) {
+    return findTable(tableId)
+        .flatMap(table -> findRelation(Name.of(table)))
+        .map(RelationDescriptor.Table.class::cast);
   }
 
   /** Includes the ids of indexes. */

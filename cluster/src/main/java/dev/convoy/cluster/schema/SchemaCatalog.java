@@ -2,6 +2,7 @@ package dev.convoy.cluster.schema;
 
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -37,6 +38,16 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
   @Override
   public Optional<ViewDescriptor> findView(String schemaName, String name) {
     return Optional.ofNullable(schema.views().get(new CatalogContents.Name(schemaName, name)));
+  }
+
+  @Override
+  public Optional<RelationDescriptor> findRelation(String schemaName, String name) {
+    return schema.findRelation(new CatalogContents.Name(schemaName, name));
+  }
+
+  @Override
+  public Optional<RelationDescriptor> findRelation(long relationId) {
+    return schema.findRelation(relationId);
   }
 
   @Override

@@ -14,6 +14,18 @@ public interface Catalog {
 
   Optional<ViewDescriptor> findView(String schema, String name);
 
+  /**
+   * Returns a user's table or view. System relations and the storage of indexes have no relation
+   * id.
+   */
+  default Optional<RelationDescriptor> findRelation(String schema, String name) {
+    return Optional.empty();
+  }
+
+  default Optional<RelationDescriptor> findRelation(long relationId) {
+    return Optional.empty();
+  }
+
   List<TableDescriptor> getTables();
 
   List<ViewDescriptor> getViews();

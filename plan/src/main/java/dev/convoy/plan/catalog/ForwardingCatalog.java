@@ -18,6 +18,16 @@ public interface ForwardingCatalog extends Catalog {
   }
 
   @Override
+  default Optional<RelationDescriptor> findRelation(String schema, String name) {
+    return catalog().findRelation(schema, name);
+  }
+
+  @Override
+  default Optional<RelationDescriptor> findRelation(long relationId) {
+    return catalog().findRelation(relationId);
+  }
+
+  @Override
   default List<TableDescriptor> getTables() {
     return catalog().getTables();
   }

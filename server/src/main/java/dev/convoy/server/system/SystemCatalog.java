@@ -3,6 +3,7 @@ package dev.convoy.server.system;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -86,6 +87,16 @@ public final class SystemCatalog implements Catalog {
     return userCatalog
         .findView(schema, name)
         .or(() -> Optional.ofNullable(VIEWS.get(List.of(schema, name))));
+  }
+
+  @Override
+  public Optional<RelationDescriptor> findRelation(String schema, String name) {
+    return userCatalog.findRelation(resolveSchema(schema), name);
+  }
+
+  @Override
+  public Optional<RelationDescriptor> findRelation(long relationId) {
+    return userCatalog.findRelation(relationId);
   }
 
   @Override
