@@ -2,6 +2,7 @@ package dev.convoy.cluster.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

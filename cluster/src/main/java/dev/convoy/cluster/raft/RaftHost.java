@@ -2,6 +2,7 @@ package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;

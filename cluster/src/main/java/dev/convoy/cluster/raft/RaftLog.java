@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,6 +61,7 @@ final class RaftLog implements LogStorage {
   private volatile OptionalLong writeDueNanos = OptionalLong.empty();
   private volatile long firstIndex;
   private volatile long lastIndex;
+  private boolean hasDroppedEntries;
 
   /** JRaft reads the last entry for every heartbeat, to get its term. */
   private volatile @Nullable LogEntry lastEntry;
@@ -68,6 +70,7 @@ final class RaftLog implements LogStorage {
   private volatile @Nullable IOException failure;
 
   private volatile boolean hasReadFailure;
+  private volatile SyncListener syncListener = SyncListener.NONE;
 
   /** Opens a log of which no snapshot covers any entry. */
   RaftLog(Path directory, boolean isLossAllowed) throws IOException {
@@ -127,6 +130,7 @@ final class RaftLog implements LogStorage {
         }
         LOG.warn(
             "Entry {} in {} is corrupt; fetching the log from peers", lastIndex + 1, directory);
+        hasDroppedEntries = true;
         break;
       }
     }
@@ -160,6 +164,14 @@ final class RaftLog implements LogStorage {
     terms.clear();
     appendedBytes.set(0);
     return true;
+  }
+
+  boolean hasDroppedEntries() {
+    return hasDroppedEntries;
+  }
+
+  void setSyncListener(SyncListener listener) {
+    syncListener = listener;
   }
 
   /** Returns the bytes found when the log was opened plus those appended since. */
@@ -239,9 +251,13 @@ final class RaftLog implements LogStorage {
     appendedBytes.addAndGet(file.getByteCount() - previousByteCount);
     entries.forEach(this::registerEntry);
     lastIndex = file.getNextIndex() - 1;
+    syncListener.recordLogEnd(new LogPosition(getTerm(lastIndex), lastIndex));
   }
 
   void removeAfter(long lastKeptIndex) throws IOException {
+    if (lastKeptIndex < lastIndex) {
+      syncListener.recordLogEnd(new LogPosition(getTerm(lastKeptIndex), lastKeptIndex));
+    }
     lastEntry = null;
     lastIndex = Math.min(lastIndex, lastKeptIndex);
     configurations.tailMap(lastKeptIndex, false).clear();
@@ -292,13 +308,13 @@ final class RaftLog implements LogStorage {
   private LogFile addFile(long index) throws IOException {
     LogFile file = new LogFile(directory, index);
     files.put(index, file);
-    DurableFiles.syncDirectory(directory);
+    DurableFiles.syncPath(directory);
     return file;
   }
 
   private void deleteFile(long index) throws IOException {
     requireNonNull(files.remove(index)).delete();
-    DurableFiles.syncDirectory(directory);
+    DurableFiles.syncPath(directory);
   }
 
   private void registerEntry(LogEntry entry) {

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -72,6 +73,16 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
       log.close();
       throw e;
     }
+  }
+
+  void setSyncListener(SyncListener listener) {
+    log.setSyncListener(listener);
+    votes.setSyncListener(listener);
+  }
+
+  /** Returns whether the log lacks entries that it had synced, because a record is corrupt. */
+  boolean hasDamagedLog() {
+    return log.hasDroppedEntries();
   }
 
   VoteFile getVotes() {

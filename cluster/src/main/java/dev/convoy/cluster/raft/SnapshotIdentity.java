@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.util.Bits;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;

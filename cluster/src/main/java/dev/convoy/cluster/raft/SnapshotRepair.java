@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.SqlException;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -54,7 +55,7 @@ record SnapshotRepair(
             temporaryDirectory.resolve(name),
             directory.resolve(name),
             StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncDirectory(directory);
+        DurableFiles.syncPath(directory);
         corruptFiles.remove(name);
         LOG.info("Replaced {} in {} by the file of node {}", name, directory, peerId);
       }

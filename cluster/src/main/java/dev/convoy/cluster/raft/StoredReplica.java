@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,6 +3,7 @@ package dev.convoy.cluster.raft;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ final class VoteFile implements RaftMetaStorage {
   private volatile int votedNodeId;
   private volatile boolean isDirty;
   private volatile long savedTerm;
+  private volatile SyncListener syncListener = SyncListener.NONE;
 
   /** The term of the last save that failed. */
   private volatile long failedTerm;
@@ -35,6 +37,10 @@ final class VoteFile implements RaftMetaStorage {
       votedNodeId = content.get().getInt();
       savedTerm = term;
     }
+  }
+
+  void setSyncListener(SyncListener listener) {
+    syncListener = listener;
   }
 
   /** Raises the term to {@code termFloor}, and uses up that term's vote on {@code localNodeId}. */
@@ -74,6 +80,7 @@ final class VoteFile implements RaftMetaStorage {
               .putLong(newTerm)
               .putInt(newVotedNodeId)
               .array());
+      syncListener.recordVote(newTerm, newVotedNodeId);
     } catch (IOException e) {
       failedTerm = newTerm;
       throw e;

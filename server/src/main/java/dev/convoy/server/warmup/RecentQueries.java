@@ -1,7 +1,7 @@
 package dev.convoy.server.warmup;
 
-import dev.convoy.cluster.raft.DurableFiles;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.StatementRecord;
 import dev.convoy.server.activity.StatementTrace;
