@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.Client;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
 import java.io.Reader;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -224,7 +224,7 @@ record LocalCluster(
         }
         Thread.sleep(POLL_PERIOD);
       }
-      Files.writeString(node.getJoinMarker(), "");
+      DurableFiles.replaceFile(node.getJoinMarker(), new byte[0]);
     }
   }
 
@@ -290,20 +290,12 @@ record LocalCluster(
       properties.setProperty("cores", coreCount.toString());
     }
     // The logs of the nodes contain statements.
-    Files.createDirectories(requireNonNull(directory.getParent()));
-    Files.createDirectories(
+    DurableFiles.createDirectory(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Path temporary = directory.resolve(FILE_NAME + ".new");
-    try (Writer writer =
-        Files.newBufferedWriter(
-            temporary,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.TRUNCATE_EXISTING,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.SYNC)) {
-      properties.store(writer, "Written by convoy cluster start");
-    }
-    Files.move(temporary, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    StringWriter text = new StringWriter();
+    properties.store(text, "Written by convoy cluster start");
+    DurableFiles.replaceFile(
+        directory.resolve(FILE_NAME), text.toString().getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -7,6 +7,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
@@ -309,17 +310,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     long byteCount = frames.stream().mapToLong(ByteBuf::readableBytes).sum();
+    // Netty can fail one write and keep the channel open, which would leave a gap.
+    ChannelFutureListener failureListener =
+        written -> {
+          if (!written.isSuccess()) {
+            close(String.valueOf(written.cause()));
+          }
+        };
     for (ByteBuf frame : frames.subList(0, frames.size() - 1)) {
-      var _ = target.write(frame);
+      target.write(frame).addListener(failureListener);
     }
     target
         .writeAndFlush(frames.getLast())
+        .addListener(failureListener)
         .addListener(
             written -> {
               if (written.isSuccess()) {
                 completeWrite(byteCount);
-              } else {
-                close(String.valueOf(written.cause()));
               }
             });
   }

@@ -23,8 +23,7 @@ public record Credentials(
   static final String ADMINISTRATOR_VERIFIER = "convoy.scram";
 
   public static Credentials load(Path directory) throws IOException {
-    PasswordVerifier password =
-        PasswordVerifier.parse(Files.readString(directory.resolve(ADMINISTRATOR_VERIFIER)).strip());
+    PasswordVerifier password = readVerifier(directory.resolve(ADMINISTRATOR_VERIFIER));
     TlsFiles files =
         new TlsFiles(
             directory.resolve(AUTHORITY_CERTIFICATE),
@@ -36,5 +35,16 @@ public record Credentials(
                 .sslProvider(SslProvider.JDK)
                 .build();
     return new Credentials(files, context.context(), password);
+  }
+
+  /** Reads a password or a verifier, and refuses the empty password in either form. */
+  static PasswordVerifier readVerifier(Path file) throws IOException {
+    PasswordVerifier verifier = PasswordVerifier.parse(Files.readString(file).strip());
+    if (verifier.isDerivedFrom("")) {
+      throw new IOException(
+          file
+              + " has an empty password; write a password to the password file of 'convoy credentials', and run that command again");
+    }
+    return verifier;
   }
 }

@@ -2,12 +2,14 @@ package dev.convoy.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -43,11 +45,15 @@ public record CredentialsGenerator(Path directory) {
   /** Issues a node certificate that is valid for {@code hosts}, and for loopback. */
   public void createCredentials(List<String> hosts)
       throws IOException, InterruptedException, GeneralSecurityException {
-    Files.createDirectories(getNodeDirectory());
+    DurableFiles.createDirectory(getNodeDirectory());
     for (Path secretDirectory : List.of(directory, getNodeDirectory())) {
       Files.setPosixFilePermissions(secretDirectory, PosixFilePermissions.fromString("rwx------"));
     }
-    if (!Files.exists(getStoreFile())) {
+    // keytool overwrites its key store in place, so it gets a copy.
+    Files.deleteIfExists(getTemporaryStoreFile());
+    if (Files.exists(getStoreFile())) {
+      Files.copy(getStoreFile(), getTemporaryStoreFile());
+    } else {
       if (Files.exists(getAuthorityCertificate())) {
         throw new IOException(
             getStoreFile()
@@ -62,12 +68,7 @@ public record CredentialsGenerator(Path directory) {
           "-ext",
           "ku:critical=keyCertSign");
     }
-    Path verifierFile = getNodeDirectory().resolve(Credentials.ADMINISTRATOR_VERIFIER);
-    if (!Files.exists(getPasswordFile()) && !Files.exists(verifierFile)) {
-      writeSecret(
-          getPasswordFile(),
-          HexFormat.of().formatHex(PasswordVerifier.createRandomBytes(PASSWORD_BYTES)) + "\n");
-    }
+    createPassword(getPasswordFile(), Credentials.ADMINISTRATOR_VERIFIER);
     String alias = "node-" + UUID.randomUUID();
     String names =
         Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1"))
@@ -84,22 +85,31 @@ public record CredentialsGenerator(Path directory) {
         "san=" + names,
         "-ext",
         "eku=serverAuth,clientAuth");
+    DurableFiles.publishFile(getTemporaryStoreFile(), getStoreFile());
     KeyStore store = KeyStore.getInstance(getStoreFile().toFile(), STORE_PASSWORD.toCharArray());
-    Files.writeString(
-        getAuthorityCertificate(),
-        formatPem("CERTIFICATE", store.getCertificate("authority").getEncoded()));
-    Files.writeString(
-        getNodeDirectory().resolve(Credentials.NODE_CERTIFICATE),
-        formatPem("CERTIFICATE", store.getCertificate(alias).getEncoded()));
+    writeCertificate(getAuthorityCertificate(), store.getCertificate("authority"));
+    writeCertificate(
+        getNodeDirectory().resolve(Credentials.NODE_CERTIFICATE), store.getCertificate(alias));
     writeSecret(
         getNodeDirectory().resolve(Credentials.NODE_KEY),
         formatPem("PRIVATE KEY", store.getKey(alias, STORE_PASSWORD.toCharArray()).getEncoded()));
-    if (Files.exists(getPasswordFile())) {
+  }
+
+  /** An operator may have written {@code passwordFile}, or deleted it and kept the verifier. */
+  private void createPassword(Path passwordFile, String verifierName) throws IOException {
+    Path verifierFile = getNodeDirectory().resolve(verifierName);
+    if (!Files.exists(passwordFile) && !Files.exists(verifierFile)) {
       writeSecret(
-          verifierFile,
-          PasswordVerifier.parse(Files.readString(getPasswordFile()).strip()).toStoredForm()
-              + "\n");
+          passwordFile,
+          HexFormat.of().formatHex(PasswordVerifier.createRandomBytes(PASSWORD_BYTES)) + "\n");
     }
+    PasswordVerifier verifier =
+        Credentials.readVerifier(Files.exists(passwordFile) ? passwordFile : verifierFile);
+    writeSecret(verifierFile, verifier.toStoredForm() + "\n");
+  }
+
+  private Path getTemporaryStoreFile() {
+    return DurableFiles.getTemporaryFile(getStoreFile());
   }
 
   private Path getStoreFile() {
@@ -124,7 +134,7 @@ public record CredentialsGenerator(Path directory) {
                 "-validity",
                 VALIDITY_DAYS,
                 "-keystore",
-                getStoreFile().toString(),
+                getTemporaryStoreFile().toString(),
                 "-storepass",
                 STORE_PASSWORD));
     command.addAll(List.of(options));
@@ -136,8 +146,16 @@ public record CredentialsGenerator(Path directory) {
   }
 
   private static void writeSecret(Path file, String text) throws IOException {
-    Files.writeString(file, text);
-    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    DurableFiles.replaceFile(
+        file,
+        text.getBytes(UTF_8),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  private static void writeCertificate(Path file, Certificate certificate)
+      throws IOException, GeneralSecurityException {
+    DurableFiles.replaceFile(
+        file, formatPem("CERTIFICATE", certificate.getEncoded()).getBytes(UTF_8));
   }
 
   private static String formatPem(String label, byte[] encoded) {

@@ -78,8 +78,11 @@ public record PasswordVerifier(
   }
 
   public boolean matchesPassword(String password) {
-    return !password.isEmpty()
-        && MessageDigest.isEqual(storedKey, derive(password, salt, iterationCount).storedKey());
+    return !password.isEmpty() && isDerivedFrom(password);
+  }
+
+  boolean isDerivedFrom(String password) {
+    return MessageDigest.isEqual(storedKey, derive(password, salt, iterationCount).storedKey());
   }
 
   static byte[] createRandomBytes(int byteCount) {
