@@ -1,5 +1,8 @@
 package dev.convoy.storage;
 
+import dev.convoy.types.io.Tags;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.Resources;
@@ -15,46 +18,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * {@link dev.convoy.types.io.RecordCodec} stores names and positions, so a renamed or changed
- * record makes data directories unreadable. Add the lines of new types to {@code
- * stored-layouts.txt}, and never change or remove one.
+ * {@link dev.convoy.types.io.RecordCodec} stores tags and positions, so a changed tag or component
+ * makes data directories unreadable. {@code stored-layouts.txt} has the layouts of all releases.
+ * Never change or remove one of its lines.
  */
 class StoredLayoutTest {
-  /** The types as which files, log entries and catalog properties are decoded. */
-  private static final List<String> ROOT_NAMES =
-      List.of(
-          "cluster.membership.Witness$Evidence",
-          "cluster.metadata.EncodedStatistics$Columns",
-          "cluster.metadata.Lineage$Image",
-          "cluster.metadata.MetadataCommand",
-          "cluster.metadata.MetadataState$Image",
-          "cluster.node.NodeDirectory$Identity",
-          "cluster.raft.CleanShutdown",
-          "cluster.raft.SnapshotIdentity$Identity",
-          "cluster.raft.StoredSuccessors",
-          "cluster.schema.LostRewrites",
-          "cluster.schema.RetainedSnapshot",
-          "cluster.shard.ShardEntry",
-          "server.security.AccessCatalog$DefaultSettings",
-          "cluster.access.AccessControlList",
-          "server.security.AdministratorPassword$SavedPassword",
-          "server.security.RoleCodec$Format2$Role",
-          "server.security.RoleCodec$Format1$Role",
-          "storage.checkpoint.Manifest",
-          "storage.checkpoint.ManifestEntry",
-          "transport.ProcessTable");
-
   private final Set<Class<?>> visitedTypes = new HashSet<>();
   private final Set<String> layouts = new TreeSet<>();
 
   @Test
-  void decodesEveryLayoutThatWasEverStored() throws ClassNotFoundException {
-    for (String name : ROOT_NAMES) {
-      var _ = visitType(Class.forName("dev.convoy." + name));
-    }
-    assertThat(layouts)
-        .containsExactlyInAnyOrderElementsOf(
-            Resources.readText("/stored-layouts.txt").lines().toList());
+  void decodesEveryReleasedLayout() {
+    new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("dev.convoy").forEach(type -> visitType(type.reflect()));
+    assertThat(Resources.readText("/stored-layouts.txt").lines().filter(line -> !layouts.contains(line))).as("released layouts that no type has").isEmpty();
   }
 
   /** Records the layouts that {@code type} reaches, and returns its name. */
@@ -63,14 +38,14 @@ class StoredLayoutTest {
       return ((Class<?>) generic.getRawType()).getSimpleName()
           + Stream.of(generic.getActualTypeArguments()).map(this::visitType).toList();
     }
-    Class<?> rawType = (Class<?>) type;
-    String name = rawType.getSimpleName();
+    if (!(type instanceof Class<?> rawType)) { return type.getTypeName(); }
+String name = Tags.getTag(rawType);
     if (!visitedTypes.add(rawType)) {
       return name;
     }
     if (rawType.isEnum()) {
       for (Object constant : rawType.getEnumConstants()) {
-        layouts.add(name + "." + ((Enum<?>) constant).name());
+        layouts.add(name + "." + Tags.getTag((Enum<?>) constant));
       }
     } else if (rawType.isRecord()) {
       List<RecordComponent> components = List.of(rawType.getRecordComponents());

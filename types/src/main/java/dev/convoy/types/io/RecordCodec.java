@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the declared type reaches.
  *
  * <p>Components are encoded by position; enum constants and members of a sealed interface by a hash
- * of their simple name. Adding a constant or a member therefore keeps stored bytes readable;
- * renaming one, or changing components, does not, except by {@link Appended}.
+ * of their {@link Tag}. Adding a constant or a member therefore keeps stored bytes readable;
+ * changing a tag or the components does not, except by {@link Appended}.
  */
 public final class RecordCodec {
   private static final int NULL = 0;
@@ -191,12 +191,14 @@ public final class RecordCodec {
     }
     if (type.isEnum()) {
       Map<Integer, Object> constants = new HashMap<>();
-      for (Object constant : type.getEnumConstants()) {
-        putByName(constants, ((Enum<?>) constant).name(), constant);
+      int[] tagsByOrdinal = new int[type.getEnumConstants().length];
+      for (Enum<?> constant : (Enum<?>[]) type.getEnumConstants()) {
+        putByName(constants, Tags.getTag(constant), constant);
+        tagsByOrdinal[constant.ordinal()] = Tags.getTag(constant).hashCode();
       }
       return adapt(
           Object.class,
-          (output, value) -> output.writeInt(((Enum<?>) value).name().hashCode()),
+          (output, value) -> output.writeInt(tagsByOrdinal[((Enum<?>) value).ordinal()]),
           input -> getByTag(constants, input.readInt(), type));
     }
     throw new IllegalArgumentException("cannot encode " + type);
@@ -332,7 +334,7 @@ public final class RecordCodec {
       boolean hasAppended =
           components.length > 0
               && components[components.length - 1].isAnnotationPresent(Appended.class);
-      name = type.getSimpleName() + (hasAppended ? "+" + components.length : "");
+      name = Tags.getTag(type) + (hasAppended ? "+" + components.length : "");
       shortLayout =
           hasAppended
               ? new RecordLayout(type, Arrays.copyOf(components, components.length - 1))
