@@ -1,12 +1,12 @@
 package dev.convoy.storage;
 
-import dev.convoy.types.io.Tags;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
 import dev.convoy.testing.Resources;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tags;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -28,8 +28,16 @@ class StoredLayoutTest {
 
   @Test
   void decodesEveryReleasedLayout() {
-    new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("dev.convoy").forEach(type -> visitType(type.reflect()));
-    assertThat(Resources.readText("/stored-layouts.txt").lines().filter(line -> !layouts.contains(line))).as("released layouts that no type has").isEmpty();
+    new ClassFileImporter()
+        .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+        .importPackages("dev.convoy")
+        .forEach(type -> visitType(type.reflect()));
+    assertThat(
+            Resources.readText("/stored-layouts.txt")
+                .lines()
+                .filter(line -> !layouts.contains(line)))
+        .as("released layouts that no type has")
+        .isEmpty();
   }
 
   /** Records the layouts that {@code type} reaches, and returns its name. */
@@ -38,8 +46,10 @@ class StoredLayoutTest {
       return ((Class<?>) generic.getRawType()).getSimpleName()
           + Stream.of(generic.getActualTypeArguments()).map(this::visitType).toList();
     }
-    if (!(type instanceof Class<?> rawType)) { return type.getTypeName(); }
-String name = Tags.getTag(rawType);
+    if (!(type instanceof Class<?> rawType)) {
+      return type.getTypeName();
+    }
+    String name = Tags.getTag(rawType);
     if (!visitedTypes.add(rawType)) {
       return name;
     }

@@ -5,6 +5,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -31,18 +32,35 @@ record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
   }
 
   /**
-   * The first frame in each direction of a connection. {@code origin} has the sender's cluster and
-   * process; earlier protocol versions lack it, and sent an id in {@code reserved}.
+   * The first frame in each direction of a connection. Its layout never changes, so that any two
+   * builds can compare their versions.
+   *
+   * @param maxVersion with {@code minVersion}, the cluster versions at which the sender serves
+   * @param origin the sender's cluster and process
    */
   record Hello(
-      int protocolVersion,
+      int maxVersion,
       String clusterName,
       int senderId,
-      long reserved,
+      long minVersion,
       int receiverId,
       TrafficClass trafficClass,
       @Appended @Nullable ProcessTable origin) {
-    static final int PROTOCOL_VERSION = 3;
+    /** Throws unless the sender and this build have a cluster version in common. */
+    void requireCommonVersion() {
+      int localMinVersion = ClusterVersion.MIN_SUPPORTED.number();
+      int localMaxVersion = ClusterVersion.LATEST.number();
+      if (maxVersion < localMinVersion) {
+        throw new IllegalArgumentException(
+            "node %d supports cluster versions up to %d, and this build needs at least %d"
+                .formatted(senderId, maxVersion, localMinVersion));
+      }
+      if (minVersion > localMaxVersion) {
+        throw new IllegalArgumentException(
+            "node %d needs at least cluster version %d, and this build supports versions up to %d"
+                .formatted(senderId, minVersion, localMaxVersion));
+      }
+    }
   }
 
   /** The payload of a REFUSAL. */

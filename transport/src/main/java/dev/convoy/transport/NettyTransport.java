@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
@@ -353,10 +354,10 @@ final class NettyTransport implements Transport, Connection.Listener {
         0,
         0,
         new Frame.Hello(
-            Frame.Hello.PROTOCOL_VERSION,
+            ClusterVersion.LATEST.number(),
             configuration.clusterName(),
             getLocalNodeId(),
-            0,
+            ClusterVersion.MIN_SUPPORTED.number(),
             connection.getPeerId(),
             connection.getTrafficClass(),
             admission.describeLocalProcess()));
@@ -364,8 +365,8 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   private void acceptHello(Connection connection, Frame frame) {
     Frame.Hello hello = RecordCodec.read(frame.payload(), Frame.Hello.class);
-    if (hello.protocolVersion() != Frame.Hello.PROTOCOL_VERSION
-        || !hello.clusterName().equals(configuration.clusterName())
+    hello.requireCommonVersion();
+    if (!hello.clusterName().equals(configuration.clusterName())
         || hello.receiverId() != getLocalNodeId()) {
       throw new IllegalArgumentException(
           "node "

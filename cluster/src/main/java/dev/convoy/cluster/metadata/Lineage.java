@@ -39,6 +39,11 @@ final class Lineage {
     position = appliedPosition;
   }
 
+  /** Returns the index of the entry that is being applied, or else of the last one. */
+  long getIndex() {
+    return position.index();
+  }
+
   /** Returns the last term that a leader has begun, or 0. */
   long getTerm() {
     return terms.isEmpty() ? 0 : terms.getLast().start().term();

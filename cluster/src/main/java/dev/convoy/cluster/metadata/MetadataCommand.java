@@ -5,6 +5,7 @@ import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +58,15 @@ public sealed interface MetadataCommand {
    * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
    * @param registrationNumber the highest that the leader's node has heard of; null in the logs of
    *     earlier releases, whose new eras skip fewer numbers
+   * @param minClusterVersion the lowest at which the leader's build serves. It takes effect first.
+   *     An entry of its own before this one would count as part of the previous term's history.
    */
   record BeginTerm(
-      long clusterId, long termId, long acceptedEra, @Appended @Nullable Long registrationNumber)
+      long clusterId,
+      long termId,
+      long acceptedEra,
+      @Appended @Nullable Long registrationNumber,
+      @Appended @Nullable ClusterVersion minClusterVersion)
       implements MetadataCommand {}
 
   /**

@@ -136,13 +136,12 @@ public final class MetadataService {
   private synchronized void proposeOpeningCommands(RunningReplica<MetadataState> running) {
     if (opening.isDone()) {
       List<MetadataCommand> commands =
-          running
-              .getState()
-              .listOpeningCommands(
-                  running.getLeaderTerm(),
-                  witness,
-                  initialTopology,
-                  () -> random.nextLong(1, Long.MAX_VALUE));
+          OpeningCommands.listCommands(
+              running.getState(),
+              running.getLeaderTerm(),
+              witness,
+              initialTopology,
+              () -> random.nextLong(1, Long.MAX_VALUE));
       opening =
           Futures.collectAll(
               commands.stream()

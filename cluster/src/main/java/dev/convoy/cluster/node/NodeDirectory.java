@@ -8,6 +8,7 @@ import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.transport.ProcessTable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -24,7 +25,7 @@ import java.util.function.Supplier;
 
 /** A node's data directory. It belongs to one node id and to one process at a time. */
 public final class NodeDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = ClusterVersion.MIN_SUPPORTED.number();
   private static final int FIRST_FORMAT_WITH_NONCES = 3;
   private static final String REPLICA_DIRECTORY = "replicas";
 

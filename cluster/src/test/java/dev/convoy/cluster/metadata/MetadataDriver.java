@@ -18,8 +18,8 @@ public final class MetadataDriver {
 
   public List<MetadataCommand> listOpeningCommands(
       long term, Witness witness, Topology initial, Random random) {
-    return state.listOpeningCommands(
-        term, witness, () -> initial, () -> random.nextLong(1, Long.MAX_VALUE));
+    return OpeningCommands.listCommands(
+        state, term, witness, () -> initial, () -> random.nextLong(1, Long.MAX_VALUE));
   }
 
   public boolean hasBegunTerm(long term) {

@@ -11,6 +11,7 @@ import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -166,7 +167,7 @@ final class MetadataStateTest {
   void reusesNoNumberOfALostEra() {
     long lostCount = 50_000;
     state.apply(
-        new MetadataCommand.BeginTerm(1, 1, 1, lostCount),
+        new MetadataCommand.BeginTerm(1, 1, 1, lostCount, ClusterVersion.V4),
         new LogPosition(Eras.getFirstTerm(1), ++index));
     assertThat(Epochs.getRegistrationNumber(register(8))).isGreaterThan(lostCount);
     for (MetadataCommand command :
@@ -179,7 +180,7 @@ final class MetadataStateTest {
   @Test
   void replaysANewEraOfAnEarlierReleaseWithItsNumbers() {
     state.apply(
-        new MetadataCommand.BeginTerm(1, 1, 1, null),
+        new MetadataCommand.BeginTerm(1, 1, 1, null, null),
         new LogPosition(Eras.getFirstTerm(1), ++index));
     assertThat(apply(new MetadataCommand.AllocateTableId()))
         .isEqualTo(new MetadataReply.AllocatedId(10_001));

@@ -1,0 +1,52 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.membership.ClusterKnowledge;
+import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.types.io.ClusterVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** The entries that a new metadata leader must apply before it answers. */
+final class OpeningCommands {
+  private OpeningCommands() {}
+
+  /**
+   * Returns the entries that {@code state} lacks in {@code term}, given what its node knows.
+   *
+   * @param randomIds returns nonzero random numbers
+   */
+  static List<MetadataCommand> listCommands(
+      MetadataState state,
+      long term,
+      Witness witness,
+      Supplier<Topology> initialTopology,
+      LongSupplier randomIds) {
+    ClusterKnowledge knowledge = witness.getKnowledge();
+    Topology topology = state.findTopology();
+    List<MetadataCommand> commands = new ArrayList<>();
+    if (topology == null) {
+      // After an accepted loss of the whole log, the shards stay where they are.
+      Topology known = witness.getTopology();
+      commands.add(
+          new MetadataCommand.Initialize(known.version() > 0 ? known : initialTopology.get()));
+    }
+    if (!state.hasBegunTerm(term)) {
+      commands.add(
+          new MetadataCommand.BeginTerm(
+              knowledge.clusterId() == 0 ? randomIds.getAsLong() : knowledge.clusterId(),
+              randomIds.getAsLong(),
+              knowledge.metadataFloor().acceptedEra(),
+              knowledge.getRegistrationNumber(),
+              ClusterVersion.MIN_SUPPORTED));
+    }
+    List<Integer> loggedIds = topology == null ? List.of() : topology.retiredNodeIds();
+    knowledge.retiredIds().stream()
+        .filter(nodeId -> !loggedIds.contains(nodeId))
+        .sorted()
+        .forEach(nodeId -> commands.add(new MetadataCommand.AbandonNode(nodeId)));
+    return commands;
+  }
+}

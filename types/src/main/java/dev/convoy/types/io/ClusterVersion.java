@@ -1,0 +1,37 @@
+package dev.convoy.types.io;
+
+/**
+ * Selects the formats that a cluster writes, and the rules by which its replicas apply log entries.
+ * Only a log entry raises it, so every replica changes its rules at the same position. Code that
+ * affects stored bytes or an entry's result reads the logged version, never {@link #LATEST}.
+ */
+public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
+  /** The version of a log before the first entry that names one. */
+  public static final ClusterVersion UNVERSIONED = new ClusterVersion(3);
+
+  public static final ClusterVersion V4 = new ClusterVersion(4);
+
+  /** The lowest version at which this build serves. It only replays the entries of lower ones. */
+  public static final ClusterVersion MIN_SUPPORTED = V4;
+
+  public static final ClusterVersion LATEST = V4;
+
+  public boolean isAtLeast(ClusterVersion other) {
+    return number >= other.number;
+  }
+
+  /** Returns this version, or throws if this build lacks its rules. */
+  public ClusterVersion requireKnown() {
+    if (!LATEST.isAtLeast(this)) {
+      throw new IllegalStateException(
+          "the cluster has version %d, and this build supports versions up to %d"
+              .formatted(number, LATEST.number));
+    }
+    return this;
+  }
+
+  @Override
+  public int compareTo(ClusterVersion other) {
+    return Integer.compare(number, other.number);
+  }
+}
