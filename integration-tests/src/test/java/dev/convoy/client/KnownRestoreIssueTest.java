@@ -35,7 +35,7 @@ class KnownRestoreIssueTest {
     }
   }
 
-  /** A known issue: journal/K59_restore_limits.md. Once it is fixed, expect the row instead. */
+  /** A known issue: journal/fixes/transfer/restore_limits_K59.md. Once it is fixed, expect the row instead. */
   @Test
   void refusesARowAboveTheLimit(@TempDir Path directory) throws Exception {
     Files.writeString(

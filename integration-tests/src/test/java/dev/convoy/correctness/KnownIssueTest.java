@@ -21,14 +21,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The reproductions of the README's known issues, each of which is expected to fail. A file's name
+ * The reproductions of the known issues, each of which is expected to fail. A file's name
  * starts with the id of its bug. In a {@code .slt} file, the last record shows the bug.
  */
 @Timeout(300)
 final class KnownIssueTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/known-issues");
   private static final String UNEXPECTED_PASS =
-      "%s passes: make it a regular test, and remove its known issue from README.md";
+      "%s passes: make it a regular test, and remove its known issue from the manual";
 
   private static TestCluster cluster;
 
@@ -138,7 +138,7 @@ final class KnownIssueTest {
 
   private static void assertDocumented(Path file) throws IOException {
     String bugId = file.getFileName().toString().replaceFirst("_.*", "");
-    assertThat(Files.readString(Path.of("../README.md"))).contains("(journal/" + bugId + "_");
+    assertThat(Files.readString(Path.of("../README.md")) + Files.readString(Path.of("../docs/known-issues.md"))).contains("_" + bugId + ".md)");
   }
 
   private static List<Path> listFiles(String suffix) throws IOException {

@@ -22,7 +22,7 @@ public final class SessionScheduler {
   private static final int MAX_CHARGED_SLICE_COUNT = 4;
   private static final long POLL_PERIOD_MILLIS = 100;
   // The heap of a plan search cannot be measured, and grows with its time
-  // (journal/careless_use.md).
+  // (journal/decisions/execution/careless_use.md).
   private static final int UNRESERVED_SLICE_COUNT = 10;
   private static final long RESERVED_BYTES_PER_SLICE = 512 << 10;
   private static final long MAX_RESERVED_BYTES = Math.min(64 << 20, HeapShare.POOL.getBytes() / 8);

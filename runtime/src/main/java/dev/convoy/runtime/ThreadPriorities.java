@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /**
  * Lowers the Linux priority of background threads on a machine without a spare core. A query on
  * many such machines would otherwise always wait for one that compiles or compacts
- * (journal/cold_start.md).
+ * (journal/decisions/cluster/cold_start.md).
  */
 public final class ThreadPriorities {
   // Set by the launcher. Where nodes share cores, a low priority would starve these threads.

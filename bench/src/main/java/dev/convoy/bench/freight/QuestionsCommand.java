@@ -102,7 +102,7 @@ public final class QuestionsCommand implements Callable<Integer> {
 
   /**
    * Reads generated rows from the last host. Uncompiled, the JDBC driver and the JDK's TLS would be
-   * slower than the server (journal/large_results.md).
+   * slower than the server (journal/decisions/execution/large_results.md).
    */
   private void warmUpClient() throws SQLException {
     try (Connection connection = cluster.openStreamingConnection(cluster.getHostCount() - 1)) {

@@ -71,7 +71,7 @@ class RecoverySimulationTest {
     assertThat(runRandomSchedules(false, Schedule::runRandomEvents)).isEmpty();
   }
 
-  /** A known issue: see journal/simulation-1_disk_loss_during_member_change.md. */
+  /** A known issue: see journal/fixes/recovery/disk_loss_during_member_change_simulation-1.md. */
   @Test
   void doesNotRecoverFromADiskLossDuringAMemberChange() {
     Schedule schedule = new Schedule(Layout.THREE_NODES, 5_069_988, false);

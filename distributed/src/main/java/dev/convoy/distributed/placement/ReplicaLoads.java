@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Chooses the replica of each shard that would finish a query first. A wide query takes as long as
  * its slowest node, so a fast node should take a second query before a node of half its speed takes
- * its first (journal/replica_choice.md). Not thread-safe.
+ * its first (journal/decisions/execution/replica_choice.md). Not thread-safe.
  */
 public final class ReplicaLoads {
   public static final int NO_NODE = -1;

@@ -28,7 +28,7 @@ public final class NodeScheduler {
   private static final int MIN_SHARED_SLOT_COUNT = 48;
   private static final double OWN_SLOT_SECONDS = 0.5;
   // A wide query waits for its slowest node, so it takes 0.5 s while most nodes still have idle
-  // time (journal/cache_at_peak_load.md).
+  // time (journal/decisions/execution/cache_at_peak_load.md).
   private static final double SHARED_SLOT_SECONDS = 1;
   private static final long MAX_OWN_CORE_NANOS = TimeUnit.SECONDS.toNanos(1);
   // Replicas share the queries, and a wide one counts until its slowest node ends.

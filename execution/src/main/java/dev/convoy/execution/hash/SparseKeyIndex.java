@@ -7,7 +7,7 @@ import java.util.Arrays;
  * the group id + 1, or 0 if empty. The tag is a bijection of a <em>short</em> key, which leaves
  * enough bits for the ids; a longer key is also compared with a copy. The home slots of a chunk are
  * loaded by a loop that does nothing else, so that their cache misses overlap
- * (journal/hash_operators.md).
+ * (journal/decisions/execution/hash_operators.md).
  */
 final class SparseKeyIndex implements PackedKeyIndex {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;

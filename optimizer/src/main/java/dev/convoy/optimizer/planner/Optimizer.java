@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Optimizer {
   // Each further worker adds streams and partial results, and so total work
-  // (journal/workers_per_shard.md).
+  // (journal/decisions/execution/workers_per_shard.md).
   private static final double MIN_COST_MILLIS_PER_WORKER = 25;
   private static final double MAX_PARALLEL_COST_RATIO = 0.75;
   private static final int MAX_RANDOM_WORKERS_PER_SHARD = 3;

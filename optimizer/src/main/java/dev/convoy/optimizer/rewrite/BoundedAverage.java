@@ -43,7 +43,7 @@ import java.util.stream.IntStream;
 final class BoundedAverage {
   /**
    * The undecided fraction of the candidate rows, divided by the edge rows per common row
-   * (journal/range_joins_at_scale.md).
+   * (journal/decisions/execution/range_joins_at_scale.md).
    */
   private static final double UNDECIDED_FRACTION = 0.2;
 

@@ -86,7 +86,7 @@ public final class Segment implements AutoCloseable {
 
   /**
    * Returns the heap that a segment takes without its decoded header; see
-   * journal/storage_memory.md.
+   * journal/decisions/storage/storage_memory.md.
    */
   public static long estimateHeapBytes(int columnCount) {
     return 416 + 32L * columnCount;

@@ -2,7 +2,7 @@ package dev.convoy.types.aggregate;
 
 /**
  * Loads the states of a batch into the cache. A loop that only loads has several times as many
- * cache misses in flight as one that updates (journal/hash_operators.md).
+ * cache misses in flight as one that updates (journal/decisions/execution/hash_operators.md).
  */
 final class StatePrefetcher {
   private static final int MAX_CACHED_LENGTH = 1 << 16;

@@ -1,0 +1,104 @@
+# Design decisions
+
+## Optimizer
+
+- [Questions that the engine was not tuned for](optimizer/analyst_questions.md)
+- [Errors of rows that a query does not read](optimizer/errors_of_unread_rows.md)
+- [Plans on an index](optimizer/index_plans.md)
+- [Inequality correlation without pairs](optimizer/inequality_correlation.md)
+- [Lookups without pairs](optimizer/lookups.md)
+- [Other phrasings of a query](optimizer/phrasings.md)
+- [Caching plans by shape](optimizer/plan_cache.md)
+- [Plan search: a memo by node identity, with a set of winners per group](optimizer/plan_search.md)
+- [Planning on nodes without shards](optimizer/remote_planning.md)
+- [Wrong estimates and frequent keys at run time](optimizer/replanning.md)
+- [Unnesting: from Apply to a choice of forms](optimizer/unnesting.md)
+
+## Execution
+
+- [The cache](execution/aggregate_cache.md)
+- [The cache at 12,000 queries a minute](execution/cache_at_peak_load.md)
+- [Careless statements beside dashboards](execution/careless_use.md)
+- [Why careless statements delayed dashboards](execution/dashboard_stalls.md)
+- [Execution model: pull on virtual threads, one plan on every worker](execution/execution_model.md)
+- [Expression evaluation](execution/expression_evaluation.md)
+- [Fewer messages: forwarded exchanges, trees and shared packets](execution/forwarded_exchanges.md)
+- [Hash aggregation and hash joins](execution/hash_operators.md)
+- [Returning millions of ordered rows](execution/large_results.md)
+- [Numeric, interval and text kernels](execution/numeric_and_interval_kernels.md)
+- [Percentiles and ordered aggregates](execution/ordered_aggregates.md)
+- [Overload and interference](execution/overload.md)
+- [Range joins on 64 workers](execution/range_joins_at_scale.md)
+- [Choosing replicas in a large cluster](execution/replica_choice.md)
+- [Ordering and admitting queries by measured cost](execution/scheduling.md)
+- [The slowest worker of a query](execution/slowest_worker.md)
+- [Operator time of the templates on an index](execution/template_kernels.md)
+- [Several workers per shard](execution/workers_per_shard.md)
+
+## Storage
+
+- [Audit of apply, flush, merge and checkpoint](storage/apply_audit.md)
+- [Writing and building indexes](storage/index_maintenance.md)
+- [Storage: layout, decoding and compaction](storage/storage.md)
+- [Bounding a replica's heap and mappings](storage/storage_memory.md)
+- [Summaries in segments](storage/stored_summaries.md)
+
+## Transactions
+
+- [The commit protocol and its cost](transactions/commit_protocol.md)
+- [Large updates beside small ones](transactions/large_updates.md)
+
+## Recovery
+
+- [Disk errors](recovery/disk_errors.md)
+- [Raft under overload, and the cost of writes](recovery/raft_overload.md)
+- [Raft storage and the recovery gate](recovery/raft_storage_and_recovery.md)
+- [One protocol for recovery and membership](recovery/recovery_protocol.md)
+
+## Cluster
+
+- [The first minute, and pauses on one-core machines](cluster/cold_start.md)
+- [Fitting the memory budgets into the heap](cluster/heap_shares.md)
+- [The metadata leader at 200 nodes](cluster/metadata_leader.md)
+- [Operating a cluster under the dashboard load](cluster/operation_under_load.md)
+- [Paused and slow nodes](cluster/stalled_nodes.md)
+- [Warm-up and JVM options](cluster/warm_up.md)
+
+## Catalog
+
+- [The size of the catalog](catalog/catalog_size.md)
+- [Table privileges and role limits](catalog/privileges.md)
+
+## SQL
+
+- [Parser and binder](sql/parser_and_binder.md)
+- [Recursive queries](sql/recursive_queries.md)
+- [Regular expressions](sql/regular_expressions.md)
+- [Refusing unimplemented features](sql/unimplemented_features.md)
+
+## Clients
+
+- [The server: connections, statements and catalogs](clients/server.md)
+- [What a session may hold, and how it ends](clients/session_limits.md)
+
+## Transfer
+
+- [CSV import: delimiters and types](transfer/csv_import.md)
+- [Parallel backup](transfer/parallel_backup.md)
+
+## Testing
+
+- [Differential testing against PostgreSQL](testing/differential_testing.md)
+- [The history check](testing/history_check.md)
+- [Ports in tests](testing/test_ports.md)
+
+## Benchmark
+
+- [The 2 TB acceptance run with indexes](benchmark/acceptance_with_indexes.md)
+- [The baseline](benchmark/baseline.md)
+- [Comparison with release 0.1.0 on one machine](benchmark/comparison_with_0_1_0.md)
+- [What the fixes of 0.2.0 cost](benchmark/cost_of_fixes.md)
+- [Running 2 TB on 197 one-core nodes](benchmark/many_machines.md)
+- [Projection to 40 TB with indexes](benchmark/projection.md)
+- [Figures of release 0.1.0](benchmark/release_0_1_0_figures.md)
+- [The second 2 TB acceptance with indexes](benchmark/second_acceptance.md)

@@ -1,0 +1,359 @@
+# Fixes
+
+## Optimizer
+
+- [K41: some correlations compare all pairs of a key](optimizer/all_pairs_of_a_key_K41.md)
+- [A `CASE` with a subquery in `WHERE` did not guard a returned item](optimizer/case_filter_with_subquery_spools-3.md)
+- [columns-4: a cast failed for a row that a join excludes](optimizer/cast_before_join_columns-4.md)
+- [suites-9: planning of chained expressions was exponential](optimizer/chained_expressions_suites-9.md)
+- [Date arithmetic beside a correlated `FILTER` compared all pairs](optimizer/correlated_filter_spools-2.md)
+- [bounds-4: an OR of equalities compared all pairs if an operand could fail](optimizer/disjunction_with_failing_operands_bounds-4.md)
+- [K17, suites-2: an operand of a correlation failed on rows that are never compared](optimizer/errors_of_outer_operands_K17.md)
+- [K16: the error of a stored WITH query that no row reads](optimizer/errors_of_stored_queries_K16.md)
+- [K40: `EXISTS` or `LIMIT` over a join without an equality is slow](optimizer/exists_over_product_K40.md)
+- [connectors-2: a condition on the inner row made a range aggregate quadratic](optimizer/failing_inner_condition_connectors-2.md)
+- [values-3: IN and NOT IN compared all pairs if the outer operand could fail](optimizer/failing_operand_of_in_values-3.md)
+- [optimizer-5: the plan doubled with each subquery nested in a FULL JOIN condition](optimizer/full_join_conditions_optimizer-5.md)
+- [dialect-5: further shapes compare all pairs](optimizer/further_shapes_with_all_pairs_dialect-5.md)
+- [apps-3: a conjunct of an outer join did not protect a view's division](optimizer/guard_in_outer_join_apps-3.md)
+- [bounds-1: `CASE` and `FILTER` did not guard a view's failing item](optimizer/guarded_view_items_bounds-1.md)
+- [A view's filter with arithmetic did not protect its division in a subquery](optimizer/inner_filter_with_arithmetic_spools-4.md)
+- [K35, K38, K39: late timeouts of long unions, and two missing tests](optimizer/late_timeouts_of_long_unions_K35.md)
+- [optimizer-4: ORDER BY ... DESC LIMIT 1 compared all pairs for a nullable column](optimizer/limit_with_nulls_first_optimizer-4.md)
+- [stress-10: a filter of 60,000 conjuncts ignored its timeout](optimizer/long_expressions_stress-10.md)
+- [An inner condition that fails for many unread rows is slow](optimizer/many_unread_errors_spools-10.md)
+- [A filter on a column of NULLs failed with XX000](optimizer/null_statistics_connectors-1.md)
+- [optimizer-2, suspicions-4, suspicions-5: an aggregate was evaluated twice with different results](optimizer/order_dependent_aggregates_optimizer-2.md)
+- [A failing argument beside an inner and an outer condition compared all pairs](optimizer/outer_and_inner_condition_spools-9.md)
+- [binder-4: a condition on the outer row made an equality correlation catch the errors of unread rows](optimizer/outer_condition_catches_errors_binder-4.md)
+- [A protected division no longer reduced an outer join](optimizer/outer_join_below_scalar_filter_swaps-1.md)
+- [binder-12: a percentile with a condition on the outer row compared all pairs](optimizer/percentile_below_projections_binder-12.md)
+- [optimizer-1: a grouped range join was wrong outside UTC](optimizer/range_join_time_zone_optimizer-1.md)
+- [binder-3: four range correlations compare all pairs of a key](optimizer/ranges_beside_failing_expressions_binder-3.md)
+- [answers-6: two lookups in one view aggregated the whole table](optimizer/repeated_view_reads_all_keys_answers-6.md)
+- [Replanning overflowed the stack](optimizer/replanning_cycle_plain-leads.md)
+- [bounds-6: date arithmetic on a row that a join removes failed a large result](optimizer/returned_date_arithmetic_bounds-6.md)
+- [apps-2, apps-6: conjuncts above a view's filter with a scalar subquery](optimizer/scalar_filter_above_view_item_apps-2.md)
+- [binder-11: XX000 from a WITH query inside a subquery with several forms](optimizer/spool_shared_by_forms_binder-11.md)
+- [A comparison with a correlated `max` of `numeric(19,4)` failed with XX000](optimizer/threshold_type_connectors-3.md)
+- [A range average with two `<>` and an inner condition with arithmetic compared all pairs](optimizer/two_exclusions_spools-8.md)
+- [templates-4: two outer operands with different errors failed a query](optimizer/two_operand_errors_templates-4.md)
+- [templates-2: `CASE` did not guard date arithmetic at the ends of the calendar](optimizer/unguarded_date_arithmetic_templates-2.md)
+- [binder-9: a view's filter with a scalar subquery did not protect its division](optimizer/view_filter_with_subquery_binder-9.md)
+
+## Execution
+
+- [recovery-11: adding a node made open cursors fail](execution/cursor_on_moved_replica_recovery-11.md)
+- [transactions-14: the cache returned a stale result after a rolled-back ADD COLUMN](execution/digest_of_rolled_back_column_transactions-14.md)
+- [A stream that was paused before its attempt started was never resumed](execution/early_frames_lost_resume.md)
+- [optimizer-3: a skewed join lost the keys that hash like NULL](execution/null_hash_in_skewed_join_optimizer-3.md)
+- [values-5: a window over wide rows failed instead of spilling](execution/pages_of_wide_rows_values-5.md)
+- [K56: a frequent key failed some range joins with 53200](execution/range_joins_on_oversized_keys_K56.md)
+- [K57: one worker does most of the work of some queries](execution/single_worker_K57.md)
+- [dialect-7: `unnest` of an array column takes quadratic time](execution/unnest_of_long_arrays_dialect-7.md)
+- [stress-1: a join with a grouped subquery deadlocked](execution/unread_exchange_stress-1.md)
+
+## Storage
+
+- [A rewrite gave existing rows a later default](storage/added_column_default_transactions-3.md)
+- [An added column's default was copied into every recent row](storage/added_column_defaults_recovery-3.md)
+- [A merge of boxed numerics exhausted the heap at every start](storage/boxed_numerics_in_merge_leads-5.md)
+- [Compaction used up the disk's reserve](storage/compaction_fills_reserve_tools-3.md)
+- [Concurrent loads, or one large row, exhausted a small heap](storage/concurrent_loads_replicas-1.md)
+- [disks-1: a follower on a nearly full disk defers a small merge for good](storage/deferred_merge_disks-1.md)
+- [CREATE INDEX on a corrupt table never ended](storage/index_build_on_corrupt_table_repairs-5.md)
+- [history-1: an index build mixed the pages of two replicas](storage/index_scan_pages_history-1.md)
+- [A limit beyond a column's precision lost rows](storage/limit_beyond_type_connectors-6.md)
+- [A merge that was logged after its table's drop restarted the shard without end](storage/merge_without_inputs_leads-4.md)
+- [A delete's result depended on the progress of compaction](storage/pending_row_copies_recovery-1.md)
+- [A replay accepted a rejected write, which then blocked a committed one](storage/replayed_rejections.md)
+- [Retained snapshots counted as definitions, and used newer statistics](storage/retained_snapshots_tools-4.md)
+- [The chunks of rejected loads stayed until their transaction ended](storage/rolled_back_chunks_recovery-4.md)
+- [Tables whose creation was rolled back stayed on every replica](storage/rolled_back_tables_stress-2.md)
+- [`ANALYZE` exhausted the heap on many shards](storage/statistics_samples_on_many_shards.md)
+- [Replicas held state that no limit counted](storage/uncounted_replica_memory_stress-4.md)
+- [`TABLE convoy_index.NAME` returned a part of an unfinished index](storage/unfinished_index_rows.md)
+- [A duplicate key that cannot be printed stopped its shard](storage/unprintable_duplicate_key_recovery-2.md)
+- [`COPY` of wide rows failed with 53200 on many shards](storage/wide_row_load_on_many_shards.md)
+
+## Transactions
+
+- [A bulk write without a majority ignored every timeout](transactions/abandoned_writes_history-5.md)
+- [A batcher recursed while replies were immediate](transactions/batcher_recursion.md)
+- [columns-1, columns-2, columns-3: a column drop lost a concurrent change](transactions/client_copies_of_a_column_columns-1.md)
+- [audit-3, audit-4, audit-5: three more copies missed a concurrent write](transactions/column_replacement_audit-3.md)
+- [binder-1, binder-5, binder-10: the check of copies lost track of its tables](transactions/copies_and_table_ids_binder-1.md)
+- [`CREATE INDEX` failed beside `TRUNCATE`, although the index was stored](transactions/create_index_beside_truncate_network-2.md)
+- [history-9: `CREATE INDEX` fails, and the index is stored](transactions/create_index_outcome_history-9.md)
+- [A deadlock across a failed link lasted 60 s](transactions/deadlock_across_failed_link_leads-15.md)
+- [A deadlock through a row reservation was not detected](transactions/deadlock_through_reservation_history-10.md)
+- [A swap that a DELETE had prepared lost a concurrent write](transactions/delete_before_swap_swaps-leads.md)
+- [history-11: DROP INDEX made an update of a transaction's own rows fail](transactions/dropped_index_conflict_history-11.md)
+- [`CREATE INDEX` failed an open transaction that had truncated the table](transactions/index_beside_truncate_drivers-4.md)
+- [A large `UPDATE` that shifts keys failed with 23505](transactions/large_key_update_plain-4.md)
+- [`CREATE INDEX` failed beside an uncommitted `TRUNCATE`, although the index was stored](transactions/late_index_beside_truncate_repairs-3.md)
+- [window-1: a shard without a leader blocked the large writes to all others](transactions/leaderless_shard_window-1.md)
+- [lock_timeout did not limit a lock wait](transactions/lock_timeout_K58.md)
+- [A retried UPDATE waited for its own reservation](transactions/own_reservation_wait.md)
+- [A transaction read a replaced table without its own writes](transactions/own_writes_after_rewrite_transactions-6.md)
+- [Each row reservation took 16 MiB](transactions/reservation_memory_stress-7.md)
+- [The retries of a write chose a lagging replica again](transactions/retry_on_lagging_replica.md)
+- [history-7: a pause of 5 s collected a node's snapshots](transactions/short_pause_history-7.md)
+- [A swap with a table from LIKE undoes an added column](transactions/swap_after_like_columns-leads.md)
+- [A table swap undid a concurrent ADD COLUMN or DROP COLUMN](transactions/swap_beside_column_change_audit-8.md)
+- [K8: inserts during a table replacement stayed in the old table](transactions/table_replacement_K8.md)
+- [A node that died during a load blocked the large writes of others](transactions/tickets_of_dead_sender_core-5.md)
+- [The truncation of an unrelated table fails a complete swap](transactions/unrelated_truncate_swaps-2.md)
+- [transactions-5, transactions-7, transactions-10: upserts decided on the snapshot alone](transactions/upsert_conflicts_transactions-5.md)
+- [A view over a copy replaced a table without a conflict](transactions/view_replaces_table_replay-1.md)
+
+## Recovery
+
+- [A failed snapshot copy kept its source's files](recovery/abandoned_snapshot_offer.md)
+- [A follower acknowledged an entry whose write had failed](recovery/acknowledged_failed_write_blocks-1.md)
+- [snapshot-1: a cancelled snapshot copy outlived its cancellation](recovery/cancelled_copy_snapshot-1.md)
+- [One start with a corrupt segment lost its table, although the file was repaired](recovery/checkpoint_without_replayed_write_repairs-1.md)
+- [audit-6: after a clean stop of five nodes, four wait for the fifth](recovery/clean_restart_waits_audit-6.md)
+- [ledger-3: a repeated commit stopped an intact shard for good](recovery/commit_across_metadata_loss_ledger-3.md)
+- [ledger-4: a commit after accept-data-loss was acknowledged, and stored nothing](recovery/commit_of_lost_prepares_ledger-4.md)
+- [survivors-3: a COMMIT succeeded after accept-data-loss had discarded its rows](recovery/commit_reply_after_loss_survivors-3.md)
+- [`confirm-disks` let the metadata group use terms and versions again](recovery/confirmed_disks_reused_versions.md)
+- [K30: a snapshot copy hung when its source deleted its replica](recovery/copy_from_deleted_replica_K30.md)
+- [A write that read a corrupt block stopped a shard with one replica](recovery/corrupt_block_without_peer_recovery-9.md)
+- [A corrupt log record that the snapshot covered deleted the later entries](recovery/corrupt_record_before_snapshot_blocks-4.md)
+- [K29: the cluster waits after a crash beside a node that is down](recovery/crash_beside_down_node_K29.md)
+- [simulation-1: one lost disk during a member change stopped the metadata group](recovery/disk_loss_during_member_change_simulation-1.md)
+- [survivors-4: a survivor kept a dropped table that had a pending write](recovery/dropped_table_with_pending_rows_survivors-4.md)
+- [transactions-12: a restarted node copied snapshots for as long as a load lasted](recovery/endless_snapshot_copies_transactions-12.md)
+- [rebuild-2: a table whose rewrites exceed the archive is not repaired](recovery/evicted_rewrites_rebuild-2.md)
+- [rebuild-1: a commit of many rewrites stalled the metadata group](recovery/eviction_per_rewrite_rebuild-1.md)
+- [A peer with a stalled disk blocked the repair from an intact leader](recovery/failed_peer_blocks_repair_blocks-3.md)
+- [K32: a replaced node's first snapshot copy failed](recovery/failed_snapshot_copy_K32.md)
+- [recover-4: a briefly full disk stopped the cluster while another node was down](recovery/failed_write_beside_down_node_recover-4.md)
+- [ledger-6: a shard without commits forgot prepares, and their transaction committed](recovery/first_write_without_fence_ledger-6.md)
+- [leads-3: a commit record that no peer could fetch](recovery/large_commit_record_leads-3.md)
+- [Two requests that outlived an accepted loss](recovery/late_messages_after_loss.md)
+- [survivors-2: after an upgrade, accept-data-loss discarded a surviving commit](recovery/loss_across_upgrade_survivors-2.md)
+- [survivors-1: after a fence, a shard's leader needed the metadata group for writes](recovery/loss_check_after_fence_survivors-1.md)
+- [ledger-1, ledger-5: a lost DROP deleted rows that were written after the recovery](recovery/lost_drop_ledger-1.md)
+- [survivors-5: accept-data-loss emptied a rewritten table (partly open)](recovery/lost_rewrite_survivors-5.md)
+- [ledger-2: accept-data-loss committed a prefix of a transaction](recovery/partial_commit_after_loss_ledger-2.md)
+- [ledger-7: after a loss of metadata, an index was rebuilt from a lagging replica](recovery/read_before_loss_entry_ledger-7.md)
+- [recover-3, recover-1, recover-5: the repair of a corrupt snapshot lost writes, or never ended](recovery/repair_of_corrupt_snapshots_recover-3.md)
+- [recover-6: thousands of calls of `confirm-disks` made every later write fail](recovery/repeated_confirmations_recover-6.md)
+- [snapshot-2: the files of a replaced snapshot were sent unchecked](recovery/replaced_snapshot_snapshot-2.md)
+- [K31: a replica never caught up](recovery/replica_never_caught_up_K31.md)
+- [K1, K2: restored disks that look like a crash](recovery/restored_disks_K1.md)
+- [core-6, core-7: the record of a clean shutdown was trusted too much, and too briefly](recovery/restored_shutdown_record_core-6.md)
+- [recovery-6, recovery-7: a new column or table showed the values of a lost one](recovery/reused_identifiers_recovery-6.md)
+- [rescue-1 to rescue-8: faults in the repair of lost rewrites](recovery/rewrite_repair_rescue-1.md)
+- [audit-1: a role change waited for the leader's stalled disk](recovery/role_change_on_stalled_disk_audit-1.md)
+- [recovery-8: a shard whose members were all abandoned never served again](recovery/shard_without_survivor_recovery-8.md)
+- [K3, K4: an operator's command lost writes silently](recovery/silent_operator_commands_K3.md)
+- [recover-7: one start with a corrupt key block lost a whole shard](recovery/skipped_entries_in_checkpoint_recover-7.md)
+- [network-1: a node that restarted behind a slow link never caught up](recovery/slow_catch_up_network-1.md)
+- [A repair waited for the idle snapshot of its source](recovery/snapshot_after_unreadable_entry.md)
+- [core-1: one stalled disk stopped all writes](recovery/stalled_disk_core-1.md)
+- [disks-2: a stalled disk still blocked writes for 11 s](recovery/stalled_disk_disks-2.md)
+- [A write hung if one replica was down and the disk of another was stalled](recovery/stalled_follower_blocks-6.md)
+- [audit-7: a node with a stalled disk became the witness of a clean shutdown](recovery/stalled_witness_audit-7.md)
+- [leads-19: accept-data-loss discarded a commit whose rows had survived](recovery/surviving_prepare_leads-19.md)
+- [K52, K53: writes did not resume within 3 s](recovery/time_until_writes_resume_K52.md)
+- [A short disk outage that also failed reads stopped the cluster beside a down node](recovery/unreadable_metadata_disk_blocks-5.md)
+- [A running replica answered in a term that it had failed to save](recovery/unsaved_term.md)
+- [A large write failed with 08006 when another node stopped](recovery/write_after_node_loss_history-8.md)
+
+## Cluster
+
+- [upgrades-8: a copy that runs beside its cluster fences the original](cluster/copy_beside_cluster_upgrades-8.md)
+- [K49: other local users can read a data directory](cluster/data_directory_mode_K49.md)
+- [A lead: an earlier release does not refuse an upgraded data directory](cluster/downgrade_tools-leads.md)
+- [replicas-4: a duplicate process can replace a healthy one](cluster/duplicate_takes_over_replicas-4.md)
+- [K63: a query failed with 08006 after a restart of 197 nodes](cluster/failure_after_a_restart_K63.md)
+- [An upgrade step named a healthy node for erasure](cluster/finding_a_diverged_replica_upgrades-11.md)
+- [recovery-5: a node took Raft entries from another cluster](cluster/foreign_cluster_recovery-5.md)
+- [upgrades-6: a 0.1.0 data directory of another cluster was admitted](cluster/foreign_first_release_directory_upgrades-6.md)
+- [nonces-3: one wrong metadata directory made all data nodes delete their replicas](cluster/foreign_metadata_member_nonces-3.md)
+- [Replicas can have different segments after an upgrade](cluster/layouts_after_upgrade_D21.md)
+- [K44: a load by 192 connections collapsed the cluster](cluster/load_by_many_connections_K44.md)
+- [core-2: a query hung after a connection reset between two workers](cluster/lost_last_frame_core-2.md)
+- [repairs-6: an upgraded node at a new address was refused by its own cluster](cluster/moved_node_taken_for_foreign_repairs-6.md)
+- [recovery-10: a node at a new address ended no wait](cluster/new_address_recovery-10.md)
+- [K62: a new node finds no cluster if none of its peers runs](cluster/no_running_peer_K62.md)
+- [acks-3: intact 0.1.0 data nodes were refused after an accepted metadata loss](cluster/nodes_lost_with_metadata_acks-3.md)
+- [tools-2: remove-node retired a node that held the only replica](cluster/removal_of_a_receiver_tools-2.md)
+- [disks-3: `remove-node` waited for a running node that cannot write](cluster/removal_with_failed_disk_disks-3.md)
+- [A removed node answered queries with 72000](cluster/removed_node_snapshot_error.md)
+- [operator-19, tools-1, tools-7: `cluster start` started removed nodes](cluster/removed_node_started_operator-19.md)
+- [acks-1, acks-2: a 0.1.0 data node counted the wrong metadata members](cluster/replaced_metadata_members_acks-1.md)
+- [K67: the leader's id was parsed from an error message](cluster/retry_hints_K67.md)
+- [K34: rolling restarts without a warm-up overloaded the cluster](cluster/rolling_restart_without_warm_up_K34.md)
+- [The shutdown of a peer was reported as that of the caller's node](cluster/shutdown_of_a_peer_network-3.md)
+- [core-3: one dead TCP connection hangs queries and large writes](cluster/silent_connection_core-3.md)
+- [K33: `CREATE INDEX` and a read exceeded 20 s](cluster/slow_statements_after_a_start_K33.md)
+- [K43: a run on 197 nodes stalled for 5 s](cluster/stall_on_many_nodes_K43.md)
+- [page-1 to page-6: the status page and the query log misreport](cluster/status_page_page-1.md)
+- [upgrades-7: two members at new addresses waited for each other](cluster/two_moved_nodes_upgrades-7.md)
+- [leads-1, suspicions-1: two processes voted under one node id](cluster/two_processes_one_node_id_leads-1.md)
+
+## Catalog
+
+- [`ALTER TABLE` ran its actions in the written order](catalog/alter_table_action_order.md)
+- [Each open transaction kept its own copy of the catalog](catalog/catalog_copies_stress-8.md)
+- [suites-6, suites-8, drivers-7, K23, K66: names, formats and messages](catalog/catalog_types_suites-6.md)
+- [templates-5: `ALTER DEFAULT PRIVILEGES` conflicted with new relations](catalog/default_privileges_conflict_templates-5.md)
+- [DROP OWNED kept default privileges (cursors-5), and a global REVOKE erased the owner's grant IN SCHEMA (cursors-6)](catalog/default_privileges_cursors-5.md)
+- [clients-5: a default setting blocked every login](catalog/default_setting_blocks_logins_clients-5.md)
+- [dialect-4: pg_depend was empty, and pg_settings had no units](catalog/dependencies_and_settings_dialect-4.md)
+- [audit-2: a discarded commit revived the old superuser password](catalog/discarded_version_outranks_password_audit-2.md)
+- [clients-16: a new role sees the statements of a dropped role of the same name](catalog/dropped_role_statements_clients-16.md)
+- [Plans and errors showed values that a role could not select](catalog/hidden_values_clients-9.md)
+- [SQLAlchemy could not reflect a table with an index](catalog/index_reflection_connectors-5.md)
+- [The message of 53200 showed a hidden value](catalog/memory_error_values_orm-8.md)
+- [K46: the superuser's old password works on the HTTP port of a node that is not up](catalog/old_password_on_http_K46.md)
+- [apps-4: SQLAlchemy could not create a reflected table with an index](catalog/operator_classes_apps-4.md)
+- [REVOKE from an owner was ignored (orm-3), and a former owner kept its grants (orm-9)](catalog/owner_privileges_orm-3.md)
+- [nonces-2: after a prompt restart, the HTTP port took a replaced password](catalog/password_changed_before_stop_nonces-2.md)
+- [During an upgrade, the HTTP port took a replaced password](catalog/password_during_upgrade_upgrades-10.md)
+- [An MD5 hash became the password, and a verifier could be arbitrarily costly](catalog/password_forms_leads-17.md)
+- [clients-7, clients-10: pipelined inserts ignore schema changes and `REVOKE`](catalog/pipeline_catalog_clients-7.md)
+- [dialect-3: a primary key does not keep its name](catalog/primary_key_names_dialect-3.md)
+- [`convoy credentials` replaced the authority and the password](catalog/reissued_credentials.md)
+- [Privileges followed a name, and not a relation](catalog/relation_identity_clients-1.md)
+- [A user's table replaced a catalog view](catalog/table_hides_catalog_view_leads-14.md)
+- [DROP INDEX for a temporary table dropped a permanent index](catalog/temporary_index_names_orm-6.md)
+- [acks-4: a former leader took a password that was never committed](catalog/uncommitted_password_acks-4.md)
+- [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
+- [Schema changes altered or broke existing views](catalog/view_meaning_transactions-8.md)
+- [An upgrade broke views with `*` on a system table](catalog/views_of_system_tables_operator-15.md)
+- [apps-1: a catalog query missed the first column of a primary key](catalog/zero_based_vectors_apps-1.md)
+
+## SQL
+
+- [`ADD COLUMN` stored a date outside its range](sql/added_default_out_of_range.md)
+- [connectors-4: a subquery with another alias was taken for a grouping key](sql/alias_in_grouping_key_connectors-4.md)
+- [values-8, suites-8, drivers-7: element types of arrays](sql/array_element_types_values-8.md)
+- [drivers-1: array input removes Unicode spaces](sql/array_spaces_drivers-1.md)
+- [suites-7, K14, K15: an empty match at the end, with a back reference](sql/back_reference_at_end_suites-7.md)
+- [The schema of a column reference was ignored](sql/column_with_schema_plain-3.md)
+- [A constant expression that is a grouping key was NULL inside other items](sql/constant_grouping_key_apps-7.md)
+- [`CREATE TABLE AS` dropped a cast to the derived type](sql/created_table_ignores_cast_plain-2.md)
+- [apps-5: date($1) selected another day](sql/date_of_parameter_apps-5.md)
+- [values-4, values-7, K12, K13: templates of `to_char`, `to_date` and `to_timestamp`](sql/date_templates_values-4.md)
+- [suites-3: a subquery did not match the same one in GROUP BY](sql/equal_subqueries_in_group_by_suites-3.md)
+- [values-6, values-10, optimizer-6, suites-4: floating-point results in another order of operations](sql/floating_point_order_values-6.md)
+- [drivers-7: long identifiers, and the names of `regclass` values](sql/identifiers_and_regclass_names_drivers-7.md)
+- [The schema of a type, function or operator was ignored](sql/ignored_schemas_upgrades-2.md)
+- [A grouping key inside `BETWEEN` or an implicit cast was not recognized](sql/implicit_grouping_keys_connectors-leads.md)
+- [`DISTINCT ON` with `ORDER BY` ignored the order of its subquery](sql/inner_order_breaks_ties_dialect-1.md)
+- [Windows over a sorted view lost its order, or failed](sql/input_order_in_windows_plain-5.md)
+- [templates-3: a date after 294000 failed comparisons with timestamps](sql/late_date_operands_templates-3.md)
+- [LIMIT did not spare sessions from pg_terminate_backend in WITH, UNION ALL or WHERE (cursors-9)](sql/limit_above_side_effects_cursors-9.md)
+- [K22, K36: numerics at their limits](sql/limits_of_numeric_K22.md)
+- [values-2, clients-13: `nullif` of a `char(n)` column fails with XX000](sql/nullif_of_char_values-2.md)
+- [Five silent differences of the parser and binder](sql/parser_differences_plain-6.md)
+- [values-9, K18: RANGE frames at the limits of a type](sql/range_frame_bounds_values-9.md)
+- [K19: the range of dates and timestamps](sql/range_of_dates_K19.md)
+- [A `regtype` did not equal another spelling of its type](sql/regtype_aliases_dialect-2.md)
+- [K23: the last digit, and the differences that remain](sql/remaining_differences_K23.md)
+- [access-5, access-7, templates-1: a repeated time literal breaks a view, and with it a restore](sql/repeated_time_literal_access-5.md)
+- [`pg_terminate_backend` in a condition ends sessions that PostgreSQL spares](sql/side_effects_in_conditions_swaps-4.md)
+- [Functions with side effects were called for the wrong rows](sql/side_effects_of_functions_orm-2.md)
+- [suites-1: a text search ignores `statement_timeout`](sql/text_search_suites-1.md)
+- [values-1, leads-18, suites-5, K11: text becomes another date, time or interval](sql/time_input_values-1.md)
+- [transactions-9, stress-11: dates outside their range are stored, or end a connection](sql/time_ranges_transactions-9.md)
+- [Two invalid statements were accepted](sql/unchecked_statements_cursors-leads.md)
+- [A run of `UNION` skipped the types of its first operands](sql/union_types_connectors-leads.md)
+- [An upsert checked `NOT NULL` for rows that its query excludes](sql/upsert_checks_excluded_rows_plain-1.md)
+- [apps-8: a view's derived precision, and a cast as a grouping key](sql/view_modifiers_and_cast_keys_apps-8.md)
+- [A window evaluated a volatile `FILTER` twice](sql/volatile_window_filter_spools-1.md)
+- [access-1: the stricter parser refused valid zone names](sql/zone_names_access-1.md)
+
+## Clients
+
+- [asyncpg 0.31 could not pass most arrays (cursors-8)](clients/asyncpg_arrays_cursors-8.md)
+- [K69: a batch reports a duplicate key for its last statement](clients/batch_errors_K69.md)
+- [The large batch of a killed client committed later](clients/closed_client_batch_orm-7.md)
+- [drivers-6: `COPY` differed from PostgreSQL](clients/copy_differences_drivers-6.md)
+- [`FETCH` raises the error of a later row](clients/cursor_read_ahead_drivers-leads.md)
+- [Cursors over small results exhausted the heap](clients/cursor_rows_orm-11.md)
+- [Two leads: Describe resolves a schema change, and the parameter `'now'` is the wall clock](clients/describe_and_now_drivers-leads.md)
+- [history-2, history-6, transactions-1, clients-2, drivers-3: a write commits, and then fails](clients/error_after_commit_history-2.md)
+- [history-4, transactions-11: a cursor skips rows after a failed `FETCH`](clients/failed_cursor_history-4.md)
+- [clients-18, transactions-13: `FETCH 0` returns no row](clients/fetch_zero_clients-18.md)
+- [The query of an idle cursor ran past statement_timeout](clients/idle_cursor_timeout_orm-4.md)
+- [clients-15: a late timeout fails the next statement](clients/late_timeout_clients-15.md)
+- [Malformed binary numerics and arrays were accepted](clients/malformed_binary_values.md)
+- [Three leads: suspended portals, removed nodes, arrays of wide numerics](clients/portals_logins_numerics_orm-leads.md)
+- [clients-3, transactions-2: a prepared `SELECT *` returns values under other names](clients/prepared_column_names_clients-3.md)
+- [clients-19: the time literals of a prepared statement follow `SET TIME ZONE`](clients/prepared_time_literals_clients-19.md)
+- [`has_table_privilege` denied privileges that exist](clients/privilege_functions_clients-11.md)
+- [Finished portals, `DISCARD ALL` and `DEALLOCATE ALL` differed from PostgreSQL](clients/protocol_leads.md)
+- [drivers-5: a read-only transaction can become writable](clients/read_only_transactions_drivers-5.md)
+- [clients-6: after a refused `COPY`, each query gets the previous result](clients/refused_copy_clients-6.md)
+- [clients-4: a repeated untyped parameter got another type than in PostgreSQL](clients/repeated_parameter_types_clients-4.md)
+- [operator-11: statements in a retained snapshot are described by the newest catalog](clients/retained_snapshot_describe_operator-11.md)
+- [history-3: a failed write with `RETURNING` leaks query memory](clients/returning_memory_leak_history-3.md)
+- [Savepoints exhausted the heap](clients/savepoint_memory_orm-1.md)
+- [clients-17: a second Execute of a finished write is acknowledged](clients/second_execute_clients-17.md)
+- [The limit of session memory refused small sessions (cursors-1, cursors-2) and pgjdbc's rollback (cursors-7)](clients/session_memory_limits_cursors-1.md)
+- [apps-9: a result does not name the table of a column](clients/table_of_a_result_column_apps-9.md)
+- [A command failed if one of its hosts was unavailable](clients/unavailable_host_cursors-leads.md)
+- [At 10,000 prepared statements, a client could not roll back](clients/unnamed_statement_limit_orm-10.md)
+
+## Transfer
+
+- [A backup omitted the memberships of `convoy`](transfer/administrator_memberships_in_backups.md)
+- [recover-2: a stalled `backup` corrupted the backup that `--resume` had finished](transfer/backup_directory_lock_recover-2.md)
+- [A backup had the privileges of a later moment](transfer/backup_privileges_operator-10.md)
+- [upgrades-3: `backup --resume` refused a backup whose first host had restarted](transfer/backup_resume_upgrades-3.md)
+- [operator-7: U+FEFF was removed from a first value](transfer/byte_order_mark_operator-7.md)
+- [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
+- [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
+- [`import` ran out of a node's memory on a dump with conflict clauses](transfer/conflict_dump_memory_repairs-4.md)
+- [Dumps with catalog types, typed tables and domains](transfer/dump_catalog_types_and_typed_tables.md)
+- [`import` took a complete dump for a truncated one](transfer/dump_without_settings_swaps-6.md)
+- [operator-9: `import` committed, and then exited with 1](transfer/failure_after_commit_operator-9.md)
+- [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)
+- [`import` made a text column of accountants' numbers](transfer/import_formatted_numbers.md)
+- [upgrades-5: `import` of a pipe dropped its first rows](transfer/import_from_pipe_upgrades-5.md)
+- [`import` refused a CSV file whose first line is `""`](transfer/import_quoted_empty_first_line.md)
+- [Two kinds of imported view gave other answers](transfer/imported_views_with_other_answers.md)
+- [K59: a backup with a catalog above 16 MiB could not be restored](transfer/large_catalog_restore_K59.md)
+- [upgrades-9: `import` failed on a large table of a `pg_dump --inserts` file](transfer/large_dump_of_inserts_upgrades-9.md)
+- [answers-3: `import` removed a leading space](transfer/leading_space_answers-3.md)
+- [operator-8: the first row became the header](transfer/lost_first_row_operator-8.md)
+- [operator-12, leads-11: dumps were misread](transfer/misread_dumps_operator-12.md)
+- [tools-6: `import` omitted rows that were not empty](transfer/omitted_rows_tools-6.md)
+- [bounds-7: a backup with an overflowing index predicate could not be restored](transfer/overflowing_index_predicate_bounds-7.md)
+- [`restore` turned a role's own settings into its limits](transfer/own_settings_in_backups.md)
+- [repairs-2: a role's own setting lifted its limit when an old backup was restored](transfer/own_settings_in_old_backups_repairs-2.md)
+- [leads-13: `restore` accepted a part of another backup](transfer/part_of_another_backup_leads-13.md)
+- [operator-1: a prefix of a Parquet file was committed](transfer/partial_parquet_commit_operator-1.md)
+- [leads-12, K69: tables of a dump were loaded in part](transfer/partly_loaded_dump_tables_leads-12.md)
+- [A dumped primary key was cut at a parenthesis in a column name](transfer/primary_key_with_parenthesis_upgrades-4.md)
+- [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
+- [K59, K61: what `restore` still refuses](transfer/restore_limits_K59.md)
+- [operator-4, operator-18: default settings stopped `restore` and `backup`](transfer/restore_obeys_settings_operator-4.md)
+- [operator-5: `restore` gave a revoked table back to a role](transfer/restore_widens_privileges_operator-5.md)
+- [operator-2, operator-17, K25: types that did not hold the values](transfer/rounded_later_files_operator-2.md)
+- [`import` dropped a row of empty strings and a trailing comma, and rounded intervals](transfer/small_import_changes_upgrades-12.md)
+- [nonces-1, nonces-4: a staged import differed from a direct one](transfer/staged_import_nonces-1.md)
+- [operator-3: day and month were swapped](transfer/swapped_day_and_month_operator-3.md)
+- [answers-2, answers-4, answers-7: three kinds of value were still rounded](transfer/unchecked_values_answers-2.md)
+- [operator-6 (a, c): definitions that `restore` could not parse](transfer/unparsable_definitions_operator-6.md)
+- [operator-14 (a, b), K61: values that a backup could not restore](transfer/unrestorable_values_operator-14.md)
+- [leads-9: `--upsert` kept the older value](transfer/upsert_order_leads-9.md)
+- [answers-1: `--upsert` refused a file without a `NOT NULL` column](transfer/upsert_required_column_answers-1.md)
+- [dialect-6: `restore` left out views of a 0.1.0 backup](transfer/views_of_first_format_backups_dialect-6.md)
+- [operator-16: `import` filled the wrong column](transfer/wrong_column_operator-16.md)
+
+## Testing
+
+- [K9: raising terms at a barrier had no test](testing/barrier_test_K9.md)
+- [K10: five answers at 2 TB were too high](testing/higher_counts_at_scale_K10.md)
+- [The history check's clients moved to other nodes](testing/history_check_client_failover.md)
+- [Statements of the documents that contradicted each other](testing/promise_contradictions.md)
+- [dialect-leads: sentences of the manual that were not true](testing/statements_of_the_manual_dialect-leads.md)
+- [A node shut down during a history check](testing/unexplained_shutdown.md)
+- [Twelve regression tests did not run](testing/unlisted_logic_tests.md)
