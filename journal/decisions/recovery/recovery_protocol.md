@@ -12,7 +12,7 @@ The first gate polled every member of the newest configuration that it could fin
 
 Three earlier cases had each been patched with one more set of nodes to poll. The common cause is that information flowed only from the
 polled to the poller, and that the gate asked who might know instead of checking what is known.
-[The manual](../../../docs/guarantees.md#recovering) has the invariants that replaced this.
+[The manual](../../../docs/protocol.md#recovering) has the invariants that replaced this.
 
 ## Continuing without a member
 

@@ -35,7 +35,10 @@ class KnownRestoreIssueTest {
     }
   }
 
-  /** A known issue: journal/fixes/transfer/restore_limits_K59.md. Once it is fixed, expect the row instead. */
+  /**
+   * A known issue: journal/fixes/transfer/restore_limits_K59.md. Once it is fixed, expect the row
+   * instead.
+   */
   @Test
   void refusesARowAboveTheLimit(@TempDir Path directory) throws Exception {
     Files.writeString(

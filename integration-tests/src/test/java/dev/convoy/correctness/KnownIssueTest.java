@@ -21,8 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The reproductions of the known issues, each of which is expected to fail. A file's name
- * starts with the id of its bug. In a {@code .slt} file, the last record shows the bug.
+ * The reproductions of the known issues, each of which is expected to fail. A file's name starts
+ * with the id of its bug. In a {@code .slt} file, the last record shows the bug.
  */
 @Timeout(300)
 final class KnownIssueTest {
@@ -138,7 +138,10 @@ final class KnownIssueTest {
 
   private static void assertDocumented(Path file) throws IOException {
     String bugId = file.getFileName().toString().replaceFirst("_.*", "");
-    assertThat(Files.readString(Path.of("../README.md")) + Files.readString(Path.of("../docs/known-issues.md"))).contains("_" + bugId + ".md)");
+    assertThat(
+            Files.readString(Path.of("../README.md"))
+                + Files.readString(Path.of("../docs/known-issues.md")))
+        .contains("_" + bugId + ".md)");
   }
 
   private static List<Path> listFiles(String suffix) throws IOException {

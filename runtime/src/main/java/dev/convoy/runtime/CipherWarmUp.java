@@ -8,7 +8,8 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Gets the JDK's AES-GCM compiled. Only fully optimized code uses the CPU's instructions for it,
- * and TLS alone calls it often enough for that only after some 100 MB (journal/decisions/execution/large_results.md).
+ * and TLS alone calls it often enough for that only after some 100 MB
+ * (journal/decisions/execution/large_results.md).
  */
 public final class CipherWarmUp {
   private static final int RECORD_COUNT = 40_000;

@@ -11,7 +11,8 @@ import java.util.function.Function;
 /**
  * Logs the commits of several gateways as one entry. In a large cluster, each gateway has too few
  * commits to batch them itself, and every entry costs the leader an fsync and a request to each
- * follower. A commit after a quiet interval does not wait. See journal/decisions/cluster/metadata_leader.md.
+ * follower. A commit after a quiet interval does not wait. See
+ * journal/decisions/cluster/metadata_leader.md.
  */
 final class CommitPacer {
   private static final int MIN_NODE_COUNT = 32;

@@ -5,7 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * The thresholds and timeouts on which coordinators, schedulers and workers must agree. The
- * measurements behind them are in journal/decisions/execution/scheduling.md and journal/decisions/cluster/stalled_nodes.md.
+ * measurements behind them are in journal/decisions/execution/scheduling.md and
+ * journal/decisions/cluster/stalled_nodes.md.
  */
 public final class SchedulingConfig {
   /** From this many data nodes, the queries that read all shards share one scheduler. */

@@ -1,6 +1,9 @@
 package dev.convoy.distributed.schedule;
 
-/** What a coordinator does when a few nodes hold up an attempt; see journal/decisions/cluster/stalled_nodes.md. */
+/**
+ * What a coordinator does when a few nodes hold up an attempt; see
+ * journal/decisions/cluster/stalled_nodes.md.
+ */
 public enum StragglerPolicy {
   /**
    * Waits until the transport declares a node unreachable. It never repeats work without need, but

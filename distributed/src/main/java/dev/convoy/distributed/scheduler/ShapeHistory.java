@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What recent queries of each shape took, and the class and priority that follow from it. The
- * planner's cost is too poor a guide for these (journal/decisions/execution/replica_choice.md). Not thread-safe.
+ * planner's cost is too poor a guide for these (journal/decisions/execution/replica_choice.md). Not
+ * thread-safe.
  */
 final class ShapeHistory {
   // The data and its statistics change, so a plan is tried again after this time.

@@ -14,7 +14,10 @@ import java.util.concurrent.TimeUnit;
  * Thread-safe.
  */
 public final class PausedResults {
-  /** The heap that one paused scan holds on its coordinator: see journal/decisions/clients/session_limits.md. */
+  /**
+   * The heap that one paused scan holds on its coordinator: see
+   * journal/decisions/clients/session_limits.md.
+   */
   private static final long BYTES_PER_RESULT = 32 << 20;
 
   private static final double HEAP_FRACTION = 0.33;

@@ -34,7 +34,8 @@ public record RowLayout(
   private static final int MIN_DAY_ROW_COUNT = 1024;
   // Ordering each key's rows by the next best key speeds up grouping by both by about 20%. It is
   // off because range joins then have to sort by time, which costs them 25-50%. Turn it on for a
-  // workload without range joins. See "A second clustering key" in journal/decisions/storage/storage.md.
+  // workload without range joins. See "A second clustering key" in
+  // journal/decisions/storage/storage.md.
   private static final boolean CLUSTERS_BY_SECOND_KEY = false;
   private static final int SAMPLE_SIZE = 8192;
   private static final double MIN_SAMPLE_RUN_LENGTH = 2.5;
