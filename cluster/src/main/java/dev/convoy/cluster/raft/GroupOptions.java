@@ -55,7 +55,8 @@ final class GroupOptions extends NodeOptions {
     raft.setElectionHeartbeatFactor(4);
     raft.setMaxByteCountPerRpc(FILE_CHUNK_BYTES);
     raft.setMaxAppendBufferSize(4 << 20);
-    raft.setMaxLogsInMemoryBytes(48 << 20);
+    // This limit would also refuse a new leader's first entry. See JRaftNode.hasLogCapacity.
+    raft.setMaxLogsInMemoryBytes(-1);
     raft.setMaxReplicatorInflightMsgs(4);
     raft.setDisruptorBufferSize(1024);
     // Entry checksums stay off: LogFile checks a CRC-32C on every read, at a fraction of the cost.

@@ -15,6 +15,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.util.SegmentList;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
@@ -45,11 +46,14 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle PRE_VOTES = findField("prevVoteCtx", Ballot.class);
   private static final VarHandle SNAPSHOT_ID =
       findField(LogManagerImpl.class, "lastSnapshotId", LogId.class);
+  private static final VarHandle ENTRIES_IN_MEMORY =
+      findField(LogManagerImpl.class, "logsInMemory", SegmentList.class);
   private static final Method INCREASE_TERM =
       findMethod("increaseTermTo", long.class, Status.class);
   private static final Method ELECTION_TIMEOUT = findMethod("handleElectionTimeout");
 
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
+  private static final long MAX_LOG_MEMORY_BYTES = 48 << 20;
 
   private final RaftLog log;
   private final Set<Thread> votingThreads = new HashSet<>();
@@ -264,9 +268,25 @@ final class JRaftNode extends NodeImpl implements LogView {
     }
   }
 
-  /** Returns false while too many entries are unsynced or unapplied. */
+  /** JRaft keeps an entry in memory until it is both synced and applied. */
+  boolean exceedsLogMemory() {
+    return ((SegmentList<?>) ENTRIES_IN_MEMORY.get((LogManagerImpl) getLogManager()))
+            .estimatedBytes()
+        > MAX_LOG_MEMORY_BYTES;
+  }
+
+  /**
+   * Returns false while a follower has too many entries in memory, and some are unsynced, or
+   * committed and unapplied. The others may need a further entry to commit, and their leader has
+   * limited their size.
+   */
   boolean hasLogCapacity() {
-    return getLogManager().hasAvailableCapacityToAppendEntries(1);
+    LogManager manager = getLogManager();
+    return manager.hasAvailableCapacityToAppendEntries(1)
+        && (!exceedsLogMemory()
+            || (log.getLastLogIndex() >= manager.getLastLogIndex()
+                && getAppliedIndex()
+                    >= ((BallotBox) BALLOT_BOX.get(this)).getLastCommittedIndex()));
   }
 
   /** Returns whether the current leader's entry at {@code position} is synced or applied here. */

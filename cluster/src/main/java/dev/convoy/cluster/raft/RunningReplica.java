@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -116,10 +117,10 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   /**
    * Returns whether the replica has at some time applied everything that a leader had committed,
-   * and its disk is not stalled.
+   * and it can write its log and its vote.
    */
   public boolean isCurrent() {
-    return isCurrent && !isDiskStalled();
+    return isCurrent && !isDiskStalled() && !disk.getVotes().hasFailedSave();
   }
 
   boolean isDiskStalled() {
@@ -203,6 +204,9 @@ public final class RunningReplica<S extends ReplicatedState> {
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "an entry of %d bytes for %s exceeds the limit of %d"
                   .formatted(command.length, node.getGroupId(), MAX_COMMAND_BYTES)));
+    }
+    if (command.length > 0 && node.exceedsLogMemory()) {
+      return fail("has too many unapplied entries of");
     }
     CompletableFuture<Object> reply = new CompletableFuture<>();
     StateApplier.Proposal proposal = addPendingProposal(reply);
@@ -397,7 +401,7 @@ public final class RunningReplica<S extends ReplicatedState> {
         });
   }
 
-  /** JRaft would refuse the entries, and the leader would keep sending them to a busy follower. */
+  /** Delays the entries before it refuses them: the leader would send them again at once. */
   private void awaitLogCapacity() {
     long deadlineNanos = System.nanoTime() + CAPACITY_TIMEOUT_NANOS;
     while (!node.hasLogCapacity()
@@ -421,6 +425,10 @@ public final class RunningReplica<S extends ReplicatedState> {
       hasMissedEra = true;
       restart("its group has entered a later era");
       return fail("is restarting its replica of");
+    }
+    if (call.hasEntries() && !node.hasLogCapacity()) {
+      LOG.warn("Refusing entries of {}: too many are unsynced or unapplied", node.getGroupId());
+      return fail("has too many unapplied entries of");
     }
     if (call.kind() == RaftProtocol.Kind.REQUEST_VOTE) {
       return election.handleVoteRequest(call);
@@ -469,7 +477,9 @@ public final class RunningReplica<S extends ReplicatedState> {
   /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
   void tick(long maxLogBytes) {
     resignIfDiskStalled();
-    if (disk.getVotes().hasUnsavedTerm()) {
+    if (disk.getVotes().hasFailedSave()) {
+      // The replica may have refused entries meanwhile.
+      isCurrent = false;
       node.retrySave(disk.getVotes());
     }
     if (appliedEra < Eras.getEra(getTerm())) {
@@ -542,7 +552,8 @@ public final class RunningReplica<S extends ReplicatedState> {
     }
   }
 
-  private void markCurrent() {
+  @VisibleForTesting
+  void markCurrent() {
     boolean wasCurrent = isCurrent;
     isCurrent = true;
     Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);

@@ -20,12 +20,13 @@ final class VoteFile implements RaftMetaStorage {
   private final Path file;
   private volatile long term;
   private volatile int votedNodeId;
-  private volatile boolean isDirty;
   private volatile long savedTerm;
   private volatile SyncListener syncListener = SyncListener.NONE;
 
   /** The term of the last save that failed. */
   private volatile long failedTerm;
+
+  private volatile boolean hasFailedSave;
 
   private volatile OptionalLong saveStartNanos = OptionalLong.empty();
 
@@ -47,7 +48,7 @@ final class VoteFile implements RaftMetaStorage {
   synchronized void forbidVotesThrough(long termFloor, int localNodeId) throws IOException {
     if (termFloor > term || (termFloor > 0 && termFloor == term && votedNodeId == 0)) {
       save(termFloor, localNodeId);
-    } else if (isDirty) {
+    } else if (hasFailedSave) {
       save(term, votedNodeId);
     }
   }
@@ -68,11 +69,15 @@ final class VoteFile implements RaftMetaStorage {
     return failedTerm > savedTerm;
   }
 
+  /** Returns whether the last save of the term or the vote has failed. */
+  boolean hasFailedSave() {
+    return hasFailedSave;
+  }
+
   private void save(long newTerm, int newVotedNodeId) throws IOException {
     // Peers in their recovery gate must learn of the term even if the write fails.
     term = newTerm;
     votedNodeId = newVotedNodeId;
-    isDirty = true;
     try {
       DurableFiles.writeFile(
           file,
@@ -83,15 +88,16 @@ final class VoteFile implements RaftMetaStorage {
       syncListener.recordVote(newTerm, newVotedNodeId);
     } catch (IOException e) {
       failedTerm = newTerm;
+      hasFailedSave = true;
       throw e;
     }
     savedTerm = newTerm;
-    isDirty = false;
+    hasFailedSave = false;
   }
 
   @Override
   public boolean setTermAndVotedFor(long newTerm, PeerId peerId) {
-    boolean isRetry = newTerm == term && hasUnsavedTerm();
+    boolean isRetry = newTerm == term && hasFailedSave;
     saveStartNanos = OptionalLong.of(System.nanoTime());
     try {
       save(newTerm, PeerIds.toNodeId(peerId));

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A running follower can write its log, but not its vote file. */
 @Timeout(120)
@@ -51,6 +53,27 @@ final class FailedTermSaveTest {
     follower.getRunning().tick(Long.MAX_VALUE);
     assertThat(new VoteFile(voteFile).getTerm()).isEqualTo(TERM);
     assertThat(appendEntry().getSuccess()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isNotCurrentAfterAFailedSave(boolean isTermSaved) throws IOException {
+    RunningReplica<?> replica = follower.getRunning();
+    if (isTermSaved) {
+      Files.delete(blockingDirectory);
+      replica.raiseTerm(TERM);
+      Files.createDirectory(blockingDirectory);
+    }
+    replica.markCurrent();
+    assertThat(replica.isCurrent()).isTrue();
+    assertThat(requestVote(1).getGranted()).isFalse();
+    assertThat(replica.isCurrent()).isFalse();
+
+    Files.delete(blockingDirectory);
+    replica.tick(Long.MAX_VALUE);
+    assertThat(replica.isCurrent()).as("before it has caught up again").isFalse();
+    replica.markCurrent();
+    assertThat(replica.isCurrent()).isTrue();
   }
 
   @Test
