@@ -2,6 +2,7 @@ package dev.convoy.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,6 +79,12 @@ final class ClusterCommand {
         description = "The cores of one node. Default: an equal share of the machine.")
     private @Nullable Integer coreCount;
 
+    @Option(
+        names = "--assign-cluster-id",
+        description =
+            "Needed once if the data directories have no cluster id: assigns one to all that match each other.")
+    private boolean assignsClusterId;
+
     @Parameters(
         paramLabel = "NODE_OPTION",
         description = "After --: further options of 'convoy node'.",
@@ -102,7 +109,13 @@ final class ClusterCommand {
               : createCluster();
       NodeCommand.checkRange("--nodes", cluster.nodeCount(), MAX_NODE_COUNT);
       NodeCommand.checkLayout(cluster.founderCount(), cluster.shardCount(), cluster.replicaCount());
-      return cluster.start(nodeOptions);
+      List<String> options = new ArrayList<>(nodeOptions);
+      if (assignsClusterId) {
+        NodeDirectory.chooseAssignment(
+                cluster.getNodes().stream().map(LocalNode::getDataDirectory).toList())
+            .ifPresent(value -> options.add("--assign-cluster-id=" + value));
+      }
+      return cluster.start(options);
     }
 
     private LocalCluster createCluster() {

@@ -3,6 +3,8 @@ package dev.convoy.cli;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.migration.ClusterIdAssignment;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.Node;
 import dev.convoy.server.NodeConfiguration;
 import dev.convoy.server.NodePorts;
@@ -89,6 +91,13 @@ final class NodeCommand implements Callable<Integer> {
       description = "Nodes with different cluster names refuse each other.")
   private String clusterName = "convoy";
 
+  @Option(
+      names = "--assign-cluster-id",
+      paramLabel = "ID",
+      description =
+          "Needed once by a data directory without a cluster id, on every node: the value that a metadata member prints when it starts without this option.")
+  private @Nullable String assignedClusterId;
+
   @Option(names = "--max-connections", description = "The limit on SQL sessions, at most 30000.")
   private int maxConnectionCount = 1000;
 
@@ -132,7 +141,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfiguration configuration = createConfiguration();
-    Files.createDirectories(directory);
+    DurableFiles.createDirectory(directory);
     try (FileChannel directoryLock =
         FileChannel.open(
             directory.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -254,7 +263,8 @@ final class NodeCommand implements Callable<Integer> {
             replicas,
             Duration.ofMillis(electionTimeoutMillis),
             Duration.ofSeconds(replacementDelaySeconds),
-            maxLogMegabytes << 20);
+            maxLogMegabytes << 20,
+            assignedClusterId == null ? null : ClusterIdAssignment.parse(assignedClusterId));
     return new NodeConfiguration(
         cluster,
         clusterName,

@@ -1,8 +1,10 @@
 package dev.convoy.cluster;
 
+import dev.convoy.cluster.migration.ClusterIdAssignment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one node.
@@ -12,6 +14,7 @@ import java.util.List;
  *     that is not listed joins the running cluster.
  * @param electionTimeout how long a follower waits for its leader before it starts an election
  * @param maxLogBytes the size that the Raft logs of this node, together, are truncated to
+ * @param clusterIdAssignment the id for a data directory that has data but no cluster id
  */
 public record ClusterConfig(
     NodeDescriptor localNode,
@@ -21,7 +24,8 @@ public record ClusterConfig(
     int replicaCount,
     Duration electionTimeout,
     Duration replacementDelay,
-    long maxLogBytes) {
+    long maxLogBytes,
+    @Nullable ClusterIdAssignment clusterIdAssignment) {
   public static final long DEFAULT_MAX_LOG_BYTES = 384 << 20;
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -42,6 +46,7 @@ public record ClusterConfig(
         replicaCount,
         DEFAULT_ELECTION_TIMEOUT,
         DEFAULT_REPLACEMENT_DELAY,
-        DEFAULT_MAX_LOG_BYTES);
+        DEFAULT_MAX_LOG_BYTES,
+        null);
   }
 }

@@ -16,7 +16,7 @@ class KnownAdmissionIssueTest {
   private static final Endpoint<Message, Message> ECHO =
       new Endpoint<>("echo", TrafficClass.CONTROL, Message.class, Message.class);
   private static final long CLUSTER_ID = 7;
-  private static final long FOREIGN_CLUSTER_ID = 8;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** upgrades-8. Node 1 of a copy knows of the copy's node 2, which started later. */
@@ -40,35 +40,12 @@ class KnownAdmissionIssueTest {
     }
   }
 
-  /** nonces-3. Nodes 2 and 3 have directories of 0.1.0, and node 1 that of another cluster. */
-  @Test
-  void keepsTheClusterIdOfAForeignNodeThatHasStopped() {
-    try (Transport leader = startTransport(2, ProcessTable.EMPTY);
-        Transport follower = startTransport(3, ProcessTable.EMPTY)) {
-      follower.registerHandler(ECHO, (_, message) -> CompletableFuture.completedFuture(message));
-      try (Transport foreign = startTransport(1, new ProcessTable(FOREIGN_CLUSTER_ID, Map.of()))) {
-        foreign.setPeer(3, follower.getListenAddress());
-        foreign.call(3, ECHO, new Message(), TIMEOUT).join();
-      }
-      leader.getAdmission().setClusterId(CLUSTER_ID);
-      leader.setPeer(3, follower.getListenAddress());
-      assertThat(leader.call(3, ECHO, new Message(), TIMEOUT))
-          .as("if it is answered, remove its known issue from README.md")
-          .failsWithin(TIMEOUT);
-      assertThat(leader.getAdmission().getForeignClusterId(3)).isEqualTo(FOREIGN_CLUSTER_ID);
-    }
-  }
-
   private static Transport startTransport(int nodeId, Map<Integer, ProcessId> processes) {
-    return startTransport(nodeId, new ProcessTable(CLUSTER_ID, processes));
-  }
-
-  private static Transport startTransport(int nodeId, ProcessTable saved) {
     Transport transport =
         Transport.bind(
             new TransportConfiguration(
                 nodeId, "a", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
-    transport.getAdmission().open(saved);
+    transport.getAdmission().open(new ProcessTable(CLUSTER_ID, processes));
     return transport;
   }
 }

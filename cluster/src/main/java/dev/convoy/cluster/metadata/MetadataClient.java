@@ -1,7 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.ClusterStatus;
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
 import dev.convoy.cluster.metadata.MetadataProtocol.Operation;
 import dev.convoy.cluster.placement.Topology;
@@ -28,20 +28,14 @@ public final class MetadataClient {
 
   private final LeaderClient leaders;
   private final int localNodeId;
-  private final Witness witness;
+  private final HistoryTracker history;
   private final AcceptedLosses acceptedLosses;
-  private final Runnable evidenceSaver;
-  private volatile boolean mustSaveClusterId;
 
-  /** {@code evidenceSaver} durably saves the evidence of {@code witness}, and may block. */
-  public MetadataClient(
-      LeaderClient leaders, int localNodeId, Witness witness, Runnable evidenceSaver) {
-    this.evidenceSaver = evidenceSaver;
-    mustSaveClusterId = witness.isUnidentified();
+  public MetadataClient(LeaderClient leaders, int localNodeId, HistoryTracker history) {
     this.leaders = leaders;
     this.localNodeId = localNodeId;
-    this.witness = witness;
-    acceptedLosses = new AcceptedLosses(() -> witness.getKnowledge().metadataFloor().acceptedEra());
+    this.history = history;
+    acceptedLosses = new AcceptedLosses(() -> history.getKnowledge().metadataFloor().acceptedEra());
     leaders.relayEndpoints(
         MetadataProtocol.EXECUTE.endpoint(),
         MetadataProtocol.READ.endpoint(),
@@ -57,27 +51,12 @@ public final class MetadataClient {
 
   /** Returns the latest era of the metadata group from which this node has had a reply. */
   public long getEra() {
-    return witness.getMark().position().getEra();
+    return history.getMark().position().getEra();
   }
 
-  /**
-   * Logs {@code registration}. A directory without a cluster id first obtains and saves one,
-   * because the registration may replace the address by which the cluster recognizes it.
-   */
   public CompletableFuture<MetadataReply.Registered> registerGateway(
       MetadataCommand.RegisterGateway registration) {
-    if (!mustSaveClusterId) {
-      return execute(registration, MetadataReply.Registered.class, TIMEOUT);
-    }
-    // Any request succeeds only once the witness has the id.
-    return readFloor(0, TIMEOUT)
-        .thenComposeAsync(
-            _ -> {
-              evidenceSaver.run();
-              mustSaveClusterId = false;
-              return registerGateway(registration);
-            },
-            Thread::startVirtualThread);
+    return execute(registration, MetadataReply.Registered.class, TIMEOUT);
   }
 
   /** Logs {@code command}. The future fails if the state machine rejects it. */
@@ -90,9 +69,9 @@ public final class MetadataClient {
                 throw rejected.toException();
               }
               if (reply instanceof MetadataReply.Registered registered) {
-                witness.recordRegistration(Epochs.getRegistrationNumber(registered.epoch()));
+                history.recordRegistration(Epochs.getRegistrationNumber(registered.epoch()));
                 if (Objects.equals(registered.isFirst(), true)) {
-                  witness.markFirstProcess();
+                  history.markFirstProcess();
                 }
               }
               return replyType.cast(reply);
@@ -172,11 +151,11 @@ public final class MetadataClient {
   }
 
   private Marked markRequest(Object request) {
-    return new Marked(localNodeId, witness.getMark(), RecordCodec.encode(request));
+    return new Marked(localNodeId, history.getMark(), RecordCodec.encode(request));
   }
 
   private <R> R decodeReply(Operation<?, R> operation, Marked reply) {
-    witness.observeMark(localNodeId, reply.nodeId(), reply.mark());
+    history.observeMark(reply.mark());
     return RecordCodec.decode(reply.body(), operation.replyType());
   }
 }

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.metadata;
 
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
 import dev.convoy.cluster.metadata.MetadataProtocol.Operation;
 import dev.convoy.cluster.placement.Topology;
@@ -34,7 +34,7 @@ public final class MetadataService {
   private final Transport transport;
   private final int localNodeId;
   private final ShardClient shards;
-  private final Witness witness;
+  private final HistoryTracker history;
   private final SecureRandom random = new SecureRandom();
   private final Duration replacementDelay;
   private final Supplier<Topology> initialTopology;
@@ -46,13 +46,13 @@ public final class MetadataService {
   public MetadataService(
       Transport transport,
       ShardClient shards,
-      Witness witness,
+      HistoryTracker history,
       Duration replacementDelay,
       Supplier<Topology> initialTopology) {
     this.transport = transport;
     this.localNodeId = transport.getLocalNodeId();
     this.shards = shards;
-    this.witness = witness;
+    this.history = history;
     this.replacementDelay = replacementDelay;
     this.initialTopology = initialTopology;
     register(MetadataProtocol.EXECUTE, MetadataLeader::execute);
@@ -127,7 +127,7 @@ public final class MetadataService {
 
   /** Call from one thread. */
   public void tick() {
-    long acceptedEra = witness.getKnowledge().metadataFloor().acceptedEra();
+    long acceptedEra = history.getKnowledge().metadataFloor().acceptedEra();
     findRunningReplica().ifPresent(running -> running.requireEra(acceptedEra));
     findLeadingReplica().ifPresent(this::proposeOpeningCommands);
     findLeader().ifPresent(MetadataLeader::tick);
@@ -139,7 +139,7 @@ public final class MetadataService {
           OpeningCommands.listCommands(
               running.getState(),
               running.getLeaderTerm(),
-              witness,
+              history,
               initialTopology,
               () -> random.nextLong(1, Long.MAX_VALUE));
       opening =

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.membership.ClusterKnowledge;
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
@@ -21,15 +21,15 @@ final class OpeningCommands {
   static List<MetadataCommand> listCommands(
       MetadataState state,
       long term,
-      Witness witness,
+      HistoryTracker history,
       Supplier<Topology> initialTopology,
       LongSupplier randomIds) {
-    ClusterKnowledge knowledge = witness.getKnowledge();
+    ClusterKnowledge knowledge = history.getKnowledge();
     Topology topology = state.findTopology();
     List<MetadataCommand> commands = new ArrayList<>();
     if (topology == null) {
       // After an accepted loss of the whole log, the shards stay where they are.
-      Topology known = witness.getTopology();
+      Topology known = history.getTopology();
       commands.add(
           new MetadataCommand.Initialize(known.version() > 0 ? known : initialTopology.get()));
     }

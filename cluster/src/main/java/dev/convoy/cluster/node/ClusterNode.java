@@ -20,7 +20,9 @@ import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.cluster.gateway.RewriteRepair;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.RemoteScanService;
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.Evidence;
+import dev.convoy.cluster.membership.HistoryTracker;
+import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
@@ -80,7 +82,8 @@ public final class ClusterNode implements Cluster {
   private final NodeResources resources;
   private final Gateway gateway;
   private final PeerDirectory peers;
-  private final Witness witness;
+  private final PeerStateExchange exchange;
+  private final HistoryTracker history;
   private final RecoveryCommands commands;
   private final HeartbeatSender heartbeats;
   private final GroupReconciler groups;
@@ -94,18 +97,24 @@ public final class ClusterNode implements Cluster {
     int nodeId = config.localNode().nodeId();
     Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
     directory =
-        new NodeDirectory(config.dataDirectory(), nodeId, transport.getAdmission()::getTable);
-    Witness.Evidence evidence = directory.readEvidence();
+        new NodeDirectory(
+            config.dataDirectory(),
+            nodeId,
+            config.clusterIdAssignment(),
+            transport.getAdmission()::getTable);
+    Evidence evidence = directory.readEvidence();
     transport.getAdmission().open(directory.readProcesses(evidence.knowledge().clusterId()));
     topology =
         new TopologyCache(transport, directory.readTopology().orElse(seed), config.initialNodes());
     leaders =
         new LeaderClient(
             transport, groupId -> topology.getTopology().getGroup(groupId).listHostIds());
-    witness = new Witness(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
-    metadata = new MetadataClient(leaders, nodeId, witness, () -> directory.saveEvidence(witness));
+    exchange =
+        new PeerStateExchange(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
+    history = exchange.getHistory();
+    metadata = new MetadataClient(leaders, nodeId, history);
     peers =
-        new PeerDirectory(config.localNode(), transport, topology, witness, directory, metadata);
+        new PeerDirectory(config.localNode(), transport, topology, exchange, directory, metadata);
     shards = new ShardClient(leaders);
     this.resources = resources;
     Executor encodingExecutor = threads.createFixedPool("encoding", resources.getCoreCount());
@@ -123,7 +132,7 @@ public final class ClusterNode implements Cluster {
         new MetadataService(
             transport,
             shards,
-            witness,
+            history,
             config.replacementDelay(),
             () -> createInitialTopology(config));
     shardService =
@@ -151,7 +160,7 @@ public final class ClusterNode implements Cluster {
     gateway.addHeartbeatListener(reply -> hasIncompleteShard = reply.hasIncompleteShard());
     heartbeats = new HeartbeatSender(gateway, topology);
     groups = new GroupReconciler(nodeId, host, topology, gateway, metadata);
-    commands = new RecoveryCommands(transport, witness, peers, metadata);
+    commands = new RecoveryCommands(transport, exchange, peers, metadata);
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
     statistics = new StatisticsCollector(gateway, topology, metadata, shards, encodingExecutor);
@@ -199,14 +208,16 @@ public final class ClusterNode implements Cluster {
     threads.repeat(
         "discovery",
         Discovery.INTERVAL,
-        new Discovery(transport, witness, peers, heartbeats, metadataService)::tick);
+        new Discovery(transport, history, peers, heartbeats, metadataService)::contactPeers);
     threads.repeat(
-        "evidence", TICK, new EvidenceRecorder(witness, directory, peers, replicas)::tick);
+        "evidence",
+        TICK,
+        new EvidenceRecorder(exchange, directory, peers, replicas)::recordEvidence);
     threads.repeat(
         "heartbeat",
         TICK,
         () -> {
-          transport.getAdmission().setClusterId(witness.getKnowledge().clusterId());
+          transport.getAdmission().setClusterId(history.getKnowledge().clusterId());
           leaders.tick();
           heartbeats.tick(this::describeHealth);
         });
@@ -265,7 +276,7 @@ public final class ClusterNode implements Cluster {
     try {
       if (current.version() > directory.getSavedTopologyVersion()) {
         // Saved first, as a second record of the successors of a deleted replica.
-        directory.saveEvidence(witness);
+        directory.saveEvidence(exchange);
       }
     } catch (SqlException e) {
       if (hasRegistered) {
@@ -496,7 +507,7 @@ public final class ClusterNode implements Cluster {
     threads.close();
     shardService.releaseMemory();
     try (directory) {
-      directory.saveEvidence(witness);
+      directory.saveEvidence(exchange);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

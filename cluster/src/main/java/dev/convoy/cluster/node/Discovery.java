@@ -1,6 +1,6 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.placement.Topology;
@@ -13,19 +13,19 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spreads evidence while heartbeats do not. A node without a leader greets the metadata members
- * that it knows, over the connections that its heartbeats need anyway. The leader greets silent
+ * Spreads evidence while heartbeats do not. A node without a leader contacts the metadata members
+ * that it knows, over the connections that its heartbeats need anyway. The leader contacts silent
  * nodes, whose empty disks may know only founders that have left.
  */
 final class Discovery {
-  /** The period of {@link #tick}. */
+  /** The period of {@link #contactPeers}. */
   static final Duration INTERVAL = Duration.ofMillis(250);
 
-  /** A greeting to any other node may cost a TLS handshake, so it is sent in few rounds. */
+  /** A request to any other node may cost a TLS handshake, so it is sent in few rounds. */
   private static final int ROUNDS_PER_RANDOM_PEER = 4;
 
   private final Transport transport;
-  private final Witness witness;
+  private final HistoryTracker history;
   private final PeerDirectory peers;
   private final HeartbeatSender heartbeats;
   private final MetadataService metadataService;
@@ -35,20 +35,20 @@ final class Discovery {
 
   Discovery(
       Transport transport,
-      Witness witness,
+      HistoryTracker history,
       PeerDirectory peers,
       HeartbeatSender heartbeats,
       MetadataService metadataService) {
     this.transport = transport;
-    this.witness = witness;
+    this.history = history;
     this.peers = peers;
     this.heartbeats = heartbeats;
     this.metadataService = metadataService;
   }
 
   /** Call from one thread. Does not block. */
-  void tick() {
-    Topology current = witness.getTopology();
+  void contactPeers() {
+    Topology current = history.getTopology();
     if (System.nanoTime() - roundNanos < Heartbeat.getInterval(current).toNanos()) {
       return;
     }
@@ -58,25 +58,26 @@ final class Discovery {
       // Followers exchange no messages, and a clean shutdown must know which of them are alive.
       memberIds.forEach(transport::probe);
     }
-    greetRandomNode(metadataService.listSilentNodeIds());
-    if (heartbeats.isOverdue() || witness.hasUnloggedAbandonment()) {
-      memberIds.forEach(this::greetNode);
+    contactRandomNode(metadataService.listSilentNodeIds());
+    if (heartbeats.isOverdue() || history.hasUnloggedAbandonment()) {
+      memberIds.forEach(this::contactNode);
       if (++roundCount % ROUNDS_PER_RANDOM_PEER == 0) {
-        greetRandomNode(peers.listNodeIds());
+        contactRandomNode(peers.listNodeIds());
       }
     }
   }
 
-  private void greetRandomNode(List<Integer> nodeIds) {
+  private void contactRandomNode(List<Integer> nodeIds) {
     List<Integer> reachableIds = nodeIds.stream().filter(transport::isReachable).toList();
     if (!reachableIds.isEmpty()) {
-      greetNode(reachableIds.get(ThreadLocalRandom.current().nextInt(reachableIds.size())));
+      contactNode(reachableIds.get(ThreadLocalRandom.current().nextInt(reachableIds.size())));
     }
   }
 
-  private void greetNode(int nodeId) {
+  private void contactNode(int nodeId) {
     if (pendingIds.add(nodeId)) {
-      var _ = peers.greetNodes(List.of(nodeId)).whenComplete((_, _) -> pendingIds.remove(nodeId));
+      var _ =
+          peers.exchangeStates(List.of(nodeId)).whenComplete((_, _) -> pendingIds.remove(nodeId));
     }
   }
 }

@@ -1,7 +1,8 @@
 package dev.convoy.cluster.node;
 
 import com.google.common.util.concurrent.RateLimiter;
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.HistoryTracker;
+import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 
@@ -10,7 +11,8 @@ import dev.convoy.cluster.raft.LogPosition;
  * happens at once after a quiet period, and once a second under load.
  */
 final class EvidenceRecorder {
-  private final Witness witness;
+  private final PeerStateExchange exchange;
+  private final HistoryTracker history;
   private final NodeDirectory directory;
   private final PeerDirectory peers;
   private final LocalReplicas replicas;
@@ -19,23 +21,27 @@ final class EvidenceRecorder {
   private LogPosition announcedPosition = LogPosition.START;
 
   EvidenceRecorder(
-      Witness witness, NodeDirectory directory, PeerDirectory peers, LocalReplicas replicas) {
-    this.witness = witness;
+      PeerStateExchange exchange,
+      NodeDirectory directory,
+      PeerDirectory peers,
+      LocalReplicas replicas) {
+    this.exchange = exchange;
+    history = exchange.getHistory();
     this.directory = directory;
     this.peers = peers;
     this.replicas = replicas;
   }
 
   /** Call from one thread, several times a second. Blocks. */
-  void tick() {
+  void recordEvidence() {
     LogPosition position = replicas.findStoredMetadataPosition().orElse(LogPosition.START);
     if (announcedPosition.isBefore(position) && announcements.tryAcquire()) {
       announcedPosition = position;
-      witness.recordStoredPosition(peers.getLocalNodeId(), position);
-      var _ = peers.greetNodes(peers.listMemberIds(Topology.METADATA_GROUP_ID));
+      history.recordStoredPosition(peers.getLocalNodeId(), position);
+      var _ = peers.exchangeStates(peers.listMemberIds(Topology.METADATA_GROUP_ID));
     }
-    if (!directory.hasSavedEvidence(witness) && saves.tryAcquire()) {
-      directory.saveEvidence(witness);
+    if (!directory.hasSavedEvidence(exchange) && saves.tryAcquire()) {
+      directory.saveEvidence(exchange);
     }
   }
 }

@@ -1,10 +1,15 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.membership.Witness;
+import com.google.common.primitives.Longs;
+import dev.convoy.cluster.membership.Evidence;
+import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.StoredMetadata;
+import dev.convoy.cluster.metadata.StoredRegistrations;
+import dev.convoy.cluster.migration.ClusterIdAssignment;
+import dev.convoy.cluster.migration.DirectoryFingerprint;
 import dev.convoy.cluster.placement.Topology;
-import dev.convoy.cluster.raft.DurableFiles;
 import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.transport.ProcessTable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -16,17 +21,24 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data directory. It belongs to one node id and to one process at a time. */
 public final class NodeDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = ClusterVersion.MIN_SUPPORTED.number();
-  private static final int FIRST_FORMAT_WITH_NONCES = 3;
+  private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
+  private static final String CLUSTER_ID_FILE = "cluster-id";
   private static final String REPLICA_DIRECTORY = "replicas";
 
   private final Path directory;
@@ -34,11 +46,16 @@ public final class NodeDirectory implements AutoCloseable {
   private final Supplier<ProcessTable> admittedProcesses;
   private volatile ProcessTable savedProcesses = ProcessTable.EMPTY;
   private volatile long savedTopologyVersion;
-  private volatile Witness.Evidence savedEvidence = Witness.Evidence.NONE;
+  private long savedClusterId;
+  private volatile Evidence savedEvidence = Evidence.NONE;
 
   private record Identity(int formatVersion, int nodeId) {}
 
-  NodeDirectory(Path directory, int nodeId, Supplier<ProcessTable> admittedProcesses)
+  NodeDirectory(
+      Path directory,
+      int nodeId,
+      @Nullable ClusterIdAssignment assignment,
+      Supplier<ProcessTable> admittedProcesses)
       throws IOException {
     this.directory = directory;
     this.admittedProcesses = admittedProcesses;
@@ -47,14 +64,15 @@ public final class NodeDirectory implements AutoCloseable {
       if (lockChannel.tryLock() == null) {
         throw new IOException("another process is using it");
       }
-      checkIdentity(new Identity(FORMAT_VERSION, nodeId));
+      checkIdentity(new Identity(FORMAT_VERSION, nodeId), assignment);
     } catch (IOException | OverlappingFileLockException e) {
       lockChannel.close();
       throw new IOException(Objects.requireNonNullElse(e.getMessage(), "it is already open"), e);
     }
   }
 
-  private void checkIdentity(Identity expected) throws IOException {
+  private void checkIdentity(Identity expected, @Nullable ClusterIdAssignment assignment)
+      throws IOException {
     Path file = directory.resolve("identity");
     Optional<Identity> found =
         DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, Identity.class));
@@ -69,12 +87,72 @@ public final class NodeDirectory implements AutoCloseable {
       throw new IOException(
           "it belongs to node " + found.get().nodeId() + ", not to node " + expected.nodeId());
     }
-    if (found.isPresent() && found.get().formatVersion() < FIRST_FORMAT_WITH_NONCES) {
-      saveRegistrationNonces();
-    }
+    saveClusterId(resolveClusterId(assignment));
     // An earlier release then refuses the directory, whose new records it could not read.
     if (!found.equals(Optional.of(expected))) {
       DurableFiles.writeFile(file, RecordCodec.encode(expected));
+    }
+  }
+
+  /** Returns 0 for a directory without data, which gets its id from its peers. */
+  private long resolveClusterId(@Nullable ClusterIdAssignment assignment) throws IOException {
+    long clusterId = readClusterId(directory);
+    if (clusterId == 0) {
+      Optional<DirectoryFingerprint> fingerprint = readFingerprint(directory);
+      return fingerprint.isPresent() ? fingerprint.get().resolveClusterId(assignment) : 0;
+    }
+    if (assignment != null && assignment.clusterId() != clusterId) {
+      throw new IOException(
+          "it belongs to the cluster %016x, and not to that of --assign-cluster-id %s"
+              .formatted(clusterId, assignment));
+    }
+    return clusterId;
+  }
+
+  /**
+   * Returns the assignment that matches most of {@code directories}. Those that have an id count
+   * too, so that an interrupted assignment can be repeated.
+   */
+  public static Optional<ClusterIdAssignment> chooseAssignment(List<Path> directories)
+      throws IOException {
+    List<DirectoryFingerprint> fingerprints = new ArrayList<>();
+    for (Path directory : directories) {
+      readFingerprint(directory).ifPresent(fingerprints::add);
+    }
+    return DirectoryFingerprint.chooseAssignment(fingerprints);
+  }
+
+  /** The result is empty if {@code directory} has no data. */
+  private static Optional<DirectoryFingerprint> readFingerprint(Path directory) throws IOException {
+    Path replicas = directory.resolve(REPLICA_DIRECTORY);
+    if (Files.notExists(replicas)) {
+      return Optional.empty();
+    }
+    Path metadata = replicas.resolve(RaftHost.getGroupName(Topology.METADATA_GROUP_ID));
+    StoredRegistrations registrations = StoredRegistrations.readFrom(metadata);
+    Topology topology = readTopology(directory).orElse(null);
+    try (Stream<Path> groups = Files.list(replicas)) {
+      return topology == null
+              && registrations.nonces().isEmpty()
+              && groups.allMatch(metadata::equals)
+          ? Optional.empty()
+          : Optional.of(new DirectoryFingerprint(registrations, topology));
+    }
+  }
+
+  /** The id is in two files, so that the loss of one needs no operator. */
+  private static long readClusterId(Path directory) throws IOException {
+    Optional<byte[]> bytes = DurableFiles.readFile(directory.resolve(CLUSTER_ID_FILE));
+    return bytes.isPresent()
+        ? Longs.fromByteArray(bytes.get())
+        : readEvidence(directory).knowledge().clusterId();
+  }
+
+  private void saveClusterId(long clusterId) throws IOException {
+    if (clusterId != savedClusterId) {
+      DurableFiles.writeFile(directory.resolve(CLUSTER_ID_FILE), Longs.toByteArray(clusterId));
+      savedClusterId = clusterId;
+      LOG.info("{} belongs to the cluster {}", directory, HexFormat.of().toHexDigits(clusterId));
     }
   }
 
@@ -84,6 +162,10 @@ public final class NodeDirectory implements AutoCloseable {
 
   /** Returns the last topology seen, which names nodes that the initial peer list does not. */
   Optional<Topology> readTopology() throws IOException {
+    return readTopology(directory);
+  }
+
+  private static Optional<Topology> readTopology(Path directory) throws IOException {
     return DurableFiles.readFile(directory.resolve("topology"))
         .map(bytes -> RecordCodec.decode(bytes, Topology.class));
   }
@@ -120,27 +202,14 @@ public final class NodeDirectory implements AutoCloseable {
             .resolve(RaftHost.getGroupName(Topology.METADATA_GROUP_ID)));
   }
 
-  /** Completes the evidence of an earlier release, before any peer's entries reach the replica. */
-  private void saveRegistrationNonces() throws IOException {
-    Witness.Evidence evidence = readEvidence();
-    // If only the replica has a cluster id, the evidence was lost, and the addresses must suffice.
-    Set<Long> nonces =
-        readLockedMetadata(directory)
-            .filter(metadata -> metadata.clusterId() == 0 || evidence.knowledge().clusterId() != 0)
-            .map(StoredMetadata::registrationNonces)
-            .orElse(Set.of());
-    DurableFiles.writeFile(
-        directory.resolve("evidence"), RecordCodec.encode(evidence.withRegistrationNonces(nonces)));
+  Evidence readEvidence() throws IOException {
+    return readEvidence(directory).withClusterId(savedClusterId);
   }
 
-  Witness.Evidence readEvidence() throws IOException {
-    return readEvidence(directory);
-  }
-
-  private static Witness.Evidence readEvidence(Path directory) throws IOException {
+  private static Evidence readEvidence(Path directory) throws IOException {
     return DurableFiles.readFile(directory.resolve("evidence"))
-        .map(bytes -> RecordCodec.decode(bytes, Witness.Evidence.class))
-        .orElse(Witness.Evidence.NONE);
+        .map(bytes -> RecordCodec.decode(bytes, Evidence.class))
+        .orElse(Evidence.NONE);
   }
 
   /** Returns the processes that this node has admitted, in the cluster {@code clusterId}. */
@@ -156,8 +225,8 @@ public final class NodeDirectory implements AutoCloseable {
     return savedEvidence.incarnations().getOrDefault(peerId, List.of()).contains(incarnation);
   }
 
-  boolean hasSavedEvidence(Witness witness) {
-    return savedEvidence.equals(witness.captureEvidence())
+  boolean hasSavedEvidence(PeerStateExchange exchange) {
+    return savedEvidence.equals(exchange.captureEvidence())
         && savedProcesses.equals(admittedProcesses.get());
   }
 
@@ -165,15 +234,19 @@ public final class NodeDirectory implements AutoCloseable {
     return savedTopologyVersion;
   }
 
-  /** Saves the admitted processes, and the evidence and topology of {@code witness}, if changed. */
-  synchronized void saveEvidence(Witness witness) {
-    Topology topology = witness.getTopology();
-    Witness.Evidence evidence = witness.captureEvidence();
+  /**
+   * Saves the admitted processes, and the evidence and topology of {@code exchange}, if changed.
+   */
+  synchronized void saveEvidence(PeerStateExchange exchange) {
+    Topology topology = exchange.getHistory().getTopology();
+    Evidence evidence = exchange.captureEvidence();
     try {
       if (!lockChannel.isOpen()) {
         throw new IOException("the node has stopped");
       }
-      // First, so that a saved incarnation implies that its predecessor stays refused.
+      saveClusterId(evidence.knowledge().clusterId());
+      // Before the evidence, so that a saved incarnation implies that its predecessor stays
+      // refused.
       ProcessTable processes = admittedProcesses.get();
       if (!processes.equals(savedProcesses)) {
         DurableFiles.writeFile(directory.resolve("processes"), RecordCodec.encode(processes));

@@ -2,9 +2,10 @@ package dev.convoy.cluster.node;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.gateway.TopologyCache;
-import dev.convoy.cluster.membership.Greeting;
-import dev.convoy.cluster.membership.Witness;
-import dev.convoy.cluster.membership.WitnessedMembership;
+import dev.convoy.cluster.membership.HistoryTracker;
+import dev.convoy.cluster.membership.LocalMembership;
+import dev.convoy.cluster.membership.PeerState;
+import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
@@ -27,45 +28,48 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The requests by which nodes find each other and share evidence. They need no metadata leader. */
-final class PeerDirectory extends WitnessedMembership {
+final class PeerDirectory extends LocalMembership {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final Endpoint<GreetRequest, GreetReply> GREET =
-      new Endpoint<>("node.greet", TrafficClass.CONTROL, GreetRequest.class, GreetReply.class);
+  private static final Endpoint<ExchangeRequest, ExchangeReply> EXCHANGE_STATES =
+      new Endpoint<>(
+          "node.exchangeStates", TrafficClass.CONTROL, ExchangeRequest.class, ExchangeReply.class);
   private static final Endpoint<PollRequest, PollReply> POLL =
       new Endpoint<>("node.poll", TrafficClass.CONTROL, PollRequest.class, PollReply.class);
 
   private final NodeDescriptor localNode;
   private final Transport transport;
   private final TopologyCache topology;
-  private final Witness witness;
+  private final PeerStateExchange exchange;
+  private final HistoryTracker history;
   private final NodeDirectory directory;
   private final MetadataClient metadata;
   private volatile long startNanos = System.nanoTime();
 
   /** A node registers its address only with a leader, whose election may be waiting for it. */
-  private record GreetRequest(NodeDescriptor sender, Greeting greeting) {}
+  private record ExchangeRequest(NodeDescriptor sender, PeerState state) {}
 
   /** Two nodes that have both moved can find each other only through a third. */
-  private record GreetReply(Greeting greeting, List<NodeDescriptor> movedNodes) {}
+  private record ExchangeReply(PeerState state, List<NodeDescriptor> movedNodes) {}
 
   private record PollRequest(
-      NodeDescriptor sender, Greeting greeting, Poll poll, Map<Integer, Long> lossEras) {}
+      NodeDescriptor sender, PeerState state, Poll poll, Map<Integer, Long> lossEras) {}
 
-  private record PollReply(Greeting greeting, ReplicaStatus status, Map<Integer, Long> lossEras) {}
+  private record PollReply(PeerState state, ReplicaStatus status, Map<Integer, Long> lossEras) {}
 
   PeerDirectory(
       NodeDescriptor localNode,
       Transport transport,
       TopologyCache topology,
-      Witness witness,
+      PeerStateExchange exchange,
       NodeDirectory directory,
       MetadataClient metadata) {
-    super(transport.getLocalNodeId(), witness);
+    super(transport.getLocalNodeId(), exchange);
     this.localNode = localNode;
     this.transport = transport;
     this.topology = topology;
-    this.witness = witness;
+    this.exchange = exchange;
+    history = exchange.getHistory();
     this.directory = directory;
     this.metadata = metadata;
   }
@@ -74,12 +78,12 @@ final class PeerDirectory extends WitnessedMembership {
   void startAnswering(RaftHost host, Executor executor) {
     startNanos = System.nanoTime();
     transport.registerHandler(
-        GREET,
+        EXCHANGE_STATES,
         (senderId, request) -> {
-          witness.acceptGreeting(senderId, request.greeting());
+          exchange.mergePeerState(senderId, request.state());
           topology.observeAddress(request.sender());
           return CompletableFuture.completedFuture(
-              new GreetReply(witness.createGreeting(senderId), topology.listMovedNodes()));
+              new ExchangeReply(exchange.createPeerState(senderId), topology.listMovedNodes()));
         });
     transport.registerHandler(
         POLL,
@@ -88,37 +92,37 @@ final class PeerDirectory extends WitnessedMembership {
   }
 
   private PollReply answerPoll(RaftHost host, int senderId, PollRequest request) {
-    acceptPollGreeting(senderId, request.greeting());
+    mergePollState(senderId, request.state());
     metadata.getAcceptedLosses().addShardEras(request.lossEras());
     topology.observeAddress(request.sender());
-    if (!directory.hasSavedIncarnation(senderId, request.greeting().incarnation())) {
-      directory.saveEvidence(witness);
+    if (!directory.hasSavedIncarnation(senderId, request.state().incarnation())) {
+      directory.saveEvidence(exchange);
     }
     return new PollReply(
-        witness.createGreeting(senderId),
+        exchange.createPeerState(senderId),
         host.answerPoll(senderId, request.poll()),
         metadata.getAcceptedLosses().getShardEras());
   }
 
-  private void acceptPollGreeting(int peerId, Greeting greeting) {
-    witness.acceptGreeting(peerId, greeting);
-    witness.recordIncarnation(peerId, greeting.incarnation());
+  private void mergePollState(int peerId, PeerState state) {
+    exchange.mergePeerState(peerId, state);
+    exchange.getIncarnations().recordIncarnation(peerId, state.incarnation());
   }
 
-  /** Exchanges greetings with {@code nodeIds}. The result has the nodes that answered. */
-  CompletableFuture<Set<Integer>> greetNodes(Collection<Integer> nodeIds) {
+  /** Exchanges states with {@code nodeIds}. The result has the nodes that answered. */
+  CompletableFuture<Set<Integer>> exchangeStates(Collection<Integer> nodeIds) {
     return Futures.collectSuccesses(
             nodeIds,
             nodeId ->
                 transport
                     .call(
                         nodeId,
-                        GREET,
-                        new GreetRequest(localNode, witness.createGreeting(nodeId)),
+                        EXCHANGE_STATES,
+                        new ExchangeRequest(localNode, exchange.createPeerState(nodeId)),
                         TIMEOUT)
                     .thenApply(
                         reply -> {
-                          witness.acceptGreeting(nodeId, reply.greeting());
+                          exchange.mergePeerState(nodeId, reply.state());
                           topology.offerAddresses(reply.movedNodes());
                           return reply;
                         }))
@@ -127,9 +131,6 @@ final class PeerDirectory extends WitnessedMembership {
 
   @Override
   public Map<Integer, ReplicaStatus> pollReplicas(Poll poll, Collection<Integer> nodeIds) {
-    if (poll.groupId() == Topology.METADATA_GROUP_ID) {
-      witness.markMetadataMember();
-    }
     return Futures.await(
         Futures.collectSuccesses(
             nodeIds,
@@ -140,13 +141,13 @@ final class PeerDirectory extends WitnessedMembership {
                         POLL,
                         new PollRequest(
                             localNode,
-                            witness.createGreeting(nodeId),
+                            exchange.createPeerState(nodeId),
                             poll,
                             metadata.getAcceptedLosses().getShardEras()),
                         POLL_TIMEOUT)
                     .thenApply(
                         reply -> {
-                          acceptPollGreeting(nodeId, reply.greeting());
+                          mergePollState(nodeId, reply.state());
                           metadata.getAcceptedLosses().addShardEras(reply.lossEras());
                           return reply.status();
                         })));
@@ -155,7 +156,7 @@ final class PeerDirectory extends WitnessedMembership {
   @Override
   public CommitFloor readFloor(int groupId) {
     return groupId == Topology.METADATA_GROUP_ID
-        ? witness.getKnowledge().metadataFloor()
+        ? history.getKnowledge().metadataFloor()
         : Futures.await(metadata.readFloor(groupId, TIMEOUT));
   }
 

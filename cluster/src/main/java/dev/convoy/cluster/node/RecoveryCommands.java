@@ -1,8 +1,9 @@
 package dev.convoy.cluster.node;
 
 import com.google.common.collect.Maps;
-import dev.convoy.cluster.membership.Greeting;
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.HistoryTracker;
+import dev.convoy.cluster.membership.PeerState;
+import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
@@ -39,7 +40,8 @@ final class RecoveryCommands {
           "node.announce", TrafficClass.CONTROL, Announcement.class, Acknowledgement.class);
 
   private final Transport transport;
-  private final Witness witness;
+  private final PeerStateExchange exchange;
+  private final HistoryTracker history;
   private final PeerDirectory peers;
   private final MetadataClient metadata;
 
@@ -59,11 +61,11 @@ final class RecoveryCommands {
   }
 
   /**
-   * The greeting carries the decision, unless it is a confirmation of the disks or a loss of
+   * {@code state} carries the decision, unless it is a confirmation of the disks or a loss of
    * shards.
    */
   private record Announcement(
-      String decision, Greeting greeting, Confirmation confirmation, Map<Integer, Long> lossEras) {}
+      String decision, PeerState state, Confirmation confirmation, Map<Integer, Long> lossEras) {}
 
   private enum Confirmation {
     NONE,
@@ -74,9 +76,13 @@ final class RecoveryCommands {
   private record Acknowledgement() {}
 
   RecoveryCommands(
-      Transport transport, Witness witness, PeerDirectory peers, MetadataClient metadata) {
+      Transport transport,
+      PeerStateExchange exchange,
+      PeerDirectory peers,
+      MetadataClient metadata) {
     this.transport = transport;
-    this.witness = witness;
+    this.exchange = exchange;
+    history = exchange.getHistory();
     this.peers = peers;
     this.metadata = metadata;
   }
@@ -87,7 +93,7 @@ final class RecoveryCommands {
         INSPECT,
         (_, inspection) ->
             peers
-                .greetNodes(inspection.suspectIds())
+                .exchangeStates(inspection.suspectIds())
                 .thenApply(
                     reachedIds -> new Report(reachedIds, replicas.describeWaits(), confirmedEra)));
     transport.registerHandler(
@@ -95,12 +101,12 @@ final class RecoveryCommands {
         (senderId, announcement) ->
             CompletableFuture.supplyAsync(
                 () -> {
-                  witness.acceptGreeting(senderId, announcement.greeting());
+                  exchange.mergePeerState(senderId, announcement.state());
                   metadata.getAcceptedLosses().addShardEras(announcement.lossEras());
                   LOG.warn("An operator on node {} has {}", senderId, announcement.decision());
-                  directory.saveEvidence(witness);
+                  directory.saveEvidence(exchange);
                   if (announcement.confirmation() != Confirmation.NONE) {
-                    confirmedEra = witness.getKnowledge().metadataFloor().era();
+                    confirmedEra = history.getKnowledge().metadataFloor().era();
                     replicas.confirmDisk(announcement.confirmation() == Confirmation.FORCED);
                   }
                   return new Acknowledgement();
@@ -115,7 +121,7 @@ final class RecoveryCommands {
   String abandonNode(int lostNodeId) {
     Map<Integer, Report> reports = inspectNodes(List.of(lostNodeId));
     if (!peers.getRetiredIds().contains(lostNodeId)) {
-      witness.getTopology().requireNode(lostNodeId);
+      history.getTopology().requireNode(lostNodeId);
       reports.forEach(
           (nodeId, report) -> {
             if (!report.reachedIds().isEmpty()) {
@@ -128,9 +134,9 @@ final class RecoveryCommands {
                       + " reaches it; remove it instead of abandoning it");
             }
           });
-      witness.abandonNode(lostNodeId);
+      history.abandonNode(lostNodeId);
     }
-    announce("declared node " + lostNodeId + " lost for good", Confirmation.NONE);
+    announceDecision("declared node " + lostNodeId + " lost for good", Confirmation.NONE);
     // A leader that is elected later logs it from its own evidence.
     var _ =
         metadata
@@ -144,7 +150,7 @@ final class RecoveryCommands {
   }
 
   private String describeAbandonment() {
-    Topology topology = witness.getTopology();
+    Topology topology = history.getTopology();
     List<String> groupNames =
         topology.listGroupIds().stream()
             .filter(
@@ -185,14 +191,15 @@ final class RecoveryCommands {
     }
     // Also without isForced: an image of a volume looks like the original.
     if (!isRepeatedConfirmation(reports)) {
-      witness.startMetadataEra();
+      history.startMetadataEra();
     }
     if (isForced) {
-      announce(
+      announceDecision(
           "forced the metadata group to continue without the nodes " + missingIds,
           Confirmation.FORCED);
     } else {
-      announce("confirmed that no running node was restored from a backup", Confirmation.PLAIN);
+      announceDecision(
+          "confirmed that no running node was restored from a backup", Confirmation.PLAIN);
     }
     return "If a running node was restored from a backup or a volume snapshot, " + risk + ".";
   }
@@ -202,7 +209,7 @@ final class RecoveryCommands {
    * era, and none has seen a commit in it. A retry loop must not use up the eras.
    */
   private boolean isRepeatedConfirmation(Map<Integer, Report> reports) {
-    CommitFloor floor = witness.getKnowledge().metadataFloor();
+    CommitFloor floor = history.getKnowledge().metadataFloor();
     return floor.position().getEra() < floor.era()
         && reports.values().stream().allMatch(report -> report.confirmedEra() == floor.era());
   }
@@ -222,7 +229,7 @@ final class RecoveryCommands {
           "no group has lost data for certain; start or abandon the nodes that the replicas wait for");
     }
     if (groupIds.contains(Topology.METADATA_GROUP_ID)) {
-      witness.acceptMetadataLoss();
+      history.acceptMetadataLoss();
     } else {
       // A gate fences its shard before it reports a loss, so these eras follow the lost entries.
       Map<Integer, Long> lossEras =
@@ -232,7 +239,7 @@ final class RecoveryCommands {
       metadata.getAcceptedLosses().addShardEras(lossEras);
     }
     List<String> groupNames = groupIds.stream().map(RaftHost::getGroupName).toList();
-    announce("accepted the loss of data in " + groupNames, Confirmation.NONE);
+    announceDecision("accepted the loss of data in " + groupNames, Confirmation.NONE);
     return groupNames;
   }
 
@@ -243,7 +250,7 @@ final class RecoveryCommands {
     Set<Integer> knownIds = new TreeSet<>();
     Set<Integer> answeringIds = Set.of();
     while (knownIds.addAll(peers.listNodeIds())) {
-      answeringIds = Futures.await(peers.greetNodes(knownIds));
+      answeringIds = Futures.await(peers.exchangeStates(knownIds));
     }
     return Futures.await(
         Futures.collectSuccesses(
@@ -251,7 +258,7 @@ final class RecoveryCommands {
             nodeId -> transport.call(nodeId, INSPECT, new Inspection(suspectIds), TIMEOUT)));
   }
 
-  private void announce(String decision, Confirmation confirmation) {
+  private void announceDecision(String decision, Confirmation confirmation) {
     Futures.await(
         Futures.collectSuccesses(
             peers.listNodeIds(),
@@ -261,7 +268,7 @@ final class RecoveryCommands {
                     ANNOUNCE,
                     new Announcement(
                         decision,
-                        witness.createGreeting(nodeId),
+                        exchange.createPeerState(nodeId),
                         confirmation,
                         metadata.getAcceptedLosses().getShardEras()),
                     TIMEOUT)));

@@ -82,97 +82,96 @@ public final class RecoveryProtocol {
   public RecoveryDecision decide(ReplicaStatus local, Duration elapsed) {
     // The floor comes first: under load, a later one would be ahead of every reply.
     CommitFloor floor = membership.readFloor(groupId);
-    GroupSurvey survey = surveyGroup(local);
-    if (lacksEntries(survey, floor)
-        && survey.listMissingIds().isEmpty()
+    PollResult result = pollGroup(local);
+    if (lacksEntries(result, floor)
+        && result.listMissingIds().isEmpty()
         && namedIds.addAll(membership.listNodeIds())) {
       // The receiver of a move that no member remembers may have the entries.
-      survey = surveyGroup(local);
+      result = pollGroup(local);
     }
-    if (survey.getRetiredIds().contains(membership.getLocalNodeId())) {
+    if (result.getRetiredIds().contains(membership.getLocalNodeId())) {
       return new Wait(Severity.UNPROVEN, "this node was removed from the cluster");
     }
     if (isMetadataGroup()) {
-      Optional<String> witnesses = membership.findAwaitedWitnesses(survey.hasLeader());
+      Optional<String> witnesses = membership.findAwaitedWitnesses(result.hasLeader());
       if (witnesses.isPresent()) {
         return new Wait(Severity.UNPROVEN, "waiting for " + witnesses.get());
       }
       // A leader checks the evidence of the other nodes itself.
       CommitFloor latest = membership.readFloor(groupId);
-      if (latest.era() != floor.era() || (!survey.hasLeader() && !latest.equals(floor))) {
+      if (latest.era() != floor.era() || (!result.hasLeader() && !latest.equals(floor))) {
         return new Wait(Severity.UNPROVEN, "waiting for replies that cover new evidence");
       }
     }
-    if (lacksEntries(survey, floor)) {
-      return decideAfterLoss(local, survey, floor, elapsed);
+    if (lacksEntries(result, floor)) {
+      return decideAfterLoss(local, result, floor, elapsed);
     }
-    if (isProven(local, survey, floor)) {
-      return createStart(local, survey, floor);
+    if (isProven(local, result, floor)) {
+      return createStart(local, result, floor);
     }
-    List<Integer> missingIds = survey.listMissingIds();
+    List<Integer> missingIds = result.listMissingIds();
     boolean mayExclude =
-        missingIds.isEmpty() || (elapsed.compareTo(GRACE_PERIOD) >= 0 && survey.hasQuorumAt(0));
-    if (mayExclude && (isMetadataGroup() ? raiseBarrier(survey) : fenceShard(local))) {
+        missingIds.isEmpty() || (elapsed.compareTo(GRACE_PERIOD) >= 0 && result.hasQuorumAt(0));
+    if (mayExclude && (isMetadataGroup() ? raiseBarrier(result) : fenceShard(local))) {
       return decide(local, elapsed);
     }
     return new Wait(
         Severity.UNPROVEN,
-        "waiting for the nodes " + missingIds + describeRemedies(survey),
-        isDiskSuspect(survey));
+        "waiting for the nodes " + missingIds + describeRemedies(result),
+        isDiskSuspect(result));
   }
 
   private boolean isMetadataGroup() {
     return groupId < 0;
   }
 
-  private GroupSurvey surveyGroup(ReplicaStatus local) {
-    return new GroupSurvey(
-        membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
+  private PollResult pollGroup(ReplicaStatus local) {
+    return new PollResult(membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
   }
 
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */
-  private boolean lacksEntries(GroupSurvey survey, CommitFloor floor) {
-    return survey.getLastPosition().isBefore(floor.position())
-        || (isMetadataGroup() && !isNewGroup(survey, floor) && survey.hasLostMajority());
+  private boolean lacksEntries(PollResult result, CommitFloor floor) {
+    return result.getLastPosition().isBefore(floor.position())
+        || (isMetadataGroup() && !isNewGroup(result, floor) && result.hasLostMajority());
   }
 
   /** A leader proposes its second entry only after it has committed the first. */
-  private static boolean isNewGroup(GroupSurvey survey, CommitFloor floor) {
-    return floor.position().index() == 0 && survey.getLastPosition().index() <= 1;
+  private static boolean isNewGroup(PollResult result, CommitFloor floor) {
+    return floor.position().index() == 0 && result.getLastPosition().index() <= 1;
   }
 
-  private boolean isProven(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
-    boolean isComplete = survey.listMissingIds().isEmpty();
-    if (survey.isJoining()
-        || (hasForgottenNothing(local, survey, floor) && !needsFenceForRepair(local, survey))) {
+  private boolean isProven(ReplicaStatus local, PollResult result, CommitFloor floor) {
+    boolean isComplete = result.listMissingIds().isEmpty();
+    if (result.isJoining()
+        || (hasForgottenNothing(local, result, floor) && !needsFenceForRepair(local, result))) {
       return true;
     }
     if (isMetadataGroup()) {
       // Abandoning a member has started a new era.
-      return isComplete || (barrierTerm > 0 && survey.coversEveryMajority(barrierTerm));
+      return isComplete || (barrierTerm > 0 && result.coversEveryMajority(barrierTerm));
     }
     // A majority that has restarted may have forgotten the prepare of a transaction that is open.
-    return survey.getRetiredIds().equals(fencedRetiredIds)
+    return result.getRetiredIds().equals(fencedRetiredIds)
         || (isComplete
-            && !survey.hasRetiredVoter()
-            && ((isNewGroup(survey, floor) && membership.isFirstProcess())
-                || !survey.hasRestartedMajority()));
+            && !result.hasRetiredVoter()
+            && ((isNewGroup(result, floor) && membership.isFirstProcess())
+                || !result.hasRestartedMajority()));
   }
 
   /** A damaged replica that is ahead of its peers may have to forget the end of its log. */
-  private boolean needsFenceForRepair(ReplicaStatus local, GroupSurvey survey) {
+  private boolean needsFenceForRepair(ReplicaStatus local, PollResult result) {
     return !isMetadataGroup()
         && local.phase() == ReplicaStatus.Phase.DAMAGED
-        && survey.getReplies().values().stream()
+        && result.getReplies().values().stream()
             .allMatch(reply -> reply.lastPosition().isBefore(local.lastPosition()));
   }
 
-  private boolean hasForgottenNothing(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
+  private boolean hasForgottenNothing(ReplicaStatus local, PollResult result, CommitFloor floor) {
     // A confirmation follows a new era, which may have arrived since the floor was read.
     if (isDiskConfirmed
-        && mayConfirmDisk(survey)
+        && mayConfirmDisk(result)
         && membership.readFloor(groupId).era() == floor.era()
-        && (isConfirmationForced || !isDiskSuspect(survey))) {
+        && (isConfirmationForced || !isDiskSuspect(result))) {
       return true;
     }
     if (shutdown == null || local.term() < shutdown.term()) {
@@ -187,38 +186,38 @@ public final class RecoveryProtocol {
     return origin == DiskOrigin.ORIGINAL
         && local.lastPosition().equals(shutdown.lastPosition())
         && floor.era() <= Eras.getEra(shutdown.term())
-        && survey.isAnsweringQuorum(shutdown.witnessIds())
+        && result.isAnsweringQuorum(shutdown.witnessIds())
         && shutdown.witnessIds().stream()
             .map(membership::listPreviousIncarnations)
             .allMatch(shutdown::isConfirmedBy);
   }
 
-  private boolean isDiskSuspect(GroupSurvey survey) {
-    return origin == DiskOrigin.COPY || survey.hasLostEntries(membership.getLocalNodeId());
+  private boolean isDiskSuspect(PollResult result) {
+    return origin == DiskOrigin.COPY || result.hasLostEntries(membership.getLocalNodeId());
   }
 
-  private boolean mayConfirmDisk(GroupSurvey survey) {
+  private boolean mayConfirmDisk(PollResult result) {
     return isMetadataGroup()
-        && survey.hasQuorumAt(0)
-        && !survey.isEmpty(membership.getLocalNodeId());
+        && result.hasQuorumAt(0)
+        && !result.isEmpty(membership.getLocalNodeId());
   }
 
   private RecoveryDecision decideAfterLoss(
-      ReplicaStatus local, GroupSurvey survey, CommitFloor floor, Duration elapsed) {
-    LogPosition lastPosition = survey.getLastPosition();
+      ReplicaStatus local, PollResult result, CommitFloor floor, Duration elapsed) {
+    LogPosition lastPosition = result.getLastPosition();
     String loss =
         lastPosition.isBefore(floor.position())
             ? "entry %d was committed, but the reachable logs end at entry %d"
                 .formatted(floor.position().index(), lastPosition.index())
             : "a majority of the members have lost their logs, were restored from backups or were abandoned";
-    List<Integer> missingIds = survey.listMissingIds();
+    List<Integer> missingIds = result.listMissingIds();
     if (!missingIds.isEmpty()) {
       return new Wait(Severity.INCOMPLETE, "waiting for the nodes " + missingIds + ": " + loss);
     }
     // The new entries of a shard must come after the lost ones, which the commit log still names.
     // The fence precedes the report of the loss, so no lost prepare commits after its acceptance.
     boolean isFenced =
-        survey.getRetiredIds().equals(fencedRetiredIds) && floor.position().term() < barrierTerm;
+        result.getRetiredIds().equals(fencedRetiredIds) && floor.position().term() < barrierTerm;
     if (!isMetadataGroup() && !isFenced) {
       return fenceShard(local) ? decide(local, elapsed) : new Wait(Severity.INCOMPLETE, loss);
     }
@@ -230,16 +229,16 @@ public final class RecoveryProtocol {
     if (!isMetadataGroup()) {
       membership.recordSurvivingLog(groupId, lastPosition);
     }
-    return createStart(local, survey, floor);
+    return createStart(local, result, floor);
   }
 
-  /** Returns whether the next survey has a new barrier. */
-  private boolean raiseBarrier(GroupSurvey survey) {
-    if (barrierTerm > 0 || !survey.coversEveryMajority(0)) {
+  /** Returns whether the next poll has a new barrier. */
+  private boolean raiseBarrier(PollResult result) {
+    if (barrierTerm > 0 || !result.coversEveryMajority(0)) {
       return false;
     }
     // A candidate is at most one term ahead of the majority that granted its pre-vote.
-    barrierTerm = survey.getHighestTerm() + 1;
+    barrierTerm = result.getHighestTerm() + 1;
     return true;
   }
 
@@ -249,8 +248,8 @@ public final class RecoveryProtocol {
     long era = membership.allocateEra();
     fencedRetiredIds = null;
     barrierTerm = Eras.getFirstTerm(era);
-    GroupSurvey survey = surveyGroup(local);
-    if (!survey.hasQuorumAt(barrierTerm) && !survey.listMissingIds().isEmpty()) {
+    PollResult result = pollGroup(local);
+    if (!result.hasQuorumAt(barrierTerm) && !result.listMissingIds().isEmpty()) {
       return false;
     }
     membership.fenceShard(groupId, era);
@@ -258,35 +257,35 @@ public final class RecoveryProtocol {
     return true;
   }
 
-  private Start createStart(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
+  private Start createStart(ReplicaStatus local, PollResult result, CommitFloor floor) {
     long termFloor =
-        Math.max(Math.max(survey.getHighestTerm(), barrierTerm), Eras.getFirstTerm(floor.era()));
+        Math.max(Math.max(result.getHighestTerm(), barrierTerm), Eras.getFirstTerm(floor.era()));
     boolean isLogSuspect =
         isMetadataGroup()
             && local.lastPosition().getEra() < floor.acceptedEra()
-            && local.lastPosition().isBefore(survey.getLastPosition());
+            && local.lastPosition().isBefore(result.getLastPosition());
     // The survivors can form a smaller group only if all of them have been heard.
     boolean mayReduce =
-        survey.listMissingIds().isEmpty()
-            && (isMetadataGroup() || survey.getRetiredIds().equals(fencedRetiredIds));
+        result.listMissingIds().isEmpty()
+            && (isMetadataGroup() || result.getRetiredIds().equals(fencedRetiredIds));
     // Behind a fence, no entry beyond the floor becomes a commit. If every majority has a running
     // replica, the most current of those has all committed entries.
     boolean mayDropEntries =
-        survey.getRetiredIds().equals(fencedRetiredIds)
-            || (survey.listMissingIds().isEmpty() && survey.coversEveryMajority(0));
+        result.getRetiredIds().equals(fencedRetiredIds)
+            || (result.listMissingIds().isEmpty() && result.coversEveryMajority(0));
     return new Start(
-        survey.getReplies(),
+        result.getReplies(),
         termFloor,
-        mayReduce ? survey.getRetiredIds() : Set.of(),
+        mayReduce ? result.getRetiredIds() : Set.of(),
         isLogSuspect,
         mayDropEntries && floor.position().isBefore(local.lastPosition())
             ? floor.position()
             : local.lastPosition());
   }
 
-  private String describeRemedies(GroupSurvey survey) {
+  private String describeRemedies(PollResult result) {
     return ", which may hold writes that this disk lacks. Start them"
-        + (mayConfirmDisk(survey)
+        + (mayConfirmDisk(result)
             ? "; or, if no running node was restored from a backup, run 'convoy admin confirm-disks'"
             : "; or, if they are lost for good, run 'convoy admin abandon-node'");
   }

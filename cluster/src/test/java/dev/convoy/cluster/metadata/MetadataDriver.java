@@ -1,7 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.membership.HistoryMark;
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
@@ -17,9 +17,9 @@ public final class MetadataDriver {
   }
 
   public List<MetadataCommand> listOpeningCommands(
-      long term, Witness witness, Topology initial, Random random) {
+      long term, HistoryTracker history, Topology initial, Random random) {
     return OpeningCommands.listCommands(
-        state, term, witness, () -> initial, () -> random.nextLong(1, Long.MAX_VALUE));
+        state, term, history, () -> initial, () -> random.nextLong(1, Long.MAX_VALUE));
   }
 
   public boolean hasBegunTerm(long term) {

@@ -90,8 +90,14 @@ final class FileCorruptionTest {
         assertThat(accounts.read(3).size()).as("rows after %s", damage).isEqualTo(rowCount);
       }
       cluster.stopCleanly(3);
+      Files.delete(cluster.getDirectory(3).resolve("cluster-id"));
+      cluster.start(3);
+      cluster.waitUntilUp();
+      cluster.stopCleanly(3);
       String testedFiles =
-          String.join("|", Iterables.concat(NODE_FILES, SHARD_FILES, METADATA_FILES.values()));
+          "cluster-id|"
+              + String.join(
+                  "|", Iterables.concat(NODE_FILES, SHARD_FILES, METADATA_FILES.values()));
       assertThat(cluster.listFiles(3, "(?!.*(" + testedFiles + ")$).*"))
           .as("untested kinds")
           .isEmpty();

@@ -3,132 +3,98 @@ package dev.convoy.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
-import dev.convoy.cluster.gateway.TopologyCache;
-import dev.convoy.cluster.membership.HistoryMark;
-import dev.convoy.cluster.membership.Witness;
-import dev.convoy.cluster.metadata.MetadataClient;
-import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.migration.ClusterIdAssignment;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
-import dev.convoy.cluster.raft.LeaderClient;
-import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.transport.ProcessTable;
-import dev.convoy.transport.Transport;
+import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Identifies data directories that release 0.1.0 wrote, which have no cluster id. */
+/** Assigns cluster ids to data directories that release 0.1.0 wrote, which have none. */
 final class FirstReleaseDirectoryTest {
   private static final String OWN_FIXTURE = "data-directory-1";
   private static final String FOREIGN_FIXTURE = "killed-writes-319dbab";
-  private static final HistoryMark MARK = new HistoryMark(7, 1, new LogPosition(2, 9));
-  private static final Topology TOPOLOGY = createTopology("old-host");
+  private static final Topology TOPOLOGY =
+      InitialPlacement.createTopology(
+          IntStream.rangeClosed(1, 3)
+              .mapToObj(id -> new NodeDescriptor(id, "host", id, List.of(NodeRole.values())))
+              .toList(),
+          1,
+          3);
 
   @TempDir Path directory;
 
   @Test
-  void refusesAMetadataMemberOfAnotherClusterWithEqualAddresses() throws IOException {
-    Path memberDirectory = extractDirectory(OWN_FIXTURE);
-    Witness member = createWitness(memberDirectory, TOPOLOGY);
-    Witness foreign = createWitness(extractDirectory(FOREIGN_FIXTURE), TOPOLOGY);
-    assertMutualRefusal(member, foreign);
+  void needsTheAssignmentOnceAndChangesNothingWithoutIt() throws IOException {
+    Path member = extractMember(OWN_FIXTURE, TOPOLOGY);
+    byte[] identity = Files.readAllBytes(member.resolve("identity"));
+    ClusterIdAssignment assignment = chooseAssignment(member);
+    assertThatThrownBy(() -> readClusterId(member, null))
+        .hasMessageContaining("--assign-cluster-id " + assignment);
+    assertThat(member.resolve("identity")).hasBinaryContent(identity);
 
-    member.observeMark(1, 1, MARK);
-    try (NodeDirectory files = openDirectory(memberDirectory)) {
-      files.saveEvidence(member);
-    }
-    FileUtils.deleteDirectory(memberDirectory.resolve("replicas").toFile());
-    Witness restarted = createWitness(memberDirectory, TOPOLOGY);
-    assertMutualRefusal(restarted, foreign);
-    exchangeGreetings(createWitness(extractDirectory(OWN_FIXTURE), TOPOLOGY), restarted);
+    assertThat(readClusterId(member, ClusterIdAssignment.parse(assignment.toString())))
+        .isEqualTo(assignment.clusterId());
+    assertThat(readClusterId(member, null)).isEqualTo(assignment.clusterId());
+    assertThat(readClusterId(member, assignment)).isEqualTo(assignment.clusterId());
   }
 
   @Test
-  void refusesItInClustersThatLaterReleasesFounded() throws IOException {
-    Witness foreign = createWitness(extractDirectory(FOREIGN_FIXTURE), TOPOLOGY);
-    assertMutualRefusal(createWitness(extractDirectory("data-directory-2"), TOPOLOGY), foreign);
-    Witness founder = createWitness(directory.resolve("founder"), TOPOLOGY);
-    founder.observeMark(1, 1, MARK);
-    assertMutualRefusal(founder, foreign);
+  void refusesAMetadataMemberOfAnotherClusterWithAnEqualTopology() throws IOException {
+    Path foreign = extractMember(FOREIGN_FIXTURE, TOPOLOGY);
+    Path member = extractMember(OWN_FIXTURE, TOPOLOGY);
+    ClusterIdAssignment assignment =
+        chooseAssignment(foreign, member, extractMember(OWN_FIXTURE, TOPOLOGY));
+    assertThatThrownBy(() -> readClusterId(foreign, assignment))
+        .hasMessageContaining("its metadata does not match");
+
+    assertThat(readClusterId(member, assignment)).isEqualTo(assignment.clusterId());
+    assertThatThrownBy(() -> readClusterId(member, chooseAssignment(foreign)))
+        .hasMessageContaining("it belongs to the cluster");
   }
 
   @Test
-  void admitsALaggingMemberAfterAllAddressesHaveChanged() throws IOException {
-    Witness member = createWitness(extractDirectory(OWN_FIXTURE), createTopology("new-host"));
-    member.observeMark(1, 1, MARK);
-    Path laggingDirectory = extractDirectory(OWN_FIXTURE);
-    FileUtils.deleteDirectory(laggingDirectory.resolve("replicas/metadata/log").toFile());
-    Witness lagging = createWitness(laggingDirectory, TOPOLOGY);
-    exchangeGreetings(lagging, member);
-    assertThat(lagging.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
+  void admitsALaggingMemberWithAnotherTopology() throws IOException {
+    ClusterIdAssignment assignment =
+        chooseAssignment(extractMember(OWN_FIXTURE, TOPOLOGY.withVersion(9)));
+    Path lagging = extractMember(OWN_FIXTURE, TOPOLOGY);
+    FileUtils.deleteDirectory(lagging.resolve("replicas/metadata/log").toFile());
+    assertThat(readClusterId(lagging, assignment)).isEqualTo(assignment.clusterId());
   }
 
   @Test
-  void passesNothingBetweenTwoClustersThroughADataNode() throws IOException {
-    Witness dataNode = createWitness(directory.resolve("data"), TOPOLOGY);
-    Witness foreign =
-        createWitness(extractDirectory(FOREIGN_FIXTURE), TOPOLOGY.withLeavingNode(2, true));
-    exchangeGreetings(foreign, dataNode);
-    assertThat(dataNode.getTopology()).isEqualTo(TOPOLOGY);
-    assertThat(dataNode.getKnowledge().retiredIds()).isEmpty();
+  void admitsADataNodeOnlyWithTheChecksumOfItsTopology() throws IOException {
+    ClusterIdAssignment assignment = chooseAssignment(extractMember(OWN_FIXTURE, TOPOLOGY));
+    Path dataNode = extractDataNode(TOPOLOGY);
+    assertThatThrownBy(() -> readClusterId(dataNode, null)).hasMessageContaining("no cluster id");
+    assertThat(readClusterId(dataNode, assignment)).isEqualTo(assignment.clusterId());
 
-    Witness member = createWitness(extractDirectory(OWN_FIXTURE), TOPOLOGY);
-    member.observeMark(1, 1, MARK);
-    exchangeGreetings(dataNode, member);
-    assertThat(dataNode.getKnowledge().clusterId()).isEqualTo(MARK.clusterId());
-    assertThatThrownBy(() -> exchangeGreetings(foreign, dataNode))
-        .hasMessageContaining("different clusters");
-    assertThat(foreign.getKnowledge().clusterId()).isZero();
+    Path foreign = extractDataNode(TOPOLOGY.withVersion(9));
+    assertThatThrownBy(() -> readClusterId(foreign, assignment))
+        .hasMessageContaining("its topology does not match");
+    Files.delete(foreign.resolve("topology"));
+    assertThatThrownBy(() -> readClusterId(foreign, null)).hasMessageContaining("no cluster id");
   }
 
   @Test
-  void bindsAMemberWithACorruptSnapshotToTheFirstClusterThatAnswers() throws IOException {
-    Path damagedDirectory = extractDirectory(OWN_FIXTURE);
-    Files.writeString(
-        damagedDirectory.resolve("replicas/metadata/snapshot/snapshot_307/metadata"), "corrupt");
-    Witness damaged = createWitness(damagedDirectory, TOPOLOGY);
-    damaged.markMetadataMember();
-    exchangeGreetings(damaged, createWitness(extractDirectory(OWN_FIXTURE), TOPOLOGY));
-    Witness foreign = createWitness(extractDirectory(FOREIGN_FIXTURE), TOPOLOGY);
-    assertThatThrownBy(() -> exchangeGreetings(foreign, damaged))
-        .hasMessageContaining("different clusters");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {OWN_FIXTURE, "data-directory-2"})
-  void readsThePropertiesOfAClosedReplica(String fixtureName) throws IOException {
-    assertThat(NodeDirectory.readMetadata(extractDirectory(fixtureName)).orElseThrow().properties())
-        .containsEntry("role/ann", "secret");
+  void givesEachClusterOfOneNodeItsOwnId() throws IOException {
+    assertThat(readClusterId(extractDirectory(OWN_FIXTURE), null))
+        .isNotIn(0L, readClusterId(extractDirectory(FOREIGN_FIXTURE), null));
   }
 
   @Test
-  void savesTheClusterIdBeforeTheFirstRegistration() {
-    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
-      Witness witness = new Witness(1, Witness.Evidence.NONE, createTopologyCache(TOPOLOGY));
-      AtomicLong savedClusterId = new AtomicLong();
-      Runnable evidenceSaver =
-          () -> {
-            assertThat(cluster.getNode(1).getStatus().listNodeIds()).containsExactly(1);
-            savedClusterId.set(witness.getKnowledge().clusterId());
-          };
-      new MetadataClient(
-              new LeaderClient(cluster.getTransport(1), _ -> List.of(1)), 1, witness, evidenceSaver)
-          .registerGateway(new MetadataCommand.RegisterGateway(cluster.describeNode(2), 5))
-          .join();
-      assertThat(savedClusterId.get()).isNotZero();
-    }
+  void ignoresTheAssignmentInAnEmptyDirectory() throws IOException {
+    assertThat(readClusterId(directory, new ClusterIdAssignment(7, 0))).isZero();
   }
 
   private Path extractDirectory(String fixtureName) throws IOException {
@@ -137,40 +103,27 @@ final class FirstReleaseDirectoryTest {
     return parent.resolve("node1");
   }
 
-  private static NodeDirectory openDirectory(Path dataDirectory) throws IOException {
-    return new NodeDirectory(dataDirectory, 1, () -> ProcessTable.EMPTY);
+  private Path extractMember(String fixtureName, Topology topology) throws IOException {
+    Path member = extractDirectory(fixtureName);
+    DurableFiles.writeFile(member.resolve("topology"), RecordCodec.encode(topology));
+    return member;
   }
 
-  private static Witness createWitness(Path dataDirectory, Topology topology) throws IOException {
-    try (NodeDirectory files = openDirectory(dataDirectory)) {
-      return new Witness(1, files.readEvidence(), createTopologyCache(topology));
+  private Path extractDataNode(Topology topology) throws IOException {
+    Path dataNode = extractMember(OWN_FIXTURE, topology);
+    FileUtils.deleteDirectory(dataNode.resolve("replicas/metadata").toFile());
+    return dataNode;
+  }
+
+  private static ClusterIdAssignment chooseAssignment(Path... dataDirectories) throws IOException {
+    return NodeDirectory.chooseAssignment(List.of(dataDirectories)).orElseThrow();
+  }
+
+  private static long readClusterId(Path dataDirectory, ClusterIdAssignment assignment)
+      throws IOException {
+    try (NodeDirectory files =
+        new NodeDirectory(dataDirectory, 1, assignment, () -> ProcessTable.EMPTY)) {
+      return files.readEvidence().knowledge().clusterId();
     }
-  }
-
-  private static TopologyCache createTopologyCache(Topology topology) {
-    return new TopologyCache(
-        Reflection.newProxy(Transport.class, (_, _, _) -> null), topology, List.of());
-  }
-
-  private static Topology createTopology(String host) {
-    return InitialPlacement.createTopology(
-        IntStream.rangeClosed(1, 3)
-            .mapToObj(
-                nodeId -> new NodeDescriptor(nodeId, host, nodeId, List.of(NodeRole.values())))
-            .toList(),
-        1,
-        3);
-  }
-
-  private static void exchangeGreetings(Witness sender, Witness receiver) {
-    receiver.acceptGreeting(3, sender.createGreeting(1));
-    sender.acceptGreeting(1, receiver.createGreeting(3));
-  }
-
-  private static void assertMutualRefusal(Witness first, Witness second) {
-    assertThatThrownBy(() -> first.acceptGreeting(3, second.createGreeting(1)))
-        .hasMessageContaining("different clusters");
-    assertThatThrownBy(() -> second.acceptGreeting(1, first.createGreeting(3)))
-        .hasMessageContaining("different clusters");
   }
 }

@@ -3,7 +3,7 @@ package dev.convoy.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.convoy.cluster.raft.DurableFiles;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.transport.ProcessTable;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
@@ -33,7 +33,7 @@ final class NodeDirectoryTest {
   }
 
   private NodeDirectory openDirectory(int nodeId) throws IOException {
-    return new NodeDirectory(directory, nodeId, () -> ProcessTable.EMPTY);
+    return new NodeDirectory(directory, nodeId, null, () -> ProcessTable.EMPTY);
   }
 
   private void writeIdentity(Identity identity) throws IOException {

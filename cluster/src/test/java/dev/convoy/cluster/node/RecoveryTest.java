@@ -514,8 +514,8 @@ final class RecoveryTest {
 
   @Test
   void refusesDataDirectoryOfAnotherNode() throws IOException {
-    new NodeDirectory(directory, 1, () -> ProcessTable.EMPTY).close();
-    assertThatThrownBy(() -> new NodeDirectory(directory, 2, () -> ProcessTable.EMPTY))
+    new NodeDirectory(directory, 1, null, () -> ProcessTable.EMPTY).close();
+    assertThatThrownBy(() -> new NodeDirectory(directory, 2, null, () -> ProcessTable.EMPTY))
         .hasMessage("it belongs to node 1, not to node 2");
   }
 

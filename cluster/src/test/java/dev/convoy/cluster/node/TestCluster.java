@@ -8,7 +8,8 @@ import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.gateway.TopologyCache;
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.Evidence;
+import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataUpdate;
@@ -169,7 +170,8 @@ final class TestCluster implements AutoCloseable {
             replicaCount,
             ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
             replacementDelay,
-            MAX_LOG_BYTES);
+            MAX_LOG_BYTES,
+            null);
     NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);
     members.put(
         processId,
@@ -226,12 +228,10 @@ final class TestCluster implements AutoCloseable {
     return new MetadataClient(
         new LeaderClient(transport, _ -> List.copyOf(members.keySet())),
         1,
-        new Witness(
-            1,
-            Witness.Evidence.NONE,
+        new HistoryTracker(
+            Evidence.NONE,
             new TopologyCache(
-                transport, InitialPlacement.createSeedTopology(initialNodes), List.of())),
-        () -> {});
+                transport, InitialPlacement.createSeedTopology(initialNodes), List.of())));
   }
 
   /** Waits until a loss is reported, accepts it through {@code nodeId}, and waits for all nodes. */

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.simulation;
 
-import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CleanShutdown;
 import dev.convoy.cluster.raft.DiskOrigin;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Disk {
   final Map<Integer, Log> logs = new TreeMap<>();
   final Map<Integer, ReplicaStatus.Successors> successors = new TreeMap<>();
-  Witness.Evidence evidence = Witness.Evidence.NONE;
+  Evidence evidence = Evidence.NONE;
   Topology topology;
 
   /**

@@ -1,7 +1,8 @@
 package dev.convoy.cluster.simulation;
 
-import dev.convoy.cluster.membership.Witness;
-import dev.convoy.cluster.membership.WitnessedMembership;
+import dev.convoy.cluster.membership.HistoryTracker;
+import dev.convoy.cluster.membership.LocalMembership;
+import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.placement.Topology;
@@ -17,28 +18,30 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** A node's requests to its peers and to the metadata leader, over the simulated network. */
-final class ModelMembership extends WitnessedMembership {
+final class ModelMembership extends LocalMembership {
   private final NodeProcess process;
   private final World world;
-  private final Witness witness;
+  private final PeerStateExchange exchange;
+  private final HistoryTracker history;
   private final Duration startTime;
 
-  ModelMembership(NodeProcess process, Witness witness) {
-    super(process.nodeId, witness);
+  ModelMembership(NodeProcess process, PeerStateExchange exchange) {
+    super(process.nodeId, exchange);
     this.process = process;
     this.world = process.world;
-    this.witness = witness;
+    this.exchange = exchange;
+    history = exchange.getHistory();
     startTime = world.getTime();
   }
 
   /** Returns whether {@code peerId} answered. */
-  boolean greetNode(int peerId) {
+  boolean contactNode(int peerId) {
     Optional<NodeProcess> peer = world.connect(process.nodeId, peerId);
     if (peer.isPresent() && world.isReleasedProtocol) {
       process.offer(peer.get().getTopology());
     } else if (peer.isPresent()) {
-      peer.get().witness.acceptGreeting(process.nodeId, witness.createGreeting(peerId));
-      witness.acceptGreeting(peerId, peer.get().witness.createGreeting(process.nodeId));
+      peer.get().exchange.mergePeerState(process.nodeId, exchange.createPeerState(peerId));
+      exchange.mergePeerState(peerId, peer.get().exchange.createPeerState(process.nodeId));
     }
     return peer.isPresent();
   }
@@ -58,11 +61,15 @@ final class ModelMembership extends WitnessedMembership {
 
   private Optional<ReplicaStatus> pollReplica(NodeProcess peer, Poll poll) {
     if (!world.isReleasedProtocol) {
-      peer.witness.acceptGreeting(process.nodeId, witness.createGreeting(peer.nodeId));
-      peer.witness.recordIncarnation(process.nodeId, witness.getIncarnation());
+      peer.exchange.mergePeerState(process.nodeId, exchange.createPeerState(peer.nodeId));
+      peer.exchange
+          .getIncarnations()
+          .recordIncarnation(process.nodeId, exchange.getIncarnations().getLocalIncarnation());
       peer.saveEvidence();
-      witness.acceptGreeting(peer.nodeId, peer.witness.createGreeting(process.nodeId));
-      witness.recordIncarnation(peer.nodeId, peer.witness.getIncarnation());
+      exchange.mergePeerState(peer.nodeId, peer.exchange.createPeerState(process.nodeId));
+      exchange
+          .getIncarnations()
+          .recordIncarnation(peer.nodeId, peer.exchange.getIncarnations().getLocalIncarnation());
     }
     return peer.answerPoll(process.nodeId, poll);
   }
@@ -73,10 +80,10 @@ final class ModelMembership extends WitnessedMembership {
       Optional<ModelMetadata> leader =
           world.connect(process.nodeId, memberId).flatMap(NodeProcess::findMetadataLeader);
       if (leader.isPresent()) {
-        leader.get().requireMark(process.nodeId, witness.getMark());
+        leader.get().requireMark(process.nodeId, history.getMark());
         R reply = request.apply(leader.get());
         if (!world.isReleasedProtocol) {
-          witness.observeMark(process.nodeId, memberId, leader.get().getState().getMark());
+          history.observeMark(leader.get().getState().getMark());
         }
         process.offer(leader.get().getState().getTopology());
         return reply;
@@ -92,7 +99,7 @@ final class ModelMembership extends WitnessedMembership {
   @Override
   public CommitFloor readFloor(int groupId) {
     return groupId == Topology.METADATA_GROUP_ID
-        ? witness.getKnowledge().metadataFloor()
+        ? history.getKnowledge().metadataFloor()
         : callLeader(leader -> leader.readState().getFloor(groupId));
   }
 

@@ -88,7 +88,7 @@ final class ModelMetadata {
   void tick() {
     World world = process.world;
     getState()
-        .listOpeningCommands(raft.getTerm(), process.witness, world.initialTopology, world.random)
+        .listOpeningCommands(raft.getTerm(), process.history, world.initialTopology, world.random)
         .forEach(this::execute);
     if (state.hasLostEntries()) {
       return;
@@ -103,7 +103,7 @@ final class ModelMetadata {
       } else if (world.replacedIds.contains(node.nodeId())) {
         lostIds.add(node.nodeId());
       } else if (!world.isReleasedProtocol) {
-        var _ = process.membership.greetNode(node.nodeId());
+        var _ = process.membership.contactNode(node.nodeId());
       }
     }
     Topology planned =

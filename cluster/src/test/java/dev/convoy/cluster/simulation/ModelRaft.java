@@ -257,7 +257,10 @@ final class ModelRaft {
         log.term, log.entries.get(matchIndex).position(), log.getLastPosition(), appliedEra)) {
       log.shutdown =
           new CleanShutdown(
-              process.witness.getIncarnation(), log.term, log.getLastPosition(), List.of());
+              process.exchange.getIncarnations().getLocalIncarnation(),
+              log.term,
+              log.getLastPosition(),
+              List.of());
       process.restartReplica(groupId);
       return false;
     }

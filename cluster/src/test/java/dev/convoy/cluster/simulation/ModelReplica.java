@@ -33,7 +33,9 @@ final class ModelReplica {
     log = process.disk.logs.computeIfAbsent(groupId, _ -> new Disk.Log());
     recovery = new RecoveryProtocol(groupId, process.membership, log.shutdown, log.origin);
     if (log.shutdown != null) {
-      log.shutdown = log.shutdown.withWaitingIncarnation(process.witness.getIncarnation());
+      log.shutdown =
+          log.shutdown.withWaitingIncarnation(
+              process.exchange.getIncarnations().getLocalIncarnation());
     }
   }
 
@@ -103,7 +105,7 @@ final class ModelReplica {
 
   private boolean hasMissedAcceptance() {
     return groupId == Topology.METADATA_GROUP_ID
-        && Eras.getEra(log.term) < process.witness.getKnowledge().metadataFloor().acceptedEra();
+        && Eras.getEra(log.term) < process.history.getKnowledge().metadataFloor().acceptedEra();
   }
 
   private void catchUp(RecoveryDecision.Start start) {

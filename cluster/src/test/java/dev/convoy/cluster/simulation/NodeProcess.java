@@ -1,8 +1,9 @@
 package dev.convoy.cluster.simulation;
 
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.membership.HistoryTracker;
+import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.membership.TopologyHolder;
-import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.placement.ReplicaSet;
@@ -24,7 +25,8 @@ final class NodeProcess implements TopologyHolder {
   final World world;
   final int nodeId;
   final Disk disk;
-  final Witness witness;
+  final PeerStateExchange exchange;
+  final HistoryTracker history;
   final ModelMembership membership;
   final Map<Integer, ModelReplica> replicas = new TreeMap<>();
   private Topology topology;
@@ -39,8 +41,9 @@ final class NodeProcess implements TopologyHolder {
     this.nodeId = nodeId;
     this.disk = disk;
     topology = disk.topology;
-    witness = new Witness(world.random.nextLong(1, Long.MAX_VALUE), disk.evidence, this);
-    membership = new ModelMembership(this, witness);
+    exchange = new PeerStateExchange(world.random.nextLong(1, Long.MAX_VALUE), disk.evidence, this);
+    history = exchange.getHistory();
+    membership = new ModelMembership(this, exchange);
   }
 
   @Override
@@ -119,7 +122,7 @@ final class NodeProcess implements TopologyHolder {
 
   void saveEvidence() {
     disk.topology = topology;
-    disk.evidence = world.isReleasedProtocol ? disk.evidence : witness.captureEvidence();
+    disk.evidence = world.isReleasedProtocol ? disk.evidence : exchange.captureEvidence();
   }
 
   void shutDownCleanly() {
@@ -134,7 +137,7 @@ final class NodeProcess implements TopologyHolder {
                           List<Integer> witnessIds = chooseWitnesses(raft.getVoters());
                           replica.log.shutdown =
                               new CleanShutdown(
-                                  witness.getIncarnation(),
+                                  exchange.getIncarnations().getLocalIncarnation(),
                                   raft.getTerm(),
                                   replica.log.getLastPosition(),
                                   witnessIds);
@@ -173,9 +176,9 @@ final class NodeProcess implements TopologyHolder {
   }
 
   private void sendHeartbeat() {
-    if (!isInContact || witness.hasUnloggedAbandonment()) {
-      topology.metadataGroup().listHostIds().forEach(membership::greetNode);
-      var _ = membership.greetNode(world.pick(membership.listNodeIds()));
+    if (!isInContact || history.hasUnloggedAbandonment()) {
+      topology.metadataGroup().listHostIds().forEach(membership::contactNode);
+      var _ = membership.contactNode(world.pick(membership.listNodeIds()));
     }
     isInContact = false;
     if (epoch == 0 || membership.callLeader(leader -> leader.getState().hasEnded(epoch))) {
@@ -185,7 +188,7 @@ final class NodeProcess implements TopologyHolder {
       MetadataReply.Registered reply = (MetadataReply.Registered) membership.execute(registration);
       epoch = reply.epoch();
       if (reply.isFirst()) {
-        witness.markFirstProcess();
+        history.markFirstProcess();
       }
     }
     isInContact = true;
@@ -194,8 +197,8 @@ final class NodeProcess implements TopologyHolder {
   private void announceStoredPosition() {
     Optional<ModelRaft> raft = findRaft(Topology.METADATA_GROUP_ID);
     if (raft.isPresent() && world.random.nextInt(4) == 0) {
-      witness.recordStoredPosition(nodeId, raft.get().listCommitted().getLast().position());
-      topology.metadataGroup().nodeIds().forEach(membership::greetNode);
+      history.recordStoredPosition(nodeId, raft.get().listCommitted().getLast().position());
+      topology.metadataGroup().nodeIds().forEach(membership::contactNode);
     }
   }
 

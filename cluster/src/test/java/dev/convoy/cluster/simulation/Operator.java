@@ -1,7 +1,7 @@
 package dev.convoy.cluster.simulation;
 
 import dev.convoy.cluster.membership.ClusterKnowledge;
-import dev.convoy.cluster.membership.Greeting;
+import dev.convoy.cluster.membership.PeerState;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
@@ -30,7 +30,7 @@ final class Operator {
   void abandonNode(int lostId, BooleanSupplier isAllowed) {
     runCommand(
         process -> {
-          List<NodeProcess> peers = greetAll(process);
+          List<NodeProcess> peers = contactAllNodes(process);
           if (process.getTopology().findNode(lostId).isEmpty()
               || process.membership.getRetiredIds().contains(lostId)
               || peers.stream().anyMatch(peer -> world.connect(peer.nodeId, lostId).isPresent())
@@ -43,13 +43,12 @@ final class Operator {
                 new ClusterKnowledge(0, Set.of(lostId), new CommitFloor(LogPosition.START, 0, 0));
             peers.forEach(
                 peer ->
-                    peer.witness.acceptGreeting(
+                    peer.exchange.mergePeerState(
                         process.nodeId,
-                        new Greeting(
-                            1, List.of(), retirement, Map.of(), 0, null, Set.of(), false)));
+                        new PeerState(1, List.of(), retirement, Map.of(), 0, null)));
           } else {
-            process.witness.abandonNode(lostId);
-            greetAll(process).forEach(NodeProcess::saveEvidence);
+            process.history.abandonNode(lostId);
+            contactAllNodes(process).forEach(NodeProcess::saveEvidence);
           }
         });
   }
@@ -57,13 +56,13 @@ final class Operator {
   void confirmDisks(boolean isForced) {
     runCommand(
         process -> {
-          if (greetAll(process).stream().noneMatch(Operator::isMetadataReplicaWaiting)) {
+          if (contactAllNodes(process).stream().noneMatch(Operator::isMetadataReplicaWaiting)) {
             return;
           }
           if (!world.isReleasedProtocol) {
-            process.witness.startMetadataEra();
+            process.history.startMetadataEra();
           }
-          for (NodeProcess peer : greetAll(process)) {
+          for (NodeProcess peer : contactAllNodes(process)) {
             peer.saveEvidence();
             peer.replicas.values().forEach(replica -> replica.recovery.confirmDisk(isForced));
           }
@@ -79,7 +78,7 @@ final class Operator {
     runCommand(
         process -> {
           List<Integer> groupIds =
-              greetAll(process).stream()
+              contactAllNodes(process).stream()
                   .flatMap(peer -> peer.listLostGroupIds().stream())
                   .distinct()
                   .toList();
@@ -89,8 +88,8 @@ final class Operator {
           world.trace("node %d accepts the loss in the groups %s", process.nodeId, groupIds);
           listener.run();
           if (groupIds.contains(Topology.METADATA_GROUP_ID)) {
-            process.witness.acceptMetadataLoss();
-            greetAll(process).forEach(NodeProcess::saveEvidence);
+            process.history.acceptMetadataLoss();
+            contactAllNodes(process).forEach(NodeProcess::saveEvidence);
           } else {
             requireNoHolder(process, groupIds.getFirst());
             var _ = process.membership.execute(new MetadataCommand.AcceptShardLoss(groupIds));
@@ -119,13 +118,13 @@ final class Operator {
     }
   }
 
-  private List<NodeProcess> greetAll(NodeProcess process) {
+  private List<NodeProcess> contactAllNodes(NodeProcess process) {
     Set<Integer> knownIds = new TreeSet<>(Set.of(process.nodeId));
     List<NodeProcess> peers;
     do {
       peers =
           knownIds.stream()
-              .filter(process.membership::greetNode)
+              .filter(process.membership::contactNode)
               .map(world.processes::get)
               .toList();
     } while (knownIds.addAll(process.membership.listNodeIds()));

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * The recovery rule of release 0.1.0, which shows that the simulation finds its faults. It polls
- * the newest configuration that a reply names and the topology's members, and checks no witness.
+ * the newest configuration that a reply names and the topology's members, and checks no history.
  */
 final class ReleasedGate {
   private ReleasedGate() {}

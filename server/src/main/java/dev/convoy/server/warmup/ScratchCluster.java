@@ -91,7 +91,8 @@ final class ScratchCluster implements AutoCloseable {
             1,
             ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
             ClusterConfig.DEFAULT_REPLACEMENT_DELAY,
-            MAX_LOG_BYTES);
+            MAX_LOG_BYTES,
+            null);
     return NodeServices.start(config, transport, nodeResources, new PrometheusRegistry());
   }
 

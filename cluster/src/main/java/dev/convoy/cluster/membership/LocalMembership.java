@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** The part of a {@link Membership} that follows from a node's own evidence, without a request. */
-public abstract class WitnessedMembership implements Membership {
+public abstract class LocalMembership implements Membership {
   /**
    * How long a new process listens for running nodes that its disk does not know. They contact the
    * metadata members that they know several times in this period.
@@ -21,11 +21,13 @@ public abstract class WitnessedMembership implements Membership {
   public static final Duration LISTENING_PERIOD = Duration.ofMillis(1500);
 
   private final int localNodeId;
-  private final Witness witness;
+  private final PeerStateExchange exchange;
+  private final HistoryTracker history;
 
-  protected WitnessedMembership(int localNodeId, Witness witness) {
+  protected LocalMembership(int localNodeId, PeerStateExchange exchange) {
     this.localNodeId = localNodeId;
-    this.witness = witness;
+    this.exchange = exchange;
+    history = exchange.getHistory();
   }
 
   /** Returns how long this process has been answering its peers. */
@@ -38,22 +40,22 @@ public abstract class WitnessedMembership implements Membership {
 
   @Override
   public long getIncarnation() {
-    return witness.getIncarnation();
+    return exchange.getIncarnations().getLocalIncarnation();
   }
 
   @Override
   public boolean isFirstProcess() {
-    return witness.isFirstProcess();
+    return history.isFirstProcess();
   }
 
   @Override
   public List<Long> listPreviousIncarnations(int peerId) {
-    return witness.listPreviousIncarnations(peerId);
+    return exchange.getIncarnations().listPreviousIncarnations(peerId);
   }
 
   @Override
   public List<Integer> listNodeIds() {
-    return witness.getTopology().nodes().stream().map(NodeDescriptor::nodeId).toList();
+    return history.getTopology().nodes().stream().map(NodeDescriptor::nodeId).toList();
   }
 
   @Override
@@ -67,7 +69,7 @@ public abstract class WitnessedMembership implements Membership {
   }
 
   private ReplicaSet getGroup(int groupId) {
-    Topology topology = witness.getTopology();
+    Topology topology = history.getTopology();
     return groupId < topology.getShardCount()
         ? topology.getGroup(groupId)
         : ReplicaSet.createStable(List.of());
@@ -75,26 +77,26 @@ public abstract class WitnessedMembership implements Membership {
 
   @Override
   public Set<Integer> getRetiredIds() {
-    return witness.getKnowledge().retiredIds();
+    return history.getKnowledge().retiredIds();
   }
 
   @Override
   public Map<Integer, LogPosition> getStoredPositions(int groupId) {
-    return groupId == Topology.METADATA_GROUP_ID ? witness.getStoredPositions() : Map.of();
+    return groupId == Topology.METADATA_GROUP_ID ? history.getStoredPositions() : Map.of();
   }
 
   @Override
   public Optional<String> findAwaitedWitnesses(boolean hasLeader) {
     if (hasLeader) {
-      return witness.isMarkVerified()
+      return history.isMarkVerified()
           ? Optional.empty()
           : Optional.of("the metadata leader to confirm this node's history");
     }
-    if (witness.getTopology().version() == 0) {
+    if (history.getTopology().version() == 0) {
       // If only the metadata members have lost their disks, the data nodes know of the cluster.
       List<Integer> dataNodeIds = listDataNodeIds();
       List<Integer> silentIds =
-          dataNodeIds.stream().filter(id -> id != localNodeId && !witness.hasGreeted(id)).toList();
+          dataNodeIds.stream().filter(id -> id != localNodeId && !exchange.hasStateOf(id)).toList();
       if (2 * silentIds.size() >= dataNodeIds.size()) {
         return Optional.of(
             "a majority of the data nodes before founding a cluster; the nodes "
@@ -108,7 +110,7 @@ public abstract class WitnessedMembership implements Membership {
   }
 
   private List<Integer> listDataNodeIds() {
-    return witness.getTopology().nodes().stream()
+    return history.getTopology().nodes().stream()
         .filter(node -> node.hasRole(NodeRole.DATA))
         .map(NodeDescriptor::nodeId)
         .toList();

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One round of polls of a group, and what follows from the replies. */
-final class GroupSurvey {
+final class PollResult {
   private final int localNodeId;
 
   /** By node id, the local replica included. */
@@ -31,7 +31,7 @@ final class GroupSurvey {
   private final Voters possibleVoters;
 
   /** Polls the nodes of {@code poll}, and then every node that a reply or the topology names. */
-  GroupSurvey(Membership membership, Poll poll, ReplicaStatus local) {
+  PollResult(Membership membership, Poll poll, ReplicaStatus local) {
     localNodeId = membership.getLocalNodeId();
     statuses.put(localNodeId, local);
     int groupId = poll.groupId();

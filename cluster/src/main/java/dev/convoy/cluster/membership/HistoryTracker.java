@@ -1,0 +1,133 @@
+package dev.convoy.cluster.membership;
+
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.CommitFloor;
+import dev.convoy.cluster.raft.LogPosition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** What one node knows about the history of the metadata group. Thread-safe. */
+public final class HistoryTracker {
+  private final TopologyHolder topology;
+  private final Map<Integer, LogPosition> storedPositions;
+  private volatile ClusterKnowledge knowledge;
+  private volatile HistoryMark mark;
+  private volatile boolean isMarkVerified;
+  private volatile boolean isFirstProcess;
+
+  public HistoryTracker(Evidence saved, TopologyHolder topology) {
+    this.topology = topology;
+    knowledge = saved.knowledge();
+    mark = saved.mark();
+    storedPositions = new HashMap<>(Objects.requireNonNullElse(saved.storedPositions(), Map.of()));
+  }
+
+  public Topology getTopology() {
+    return topology.getTopology();
+  }
+
+  public HistoryMark getMark() {
+    return mark;
+  }
+
+  /** Returns whether a leader has confirmed to this process that its history has the mark. */
+  boolean isMarkVerified() {
+    return isMarkVerified;
+  }
+
+  /** Returns the knowledge, with what the topology implies. */
+  public ClusterKnowledge getKnowledge() {
+    Topology current = topology.getTopology();
+    ClusterKnowledge known = knowledge;
+    boolean isFoundingUnknown =
+        current.version() > 0 && known.metadataFloor().position().index() == 0;
+    if (isFoundingUnknown || !known.retiredIds().containsAll(current.retiredNodeIds())) {
+      mergeKnowledge(
+          new ClusterKnowledge(
+              0,
+              Set.copyOf(current.retiredNodeIds()),
+              new CommitFloor(new LogPosition(1, 1), 0, 0)));
+    }
+    return knowledge;
+  }
+
+  /** Returns whether this node knows of an abandonment that the metadata group has not logged. */
+  public boolean hasUnloggedAbandonment() {
+    return !getTopology().retiredNodeIds().containsAll(knowledge.retiredIds());
+  }
+
+  synchronized Evidence captureEvidence(Map<Integer, List<Long>> incarnations) {
+    return new Evidence(getKnowledge(), mark, incarnations, getStoredPositions(), null);
+  }
+
+  /** Records the mark in a reply of a leader that has checked this node's own mark. */
+  public synchronized void observeMark(HistoryMark observed) {
+    LogPosition position = observed.position();
+    mergeKnowledge(
+        new ClusterKnowledge(
+            observed.clusterId(), Set.of(), new CommitFloor(position, position.getEra(), 0)));
+    if (mark.position().isBefore(position)) {
+      mark = observed;
+    }
+    isMarkVerified = true;
+  }
+
+  /**
+   * Returns, by node id, a committed entry that each metadata member is known to have synced. A log
+   * that ends before its entry was restored from a backup or damaged.
+   */
+  synchronized Map<Integer, LogPosition> getStoredPositions() {
+    return Map.copyOf(storedPositions);
+  }
+
+  /** Records the number that prefixes this process's row ids, so that no later era reuses it. */
+  public void recordRegistration(long number) {
+    mergeKnowledge(
+        new ClusterKnowledge(0, Set.of(), ClusterKnowledge.NONE.metadataFloor(), number));
+  }
+
+  /** Records that this process has made the first registration of its node. */
+  public void markFirstProcess() {
+    isFirstProcess = true;
+  }
+
+  boolean isFirstProcess() {
+    return isFirstProcess;
+  }
+
+  public synchronized void recordStoredPosition(int nodeId, LogPosition position) {
+    storedPositions.merge(nodeId, position, LogPosition::max);
+  }
+
+  /** Retires {@code nodeId}. The metadata group enters a new era if it may lose entries by that. */
+  public synchronized void abandonNode(int nodeId) {
+    boolean mayBeMember =
+        getTopology().findNode(nodeId).map(node -> node.hasRole(NodeRole.METADATA)).orElse(true);
+    long era = mayBeMember ? knowledge.metadataFloor().era() + 1 : 0;
+    mergeKnowledge(
+        new ClusterKnowledge(0, Set.of(nodeId), new CommitFloor(LogPosition.START, era, 0)));
+  }
+
+  /**
+   * Makes the metadata replicas that start from now on use terms and versions that no missing
+   * member can have used.
+   */
+  public synchronized void startMetadataEra() {
+    long era = knowledge.metadataFloor().era() + 1;
+    mergeKnowledge(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, 0)));
+  }
+
+  /** Lets the metadata group continue in a new era, whatever its witnesses have seen before it. */
+  public synchronized void acceptMetadataLoss() {
+    long era = knowledge.metadataFloor().era() + 1;
+    mergeKnowledge(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, era)));
+  }
+
+  synchronized void mergeKnowledge(ClusterKnowledge other) {
+    knowledge = knowledge.merge(other);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.convoy.cluster.membership;
+
+import dev.convoy.cluster.placement.Topology;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Describes this node's trackers to peers, and merges the peers' states into them. Thread-safe. */
+public final class PeerStateExchange {
+  private final TopologyHolder topology;
+  private final HistoryTracker history;
+  private final IncarnationTracker incarnations;
+
+  /** The topology version in the last state of each peer that has sent one to this process. */
+  private final Map<Integer, Long> peerVersions = new HashMap<>();
+
+  public PeerStateExchange(long incarnation, Evidence saved, TopologyHolder topology) {
+    this.topology = topology;
+    history = new HistoryTracker(saved, topology);
+    incarnations = new IncarnationTracker(incarnation, saved.incarnations());
+  }
+
+  public HistoryTracker getHistory() {
+    return history;
+  }
+
+  public IncarnationTracker getIncarnations() {
+    return incarnations;
+  }
+
+  public synchronized Evidence captureEvidence() {
+    return history.captureEvidence(incarnations.capturePeerIncarnations());
+  }
+
+  public synchronized PeerState createPeerState(int receiverId) {
+    Topology current = topology.getTopology();
+    return new PeerState(
+        incarnations.getLocalIncarnation(),
+        incarnations.listPeerIncarnations(receiverId),
+        history.getKnowledge(),
+        history.getStoredPositions(),
+        current.version(),
+        current.version() > peerVersions.getOrDefault(receiverId, 0L) ? current : null);
+  }
+
+  /** Throws XX001, and merges nothing, if the sender belongs to another cluster. */
+  public synchronized void mergePeerState(int senderId, PeerState state) {
+    history.mergeKnowledge(state.knowledge());
+    state.storedPositions().forEach(history::recordStoredPosition);
+    topology.offer(state.topology());
+    peerVersions.put(senderId, state.topologyVersion());
+    incarnations.recordMetIncarnations(senderId, state.receiverIncarnations());
+  }
+
+  synchronized boolean hasStateOf(int nodeId) {
+    return peerVersions.containsKey(nodeId);
+  }
+}
