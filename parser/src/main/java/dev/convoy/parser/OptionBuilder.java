@@ -7,7 +7,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,14 +110,11 @@ final class OptionBuilder {
     boolean isDefault =
         firstValue.equalsIgnoreCase("default")
             || (isTimeZone && firstValue.equalsIgnoreCase("local"));
-    return new Statement.SetSetting(
-        isTimeZone ? "timezone" : getSettingName(context.settingName()),
-        isDefault
-            ? null
-            : context.optionValue().stream()
-                .map(OptionBuilder::getValue)
-                .collect(Collectors.joining(", ")),
-        isLocal);
+    String name = isTimeZone ? "timezone" : getSettingName(context.settingName());
+    List<String> values = context.optionValue().stream().map(OptionBuilder::getValue).toList();
+    String value =
+        name.equals("search_path") ? NameLists.formatNames(values) : String.join(", ", values);
+    return new Statement.SetSetting(name, isDefault ? null : value, isLocal);
   }
 
   static Statement.TransactionModes buildTransactionModes(

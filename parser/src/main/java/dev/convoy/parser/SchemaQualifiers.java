@@ -8,17 +8,33 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the schemas of functions, operators, types and collations, all of which are built in. */
+/**
+ * Checks the database of each name, and the schemas of functions, operators, types and collations,
+ * all of which are built in.
+ */
 final class SchemaQualifiers {
+  static final String DATABASE_NAME = "convoy";
+
   private static final Set<String> BUILT_IN_SCHEMAS = Set.of("pg_catalog", "information_schema");
 
   private SchemaQualifiers() {}
 
-  /** Raises 42883 or 42704 for the first name in {@code tree} whose schema cannot have it. */
+  /**
+   * Raises 42883 or 42704 for the first name in {@code tree} whose schema cannot have it, and 0A000
+   * for a name in another database.
+   */
   static void checkSchemas(ParserRuleContext tree) {
+    List<ParserRuleContext> databases = listForeignDatabases(tree);
+    if (!databases.isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cross-database references are not implemented: "
+              + Lexemes.getSourceText(databases.getFirst().getParent()));
+    }
     List<ParserRuleContext> schemas = listInvalidSchemas(tree);
     if (schemas.isEmpty()) {
       return;
@@ -44,14 +60,32 @@ final class SchemaQualifiers {
 
   /** Returns the schema names that {@link #checkSchemas} refuses, in the order of the text. */
   static List<ParserRuleContext> listInvalidSchemas(ParserRuleContext tree) {
-    List<ParserRuleContext> schemas = new ArrayList<>();
+    return listInvalidQualifiers(tree, SchemaQualifiers::findSchema, BUILT_IN_SCHEMAS);
+  }
+
+  /** Returns the database names that {@link #checkSchemas} refuses, in the order of the text. */
+  static List<ParserRuleContext> listForeignDatabases(ParserRuleContext tree) {
+    return listInvalidQualifiers(
+        tree,
+        node ->
+            node instanceof PostgresParser.QualifiedNameContext name && name.label().size() == 2
+                ? name.identifier()
+                : null,
+        Set.of(DATABASE_NAME));
+  }
+
+  private static List<ParserRuleContext> listInvalidQualifiers(
+      ParserRuleContext tree,
+      Function<ParserRuleContext, @Nullable ParserRuleContext> qualifierFinder,
+      Set<String> validNames) {
+    List<ParserRuleContext> qualifiers = new ArrayList<>();
     // Not recursive: a chain of operators makes a tree as deep as the chain is long.
     Deque<ParserRuleContext> stack = new ArrayDeque<>(List.of(tree));
     while (!stack.isEmpty()) {
       ParserRuleContext node = stack.pop();
-      ParserRuleContext schema = findSchema(node);
-      if (schema != null && !BUILT_IN_SCHEMAS.contains(Lexemes.getName(schema))) {
-        schemas.add(schema);
+      ParserRuleContext qualifier = qualifierFinder.apply(node);
+      if (qualifier != null && !validNames.contains(Lexemes.getName(qualifier))) {
+        qualifiers.add(qualifier);
       }
       for (int i = node.getChildCount() - 1; i >= 0; i--) {
         if (node.getChild(i) instanceof ParserRuleContext child) {
@@ -59,7 +93,7 @@ final class SchemaQualifiers {
         }
       }
     }
-    return schemas;
+    return qualifiers;
   }
 
   private static @Nullable ParserRuleContext findSchema(ParserRuleContext node) {

@@ -7,14 +7,15 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.function.StringFunctions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.antlr.v4.runtime.tree.Trees;
 
 /**
  * Parses PostgreSQL-dialect SQL. Errors are 42601, 0A000 for syntax that is not implemented, and
@@ -109,24 +110,35 @@ public final class SqlParser {
    */
   public static String replaceRelationNames(String sql, Function<QualifiedName, String> replacer) {
     return replaceNodes(
-        sql,
-        tree ->
-            Trees.findAllRuleNodes(tree, PostgresParser.RULE_qualifiedName).stream()
-                .map(PostgresParser.QualifiedNameContext.class::cast)
-                .filter(
-                    name ->
-                        name.getParent() instanceof PostgresParser.TablePrimaryContext
-                            || name.getParent() instanceof PostgresParser.QueryPrimaryContext)
-                .toList(),
-        name -> replacer.apply(Lexemes.getQualifiedName(name)));
+        sql, RelationReferences::listNames, name -> replacer.apply(Lexemes.getQualifiedName(name)));
   }
 
   /**
-   * Returns the stored statement {@code sql} with {@code pg_catalog} for each schema that earlier
-   * releases ignored, and {@link #parseStatements} refuses.
+   * Returns the query {@code sql} with the schema from {@code schemaFinder} before each unqualified
+   * name of a table or view for which it finds one.
+   */
+  public static String qualifyRelationNames(
+      String sql, Function<QualifiedName, Optional<String>> schemaFinder) {
+    return replaceNodes(
+        sql,
+        RelationReferences::listUnqualifiedNames,
+        name ->
+            schemaFinder
+                    .apply(Lexemes.getQualifiedName(name))
+                    .map(schema -> StringFunctions.quoteIdentifier(schema) + ".")
+                    .orElse("")
+                + Lexemes.getSourceText(name));
+  }
+
+  /**
+   * Returns the stored statement {@code sql} with a valid name for each schema and database that
+   * earlier releases ignored, and {@link #parseStatements} refuses.
    */
   public static String replaceInvalidSchemas(String sql) {
-    return replaceNodes(sql, SchemaQualifiers::listInvalidSchemas, _ -> "pg_catalog");
+    return replaceNodes(
+        replaceNodes(sql, SchemaQualifiers::listInvalidSchemas, _ -> "pg_catalog"),
+        SchemaQualifiers::listForeignDatabases,
+        _ -> SchemaQualifiers.DATABASE_NAME);
   }
 
   private static <T extends ParserRuleContext> String replaceNodes(

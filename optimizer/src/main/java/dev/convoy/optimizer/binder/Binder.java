@@ -23,10 +23,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * Binds statements against one catalog snapshot. An unqualified table name is searched in {@code
- * pg_temp}, {@code pg_catalog} and {@code public}.
- */
+/** Binds statements against one catalog snapshot. */
 public final class Binder {
   /**
    * Bounds the recursion of the optimizer and the executor. Each subquery of a block adds one or
@@ -35,10 +32,20 @@ public final class Binder {
   private static final int MAX_PLAN_DEPTH = 600;
 
   private final Catalog catalog;
+  private final SearchPath searchPath;
   private final EvaluationContext evaluation;
   private final SqlFunctionProvider functions;
 
   public Binder(Catalog catalog, EvaluationContext evaluation, SqlFunctionProvider functions) {
+    this(catalog, SearchPath.DEFAULT, evaluation, functions);
+  }
+
+  public Binder(
+      Catalog catalog,
+      SearchPath searchPath,
+      EvaluationContext evaluation,
+      SqlFunctionProvider functions) {
+    this.searchPath = searchPath;
     this.catalog = catalog;
     this.evaluation = evaluation;
     this.functions = functions;
@@ -126,7 +133,9 @@ public final class Binder {
   }
 
   private BindingContext createContext(Parameters parameters) {
-    return new BindingContext(catalog, evaluation, functions, parameters);
+    BindingContext context = new BindingContext(catalog, evaluation, functions, parameters);
+    context.searchPath = searchPath;
+    return context;
   }
 
   private static BoundStatement bindStatement(

@@ -1,8 +1,10 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -30,18 +32,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all blocks of one statement share. */
 final class BindingContext {
   static final String USER_SCHEMA = "public";
-  private static final List<String> SEARCH_PATH =
-      List.of(QualifiedName.TEMPORARY_SCHEMA, "pg_catalog", USER_SCHEMA);
-
-  /** A temporary table must not change what a view means. */
-  private static final List<String> VIEW_SEARCH_PATH = List.of("pg_catalog", USER_SCHEMA);
 
   /** The parser's limits do not cover views and SQL functions, which are expanded here. */
   private static final int MAX_QUERY_DEPTH = 100;
@@ -119,6 +115,8 @@ final class BindingContext {
 
   ReadListener readListener = (_, _, _) -> {};
 
+  SearchPath searchPath = SearchPath.DEFAULT;
+
   /** The innermost view that is being expanded. */
   @Nullable ViewDescriptor enclosingView;
 
@@ -163,11 +161,11 @@ final class BindingContext {
   }
 
   Optional<TableDescriptor> findTable(QualifiedName name) {
-    return findInSearchPath(name, catalog::findTable);
+    return findSchema(name).flatMap(schema -> catalog.findTable(schema, name.name()));
   }
 
   Optional<ViewDescriptor> findView(QualifiedName name) {
-    return findInSearchPath(name, catalog::findView);
+    return findSchema(name).flatMap(schema -> catalog.findView(schema, name.name()));
   }
 
   /** Returns whether {@code name} denotes a table or view that each release defines. */
@@ -178,18 +176,35 @@ final class BindingContext {
         .orElse(false);
   }
 
-  /** A relation of either kind hides those of its name in the later schemas. */
-  private <T> Optional<T> findInSearchPath(
-      QualifiedName name, BiFunction<String, String, Optional<T>> lookup) {
-    List<String> searchPath = enclosingView == null ? SEARCH_PATH : VIEW_SEARCH_PATH;
-    List<String> schemas = name.schema() == null ? searchPath : List.of(name.schema());
-    return schemas.stream()
-        .filter(
-            schema ->
-                catalog.findView(schema, name.name()).isPresent()
-                    || catalog.findTable(schema, name.name()).isPresent())
-        .findFirst()
-        .flatMap(schema -> lookup.apply(schema, name.name()));
+  private Optional<String> findSchema(QualifiedName name) {
+    return enclosingView == null
+        ? searchPath.findSchema(catalog, name)
+        : SearchPath.findStoredSchema(catalog, name);
+  }
+
+  /** A table or view hides the indexes of its name in the later schemas. */
+  Optional<IndexDescriptor> findIndex(QualifiedName name) {
+    return searchPath
+        .findSchema(name, schema -> SearchPath.containsName(catalog, schema, name.name()))
+        .filter(USER_SCHEMA::equals)
+        .flatMap(_ -> catalog.findIndex(name.name()));
+  }
+
+  /**
+   * Adds its schema to each name in {@code querySql} that a stored view would resolve differently.
+   */
+  String qualifyRelationNames(String querySql) {
+    return searchPath.equals(SearchPath.DEFAULT)
+        ? querySql
+        : SqlParser.qualifyRelationNames(
+            querySql,
+            name ->
+                searchPath
+                    .findSchema(catalog, name)
+                    .filter(
+                        schema ->
+                            !SearchPath.findStoredSchema(catalog, name)
+                                .equals(Optional.of(schema))));
   }
 
   /** Returns the stored table that a write or schema change names. */

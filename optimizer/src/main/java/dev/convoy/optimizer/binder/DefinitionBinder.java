@@ -124,25 +124,13 @@ final class DefinitionBinder {
       List<ColumnDescriptor> columns,
       List<String> primaryKeyNames,
       List<Option> options) {
-    if (!QualifiedName.TEMPORARY_SCHEMA.equals(name.schema())) {
-      return createTable(getNewName(name), columns, primaryKeyNames, options);
+    if (!context.searchPath.getCreationSchema(name).equals(QualifiedName.TEMPORARY_SCHEMA)) {
+      return createTable(name.name(), columns, primaryKeyNames, options);
     }
     List<Option> storageOptions =
         options.stream().filter(option -> !option.equals(Option.ON_COMMIT_DROP)).toList();
     return createTable(name.name(), columns, primaryKeyNames, storageOptions)
         .withSchema(context.catalog.resolveSchema(QualifiedName.TEMPORARY_SCHEMA));
-  }
-
-  static String getNewName(QualifiedName name) {
-    if (name.schema() != null && !name.schema().equals(BindingContext.USER_SCHEMA)) {
-      throw new SqlException(
-          SqlState.INVALID_SCHEMA_NAME,
-          "cannot create \""
-              + name
-              + "\": the only schema for tables and views is "
-              + BindingContext.USER_SCHEMA);
-    }
-    return name.name();
   }
 
   /** Returns a validated descriptor with the id 0. */

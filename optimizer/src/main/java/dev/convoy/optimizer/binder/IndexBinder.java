@@ -219,12 +219,7 @@ public final class IndexBinder {
     Set<IndexDescriptor> indexes = new LinkedHashSet<>();
     List<String> notices = new ArrayList<>();
     for (QualifiedName name : drop.names()) {
-      Optional<IndexDescriptor> index =
-          context
-              .catalog
-              .findIndex(name.name())
-              .filter(
-                  _ -> name.schema() == null || name.schema().equals(BindingContext.USER_SCHEMA));
+      Optional<IndexDescriptor> index = context.findIndex(name);
       String message = "index \"" + name + "\" does not exist";
       if (index.isPresent()) {
         indexes.add(index.get());

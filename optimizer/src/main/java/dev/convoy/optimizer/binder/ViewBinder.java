@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
@@ -94,7 +95,13 @@ final class ViewBinder {
   }
 
   BoundStatement bindCreateView(Statement.CreateView create) {
-    String name = DefinitionBinder.getNewName(create.name());
+    if (context
+        .searchPath
+        .getCreationSchema(create.name())
+        .equals(QualifiedName.TEMPORARY_SCHEMA)) {
+      throw SqlException.createUnsupported("a temporary view");
+    }
+    String name = create.name().name();
     Relation relation =
         applyColumnNames(
             context,
@@ -109,8 +116,9 @@ final class ViewBinder {
             BindingContext.USER_SCHEMA,
             name,
             relation.names(),
-            context.timeLiterals.makeAbsolute(
-                create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
+            context.qualifyRelationNames(
+                context.timeLiterals.makeAbsolute(
+                    create.querySql(), () -> QueryBinder.bindText(context, create.querySql()))),
             List.copyOf(context.directDependencies));
     if (create.orReplace()) {
       context.catalog.findView(view.schema(), name).ifPresent(old -> checkReplacement(old, view));

@@ -1,6 +1,7 @@
 package dev.convoy.server.protocol;
 
 import dev.convoy.cluster.access.Role;
+import dev.convoy.parser.NameLists;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
@@ -82,6 +83,12 @@ record StartupParameters(Map<String, String> values) {
         });
     for (Map.Entry<String, String> override : overrides.entrySet()) {
       Setting setting = Setting.getByName(override.getKey());
+      if (setting == Setting.SEARCH_PATH && !NameLists.isValid(override.getValue())) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "invalid value for parameter \"search_path\": \"%s\" (list syntax is invalid)"
+                .formatted(override.getValue()));
+      }
       settings.checkLimit(setting, override.getValue(), role::isSuperuser);
       settings = settings.withValue(setting, override.getValue());
     }

@@ -121,6 +121,7 @@ final class DataStatementRunner {
       return action.apply(
           new Binder(
               new SystemCatalog(snapshot.getCatalog(), activity.getTemporarySchema()),
+              transactions.getSettings().getSearchPath(),
               evaluation,
               new SystemFunctions(activity, transactions.getSettings())));
     }
@@ -227,13 +228,14 @@ final class DataStatementRunner {
       Consumer<ResultColumns> resultCheck) {
     BoundStatement bound =
         context.bindStatement(
-            transactions.getTemporaryTables().removeTemporaryIndexes(statement), parameters);
+            transactions.getTemporaryTables().removeTemporaryIndexes(statement, context),
+            parameters);
     if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
       resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
     }
     StatementResult result = runBound(bound, context);
     new OwnershipWriter(context).recordChange(bound);
-    transactions.getTemporaryTables().recordChange(statement, bound, context.getCatalog());
+    transactions.getTemporaryTables().recordChange(statement, bound, context);
     return result;
   }
 

@@ -4,10 +4,12 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.IndexBinder;
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashMap;
@@ -78,15 +80,18 @@ final class TemporaryTables {
    * Removes the indexes of temporary tables from a DROP INDEX. Returns any other {@code statement}
    * as it is.
    */
-  Statement.Bindable removeTemporaryIndexes(Statement.Bindable statement) {
+  Statement.Bindable removeTemporaryIndexes(
+      Statement.Bindable statement, StatementContext context) {
     return statement instanceof Statement.DropIndex drop
         ? new Statement.DropIndex(
-            drop.names().stream().filter(name -> !isTemporaryIndex(name)).toList(), drop.ifExists())
+            drop.names().stream().filter(name -> !isTemporaryIndex(name, context)).toList(),
+            drop.ifExists())
         : statement;
   }
 
   /** Call after {@code statement} has run on {@code catalog}. */
-  void recordChange(Statement statement, BoundStatement bound, Catalog catalog) {
+  void recordChange(Statement statement, BoundStatement bound, StatementContext context) {
+    Catalog catalog = context.getCatalog();
     if (bound instanceof BoundStatement.CreateTable create
         && create.table().schema().equals(schema)
         && catalog.findTable(schema, create.table().name()).isEmpty()) {
@@ -110,14 +115,14 @@ final class TemporaryTables {
           .filter(table -> table.schema().equals(schema))
           .forEach(table -> removeIndexes(table.name()::equals));
     } else if (statement instanceof Statement.CreateIndex create
-        && mayBeTemporary(create.table())
+        && isSearchedFirst(create.table(), context)
         && catalog.findTable(schema, create.table().name()).isPresent()) {
       addIndex(create);
     } else if (statement instanceof Statement.DropIndex drop) {
       changeIndexes(
           indexes ->
               drop.names().stream()
-                  .filter(this::isTemporaryIndex)
+                  .filter(name -> isTemporaryIndex(name, context))
                   .forEach(name -> indexes.remove(name.name())));
     }
   }
@@ -137,14 +142,24 @@ final class TemporaryTables {
     removeIndexes(nameFilter);
   }
 
-  private boolean mayBeTemporary(QualifiedName name) {
-    return name.schema() == null
-        || name.schema().equals(QualifiedName.TEMPORARY_SCHEMA)
-        || name.schema().equals(schema);
+  /**
+   * Returns whether the temporary schema is searched before each other one that has {@code name}.
+   */
+  private boolean isSearchedFirst(QualifiedName name, StatementContext context) {
+    Catalog catalog = context.getCatalog();
+    Predicate<String> isTemporary = candidate -> catalog.resolveSchema(candidate).equals(schema);
+    return context
+        .settings()
+        .getSearchPath()
+        .findSchema(
+            name,
+            isTemporary.or(candidate -> SearchPath.containsName(catalog, candidate, name.name())))
+        .filter(isTemporary)
+        .isPresent();
   }
 
-  private boolean isTemporaryIndex(QualifiedName name) {
-    return mayBeTemporary(name) && state.tableNamesByIndex().containsKey(name.name());
+  private boolean isTemporaryIndex(QualifiedName name, StatementContext context) {
+    return state.tableNamesByIndex().containsKey(name.name()) && isSearchedFirst(name, context);
   }
 
   private void addIndex(Statement.CreateIndex create) {

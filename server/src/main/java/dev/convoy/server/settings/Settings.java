@@ -1,6 +1,7 @@
 package dev.convoy.server.settings;
 
 import dev.convoy.distributed.schedule.ForwardingPolicy;
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
@@ -152,6 +153,13 @@ public final class Settings {
 
   public long getCount(Setting setting) {
     return parseValue(setting, Units.COUNT);
+  }
+
+  public SearchPath getSearchPath() {
+    String value = getValue(Setting.SEARCH_PATH);
+    return value.equals(Setting.SEARCH_PATH.getDefaultValue())
+        ? SearchPath.DEFAULT
+        : SearchPath.parse(value);
   }
 
   public ForwardingPolicy getForwardingPolicy() {

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.io.RecordCodec;
@@ -15,6 +16,7 @@ import java.util.List;
 record PlanRequest(
     String sql,
     List<Constant> parameters,
+    SearchPath searchPath,
     PlanCache.Environment environment,
     EvaluationContext evaluation) {
   long estimateBytes() {
@@ -26,10 +28,10 @@ record PlanRequest(
   ByteBuffer createKey() {
     return ByteBuffer.wrap(
         RecordCodec.encode(
-            new PlanRequest(sql, parameters, environment, EvaluationContext.DEFAULT)));
+            new PlanRequest(sql, parameters, searchPath, environment, EvaluationContext.DEFAULT)));
   }
 
   PlanRequest withoutClock() {
-    return new PlanRequest(sql, parameters, environment, evaluation.withoutClock());
+    return new PlanRequest(sql, parameters, searchPath, environment, evaluation.withoutClock());
   }
 }

@@ -155,7 +155,11 @@ public final class PlanningService implements AutoCloseable {
     Set<RemotePlan.RelationRead> reads = new LinkedHashSet<>();
     BoundQuery query =
         (BoundQuery)
-            new Binder(catalog, request.evaluation(), SystemFunctions::findSessionlessFunction)
+            new Binder(
+                    catalog,
+                    request.searchPath(),
+                    request.evaluation(),
+                    SystemFunctions::findSessionlessFunction)
                 .bind(
                     parseQuery(request.sql()),
                     request.parameters(),

@@ -205,11 +205,7 @@ record PrivilegeWriter(
   private Optional<String> findSchema(QualifiedName name) {
     Catalog catalog =
         new SystemCatalog(store.readRelations(), context.session().getTemporarySchema());
-    return (name.schema() == null
-            ? Stream.of(QualifiedName.TEMPORARY_SCHEMA, "pg_catalog", Securable.SCHEMA.name())
-            : Stream.of(name.schema()))
-        .filter(schema -> containsRelation(catalog, schema, name.name()))
-        .findFirst();
+    return context.settings().getSearchPath().findSchema(catalog, name);
   }
 
   private static boolean containsRelation(Catalog catalog, String schema, String name) {

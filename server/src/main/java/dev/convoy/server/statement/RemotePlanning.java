@@ -80,7 +80,12 @@ public final class RemotePlanning {
       return Optional.empty();
     }
     PlanRequest request =
-        new PlanRequest(sql, parameters, knownBasis.createEnvironment(settings), evaluation);
+        new PlanRequest(
+            sql,
+            parameters,
+            settings.getSearchPath(),
+            knownBasis.createEnvironment(settings),
+            evaluation);
     List<Integer> availableIds = plannerIds.get().stream().filter(this::isAvailable).toList();
     if (availableIds.isEmpty() || request.estimateBytes() > MAX_REQUEST_BYTES) {
       return Optional.empty();

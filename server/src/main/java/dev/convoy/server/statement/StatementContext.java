@@ -67,7 +67,11 @@ public record StatementContext(
     BoundStatement bound =
         callInSlices(
             () ->
-                new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings))
+                new Binder(
+                        getCatalog(),
+                        settings.getSearchPath(),
+                        evaluation,
+                        new SystemFunctions(session, settings))
                     .bind(statement, parameters, listener));
     checker.checkChanges(bound);
     boolean returnsRows = bound instanceof BoundQuery || bound instanceof BoundStatement.CopyTo;

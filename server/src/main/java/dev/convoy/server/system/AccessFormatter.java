@@ -7,6 +7,7 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.access.ScopedPrivileges;
+import dev.convoy.parser.NameLists;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Securable;
@@ -120,8 +121,22 @@ record AccessFormatter(AccessCatalog catalog) {
         .map(
             setting ->
                 "ALTER ROLE %s SET %s = %s"
-                    .formatted(quotedRole, setting.getKey(), quoteLiteral(setting.getValue())))
+                    .formatted(
+                        quotedRole,
+                        setting.getKey(),
+                        formatValue(setting.getKey(), setting.getValue())))
         .toList();
+  }
+
+  /** SET takes each literal of a {@code search_path} as one name. */
+  private static String formatValue(String parameterName, String value) {
+    List<String> names =
+        parameterName.equals(Setting.SEARCH_PATH.getParameterName())
+            ? NameLists.parseNames(value)
+            : List.of();
+    return names.isEmpty()
+        ? quoteLiteral(value)
+        : names.stream().map(SchemaFormatter::quoteLiteral).collect(Collectors.joining(", "));
   }
 
   private static String joinPrivileges(Set<Privilege> privileges) {

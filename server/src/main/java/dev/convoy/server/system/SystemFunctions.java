@@ -8,6 +8,7 @@ import dev.convoy.server.settings.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that depend on the session or the catalog, each defined by a SQL expression. */
@@ -35,7 +36,13 @@ public record SystemFunctions(SessionActivity session, Settings settings)
       case "current_user", "session_user", "current_role", "user" ->
           formatText(session.getUserName());
       case "current_database", "current_catalog" -> formatText(SystemContext.DATABASE_NAME);
-      case "current_schema" -> formatText("public");
+      case "current_schema" ->
+          settings.getSearchPath().schemas().stream()
+              .findFirst()
+              .map(SystemFunctions::formatText)
+              .orElse("NULL::text");
+      case "convoy_listed_schemas" -> formatArray(settings.getSearchPath().schemas());
+      case "convoy_searched_schemas" -> formatArray(settings.getSearchPath().listSearchedSchemas());
       case "convoy_session_key" -> formatText(session.getKey());
       case "pg_backend_pid" -> Integer.toString(session.getProcessId());
       default -> null;
@@ -44,5 +51,11 @@ public record SystemFunctions(SessionActivity session, Settings settings)
 
   private static String formatText(String text) {
     return SchemaFormatter.quoteLiteral(text) + "::text";
+  }
+
+  private static String formatArray(List<String> texts) {
+    return texts.stream()
+        .map(SchemaFormatter::quoteLiteral)
+        .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
   }
 }

@@ -13,7 +13,9 @@ CREATE FUNCTION current_setting(text) RETURN
 -- asyncpg calls set_config('jit', 'off', false) before it reads types. The binder refuses other names and values.
 CREATE FUNCTION set_config(text, text, boolean) RETURN
   convoy_require(nullif(current_setting($1), 'on'), 'FEATURE_NOT_SUPPORTED', 'set_config cannot change parameter "jit": use SET jit = off');
-CREATE FUNCTION current_schemas(boolean) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
+-- pg_temp is listed only as the current schema.
+CREATE FUNCTION current_schemas(boolean) RETURN array_remove(
+  CASE WHEN $1 THEN convoy_searched_schemas() WHEN NOT $1 THEN convoy_listed_schemas() END, nullif('pg_temp', current_schema));
 CREATE FUNCTION pg_reload_conf() RETURN true;
 CREATE FUNCTION pg_is_in_recovery() RETURN false;
 CREATE FUNCTION pg_my_temp_schema() RETURN 13002::oid;
@@ -27,11 +29,13 @@ CREATE FUNCTION convoy_fold_name(text) RETURN
   replace(CASE WHEN strpos($1, '"') > 0 THEN replace($1, '"', '') ELSE lower($1) END, ' . ', '.');
 CREATE FUNCTION to_regclass(text) RETURN
   (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-   WHERE convoy_fold_name($1) IN (n.nspname || '.' || c.relname, CASE WHEN n.oid IN (11, 2200, 13002) THEN c.relname END)
-   ORDER BY n.oid <> 13002, n.oid LIMIT 1);
+   WHERE convoy_fold_name($1) IN (n.nspname || '.' || c.relname, CASE WHEN n.nspname = ANY (convoy_searched_schemas()) THEN c.relname END)
+   ORDER BY array_position(convoy_searched_schemas(), n.nspname) LIMIT 1);
 CREATE FUNCTION regclassin(text) RETURN CASE WHEN $1 ~ '^[0-9]+$' THEN nullif($1, '')::oid
   ELSE convoy_require(to_regclass($1), 'UNDEFINED_TABLE', 'relation "' || $1 || '" does not exist') END;
-CREATE FUNCTION regclassout(oid) RETURN (SELECT max(quote_ident(relname)) FROM pg_catalog.pg_class WHERE oid = $1);
+CREATE FUNCTION regclassout(oid) RETURN
+  (SELECT max(CASE WHEN is_visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(relation_name))
+   FROM convoy.relation_names WHERE oid = $1);
 CREATE FUNCTION to_regtype(text) RETURN
   (SELECT max(oid) FROM pg_catalog.pg_type
    WHERE replace(convoy_fold_name($1), 'pg_catalog.', '') IN (typname, typsqlname));
@@ -44,7 +48,7 @@ CREATE FUNCTION regprocin(text) RETURN replace($1, 'pg_catalog.', '');
 CREATE FUNCTION regroleout(oid) RETURN pg_get_userbyid($1);
 CREATE FUNCTION pg_get_userbyid(oid) RETURN (SELECT max(rolname) FROM pg_catalog.pg_roles WHERE oid = $1);
 CREATE FUNCTION pg_table_is_visible(oid) RETURN
-  (SELECT bool_or(relnamespace IN (11, 2200, 13002)) FROM pg_catalog.pg_class WHERE oid = $1);
+  (SELECT bool_or(is_visible) FROM convoy.relation_names WHERE oid = $1);
 CREATE FUNCTION pg_type_is_visible(oid) RETURN true;
 CREATE FUNCTION pg_function_is_visible(oid) RETURN true;
 CREATE FUNCTION pg_collation_is_visible(oid) RETURN true;

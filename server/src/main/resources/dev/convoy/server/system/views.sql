@@ -181,3 +181,10 @@ CREATE TABLE pg_catalog.pg_proc (oid oid, proname text, pronamespace oid, proown
   prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes text[], proargnames text[]);
 
 CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
+
+-- A relation is visible if its name alone denotes it under the session's search_path.
+CREATE VIEW convoy.relation_names AS
+SELECT oid, nspname AS schema_name, relname AS relation_name,
+  coalesce(path_index = min(path_index) OVER (PARTITION BY relname), false) AS is_visible
+FROM (SELECT c.oid, n.nspname, c.relname, array_position(convoy_searched_schemas(), n.nspname) AS path_index
+  FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace) relations;

@@ -9,6 +9,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
@@ -68,7 +69,7 @@ class RemotePlanningTest {
   private record OneTable(TableDescriptor table, List<IndexDescriptor> indexes) implements Catalog {
     @Override
     public Optional<TableDescriptor> findTable(String schema, String name) {
-      return Optional.of(table);
+      return Optional.of(table).filter(_ -> schema.equals(table.schema()));
     }
 
     @Override
@@ -147,6 +148,20 @@ class RemotePlanningTest {
       String sql = SELF_JOIN.replace("SELECT", "SELECT " + value + ",");
       assertThat(requestPlan(sql, 0).awaitPlan(WITH_INDEX).orElseThrow())
           .isNotEqualTo(requestPlan(sql, 2).awaitPlan(WITH_INDEX).orElseThrow());
+    }
+  }
+
+  @Test
+  void resolvesNamesInTheSearchPathOfTheRequest() {
+    try (var _ = startService()) {
+      assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX)).isPresent();
+      Settings settings = Settings.DEFAULTS.withValue(Setting.SEARCH_PATH, "staging");
+      assertThat(
+              client
+                  .requestPlan(SELF_JOIN, List.of(), settings, EvaluationContext.DEFAULT, false)
+                  .orElseThrow()
+                  .awaitPlan(WITH_INDEX))
+          .isEmpty();
     }
   }
 

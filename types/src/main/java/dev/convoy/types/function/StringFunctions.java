@@ -28,7 +28,7 @@ import java.util.regex.Pattern;
  * String functions under collation C: positions count code points, and only ASCII letters have a
  * case.
  */
-final class StringFunctions {
+public final class StringFunctions {
   private static final int MAX_LENGTH = 1 << 28;
 
   private static final List<SqlType> ONE_TEXT = List.of(TEXT);
@@ -283,7 +283,7 @@ final class StringFunctions {
     return parts;
   }
 
-  static String quoteIdentifier(String name) {
+  public static String quoteIdentifier(String name) {
     return PLAIN_IDENTIFIER.matcher(name).matches() && !RESTRICTED_WORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
