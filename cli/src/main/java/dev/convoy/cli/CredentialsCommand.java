@@ -46,6 +46,9 @@ final class CredentialsCommand implements Callable<Integer> {
         Files.exists(generator.getPasswordFile())
             ? "in " + generator.getPasswordFile()
             : "unchanged");
+    System.out.printf(
+        "The HTTP port of a node that is not up also accepts the password in %s.%n",
+        generator.getRecoveryPasswordFile());
     System.out.printf("Clients verify the nodes with %s.%n", generator.getAuthorityCertificate());
     return 0;
   }

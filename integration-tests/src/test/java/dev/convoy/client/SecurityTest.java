@@ -14,9 +14,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -57,6 +57,10 @@ class SecurityTest {
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       startNode(nodeId);
     }
+    waitUntilUp();
+  }
+
+  private static void waitUntilUp() {
     assertThat(
             runCurl(
                 "/health", "--fail", "--retry", "90", "--retry-delay", "1", "--retry-all-errors"))
@@ -219,48 +223,61 @@ class SecurityTest {
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
-  /** Leaves the cluster without a majority. */
   @Test
-  @Order(Integer.MAX_VALUE - 1)
+  void refusesTheRecoveryPasswordWhileTheNodeIsUp() throws IOException {
+    assertThat(runCurl("/metrics", "--user", "convoy:" + readRecoveryPassword())).endsWith("401");
+    assertThatThrownBy(() -> connect("require", "convoy", readRecoveryPassword()))
+        .hasMessageContaining("password authentication failed");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 2)
   @Timeout(180)
-  void acceptsOnlyTheChangedPasswordWithoutTheMetadataGroup() throws Exception {
-    Path copy = directory.resolve("node-1/administrator-password");
-    while (Files.notExists(copy)) {
-      Thread.sleep(200);
-    }
-    Files.copy(copy, directory.resolve("outdated-password"));
+  void acceptsOnlyTheChangedPasswordAfterAnImmediateCrash() throws Exception {
     try (SqlClient client = connect("require", "convoy", readPassword())) {
       client.execute("ALTER ROLE convoy PASSWORD 'changed'");
+      stopNodes();
     }
-    for (int count = 0; count < 100 && !hasChangedPassword(copy); count++) {
-      Thread.sleep(200);
-    }
-    nodes.getLast().destroyForcibly().waitFor();
-    while (!runCurl("/health").endsWith("503")) {
-      Thread.sleep(200);
-    }
+    // Node 1 starts with the copy of node 2, which has not run the statement.
+    Files.copy(
+        directory.resolve("node-2/administrator-password"),
+        directory.resolve("node-1/administrator-password"),
+        StandardCopyOption.REPLACE_EXISTING);
+    startNode(1);
+    assertThat(fetchMetrics(readPassword())).endsWith("401");
     assertThat(postCommand("unknown", "convoy:" + readPassword())).endsWith("401");
     assertThat(postCommand("unknown", "convoy:changed")).endsWith("404");
   }
 
-  /** Earlier releases saved no copy of the password. The previous test has changed it. */
+  /** Leaves the cluster without a majority. The previous test has changed the password. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  @Timeout(180)
+  void acceptsNoPasswordThatIsOnlyInTheLog() throws Exception {
+    startNode(2);
+    waitUntilUp();
+    Path copy = directory.resolve("node-1/administrator-password");
+    byte[] content = Files.readAllBytes(copy);
+    try (SqlClient client = connect("require", "convoy", "changed")) {
+      client.execute("ALTER ROLE convoy PASSWORD 'logged'");
+      stopNodes();
+    }
+    // The files are now those of a member that has not learned the outcome of the change.
+    Files.write(copy, content);
+    startNode(1);
+    assertThat(fetchMetrics("logged")).endsWith("401");
+    assertThat(fetchMetrics("changed")).endsWith("200");
+  }
+
   @Test
   @Order(Integer.MAX_VALUE)
   @Timeout(300)
-  void refusesTheReplacedPasswordAfterAnUpgrade() throws Exception {
+  void acceptsOnlyTheRecoveryPasswordWithoutASavedCopy() throws Exception {
     stopNodes();
     Files.delete(directory.resolve("node-1/administrator-password"));
     startNode(1);
-    assertThat(fetchMetrics(readPassword())).endsWith("401");
-    assertThat(fetchMetrics("changed")).endsWith("200");
-
-    // The node has stopped before it refreshed its copy.
-    stopNodes();
-    Files.copy(
-        directory.resolve("outdated-password"), directory.resolve("node-1/administrator-password"));
-    startNode(1);
-    assertThat(fetchMetrics(readPassword())).endsWith("401");
-    assertThat(fetchMetrics("changed")).endsWith("200");
+    assertThat(fetchMetrics(readPassword())).contains("recovery-password").endsWith("503");
+    assertThat(fetchMetrics(readRecoveryPassword())).endsWith("200");
 
     // A node without a metadata replica takes the port, and reaches no other node.
     stopNodes();
@@ -285,11 +302,6 @@ class SecurityTest {
       }
     }
     return runCurl("/metrics", "--user", "convoy:" + password);
-  }
-
-  private static boolean hasChangedPassword(Path copy) throws IOException {
-    return Files.exists(copy)
-        && Files.readString(copy, StandardCharsets.ISO_8859_1).contains("SCRAM");
   }
 
   private static String postCommand(String command, String user) {
@@ -332,5 +344,9 @@ class SecurityTest {
 
   private static String readPassword() throws IOException {
     return Files.readString(directory.resolve("credentials/password")).strip();
+  }
+
+  private static String readRecoveryPassword() throws IOException {
+    return Files.readString(directory.resolve("credentials/recovery-password")).strip();
   }
 }

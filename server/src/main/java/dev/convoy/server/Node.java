@@ -8,7 +8,6 @@ import dev.convoy.server.http.NodeMetrics;
 import dev.convoy.server.http.NodeStates;
 import dev.convoy.server.protocol.SqlListener;
 import dev.convoy.server.security.AccessPolicy;
-import dev.convoy.server.security.AdministratorPassword;
 import dev.convoy.server.security.Credentials;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.system.SystemActions;
@@ -24,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** One running node: its replicas, its query service, and its SQL and HTTP ports. */
@@ -38,7 +36,6 @@ public final class Node implements AutoCloseable {
   private final Transport transport;
   private final NodeServices services;
   private final WarmUp warmUp;
-  private final @Nullable AdministratorPassword savedPassword;
   private final HttpEndpoint httpEndpoint;
 
   /** Starts the node, which is RECOVERING until it has reached its peers. */
@@ -50,8 +47,6 @@ public final class Node implements AutoCloseable {
     var tlsFiles = credentials == null ? null : credentials.tlsFiles();
     Path directory = configuration.cluster().dataDirectory();
     restrictAccess(directory);
-    var passwordState =
-        credentials == null ? null : new AdministratorPassword.InitialState(directory);
     sqlListener = new SqlListener(new InetSocketAddress(address, ports.sqlPort()));
     transport =
         Transport.bind(
@@ -72,9 +67,10 @@ public final class Node implements AutoCloseable {
     warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), services);
     registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
-    savedPassword =
-        passwordState == null ? null : new AdministratorPassword(cluster, transport, passwordState);
-    AccessPolicy policy = new AccessPolicy(cluster, credentials, savedPassword);
+    if (credentials != null) {
+      services.administratorPassword().startRefreshing();
+    }
+    AccessPolicy policy = new AccessPolicy(cluster, credentials, services.administratorPassword());
     sqlListener.startAccepting(services, policy, configuration.maxConnectionCount());
     int queryNodeCount =
         Math.min(
@@ -106,9 +102,6 @@ public final class Node implements AutoCloseable {
     services.cluster().handOverLeadership();
     httpEndpoint.close();
     warmUp.close();
-    if (savedPassword != null) {
-      savedPassword.close();
-    }
     sqlListener.drainSessions(services.sessions(), DRAIN_TIMEOUT);
     services.close();
     transport.close();

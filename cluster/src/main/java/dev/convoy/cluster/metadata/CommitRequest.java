@@ -30,14 +30,6 @@ public record CommitRequest(
     this(transaction, participants, tableChanges, schemaChanges, null);
   }
 
-  boolean hasRoleChange() {
-    return schemaChanges.stream()
-        .anyMatch(
-            change ->
-                change instanceof SchemaChange.SetProperty property
-                    && property.key().startsWith(SchemaChange.SetProperty.ROLE_KEY_PREFIX));
-  }
-
   /**
    * Fails the commit if another table or a view has taken {@code name}, or if a commit above {@code
    * maxVersion} has changed the table's rows.

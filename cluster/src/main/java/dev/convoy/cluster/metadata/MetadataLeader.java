@@ -104,25 +104,12 @@ final class MetadataLeader {
       monitor.recordRegistration(registration.node().nodeId());
     }
     return command instanceof MetadataCommand.CommitBatch batch
-        ? commitBatch(batch)
+        ? pacer.submit(batch, state.getTopology().nodes().size())
         : propose(command);
   }
 
-  /** The positions saved around a role change tell {@link StoredMetadata} whether it committed. */
-  private CompletableFuture<MetadataReply> commitBatch(MetadataCommand.CommitBatch batch) {
-    int nodeCount = state.getTopology().nodes().size();
-    if (batch.requests().stream().noneMatch(CommitRequest::hasRoleChange)) {
-      return pacer.submit(batch, nodeCount);
-    }
-    return replica
-        .saveCommittedPosition(getMark().position())
-        .thenCompose(_ -> pacer.submit(batch, nodeCount))
-        .thenCompose(
-            reply -> replica.saveCommittedPosition(getMark().position()).thenApply(_ -> reply));
-  }
-
   private CompletableFuture<MetadataReply> propose(MetadataCommand command) {
-    return replica.propose(RecordCodec.encode(command), MetadataReply.class);
+    return replica.propose(RecordCodec.encode(command), term, MetadataReply.class);
   }
 
   MetadataProtocol.ClaimedUpdate read(MetadataUpdate.Request request) {

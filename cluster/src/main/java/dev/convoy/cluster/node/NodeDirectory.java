@@ -3,7 +3,6 @@ package dev.convoy.cluster.node;
 import com.google.common.primitives.Longs;
 import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.PeerStateExchange;
-import dev.convoy.cluster.metadata.StoredMetadata;
 import dev.convoy.cluster.metadata.StoredRegistrations;
 import dev.convoy.cluster.migration.ClusterIdAssignment;
 import dev.convoy.cluster.migration.DirectoryFingerprint;
@@ -182,24 +181,10 @@ public final class NodeDirectory implements AutoCloseable {
     return Files.exists(directory.resolve("topology"));
   }
 
-  /** Replays the metadata replica in {@code directory}, unless another process has locked it. */
-  public static Optional<StoredMetadata> readMetadata(Path directory) throws IOException {
-    try (FileChannel channel = openLockFile(directory)) {
-      return channel.tryLock() == null ? Optional.empty() : readLockedMetadata(directory);
-    }
-  }
-
   private static FileChannel openLockFile(Path directory) throws IOException {
     DurableFiles.createDirectory(directory);
     return FileChannel.open(
         directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-  }
-
-  private static Optional<StoredMetadata> readLockedMetadata(Path directory) {
-    return StoredMetadata.readFrom(
-        directory
-            .resolve(REPLICA_DIRECTORY)
-            .resolve(RaftHost.getGroupName(Topology.METADATA_GROUP_ID)));
   }
 
   Evidence readEvidence() throws IOException {

@@ -31,20 +31,17 @@ import org.slf4j.LoggerFactory;
 final class ReplicaDisk implements LogView, JRaftServiceFactory {
   static final String SNAPSHOT_DIRECTORY = "snapshot";
   static final String LOG_DIRECTORY = "log";
-  static final String COMMITTED_POSITION_FILE = "committed";
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaDisk.class);
 
   private final Path snapshotPath;
   private final Path shutdownFile;
-  private final Path committedPositionFile;
   private final GroupOptions options;
   private final boolean hasPeers;
   private final Runnable corruptionListener;
   private final VoteFile votes;
   private final RaftLog log;
   private volatile SnapshotDirectory snapshots;
-  private LogPosition savedCommittedPosition = LogPosition.START;
 
   /** Its id is the position of the snapshot. */
   private volatile ConfigurationEntry snapshotConfiguration = new ConfigurationEntry();
@@ -57,7 +54,6 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     this.corruptionListener = corruptionListener;
     this.snapshotPath = directory.resolve(SNAPSHOT_DIRECTORY);
     shutdownFile = directory.resolve("shutdown");
-    committedPositionFile = directory.resolve(COMMITTED_POSITION_FILE);
     this.options = options;
     this.hasPeers = hasPeers;
     snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
@@ -110,20 +106,6 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     // An empty log has term 0.
     return new LogPosition(log.getTerm(lastIndex), lastIndex)
         .max(new LogPosition(getTerm(getSnapshotIndex()), getSnapshotIndex()));
-  }
-
-  /** A failed write deletes the file, because a stale position would hide committed entries. */
-  synchronized void saveCommittedPosition(LogPosition position) {
-    if (!savedCommittedPosition.isBefore(position)) {
-      return;
-    }
-    savedCommittedPosition = position;
-    try {
-      DurableFiles.writeFile(committedPositionFile, RecordCodec.encode(position));
-    } catch (IOException e) {
-      LOG.warn("Cannot write {}: {}", committedPositionFile, e.toString());
-      var _ = committedPositionFile.toFile().delete();
-    }
   }
 
   void saveCleanShutdown(CleanShutdown shutdown) throws IOException {

@@ -183,18 +183,17 @@ public final class RunningReplica<S extends ReplicatedState> {
         : LogPosition.START;
   }
 
-  /** Saves {@code position} for {@link StoredReplica#findCommittedPosition}. */
-  public CompletableFuture<Void> saveCommittedPosition(LogPosition position) {
-    CompletableFuture<Object> save =
-        CompletableFuture.runAsync(() -> disk.saveCommittedPosition(position), host.getExecutor())
-            .thenApply(_ -> position);
-    return addPendingProposal(save).reply().thenAccept(_ -> {});
-  }
-
   /**
    * Appends {@code command} and returns the state's reply. After a failure it may still be applied.
    */
   public <R> CompletableFuture<R> propose(byte[] command, Class<R> replyType) {
+    return propose(command, getTerm(), replyType);
+  }
+
+  /**
+   * As the other form, for a command that was decided in {@code term} and is logged in no other.
+   */
+  public <R> CompletableFuture<R> propose(byte[] command, long term, Class<R> replyType) {
     if (!node.isLeader(false)) {
       return fail("does not lead");
     }
@@ -211,7 +210,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     CompletableFuture<Object> reply = new CompletableFuture<>();
     StateApplier.Proposal proposal = addPendingProposal(reply);
     try {
-      node.apply(new Task(ByteBuffer.wrap(command), proposal));
+      node.apply(new Task(ByteBuffer.wrap(command), proposal, term));
     } catch (IllegalStateException e) {
       reply.completeExceptionally(createUnavailable("is stopping its replica of"));
     }

@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import dev.convoy.runtime.DurableFiles;
-import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,13 +17,11 @@ import java.util.function.BiConsumer;
 public final class StoredReplica {
   private final Path snapshotDirectory;
   private final Path logDirectory;
-  private final Path committedPositionFile;
   private final long snapshotIndex;
 
   public StoredReplica(Path directory) throws IOException {
     snapshotDirectory = directory.resolve(ReplicaDisk.SNAPSHOT_DIRECTORY);
     logDirectory = directory.resolve(ReplicaDisk.LOG_DIRECTORY);
-    committedPositionFile = directory.resolve(ReplicaDisk.COMMITTED_POSITION_FILE);
     snapshotIndex = Files.exists(snapshotDirectory) ? findSnapshotIndex(snapshotDirectory) : 0;
   }
 
@@ -42,12 +39,6 @@ public final class StoredReplica {
     return snapshotIndex == 0
         ? Optional.empty()
         : Optional.of(snapshotDirectory.resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + snapshotIndex));
-  }
-
-  /** Returns the highest position passed to {@link RunningReplica#saveCommittedPosition}. */
-  public Optional<LogPosition> findCommittedPosition() throws IOException {
-    return DurableFiles.readFile(committedPositionFile)
-        .map(bytes -> RecordCodec.decode(bytes, LogPosition.class));
   }
 
   /**

@@ -62,19 +62,16 @@ final class StalledDiskTest {
   }
 
   @Test
-  void commitsARoleChangeWhosePositionTheLeaderCannotSave(@TempDir Path directory)
-      throws Exception {
+  void commitsARoleChangeThatTheLeaderCannotLog(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       int stalledId = cluster.getNode(1).getStatus().metadataLeaderId();
       Object replica = readField(cluster.getNode(stalledId), "metadataService.replica");
       ClusterNode gateway = cluster.getNode(stalledId % 3 + 1);
       try (Transaction transaction = gateway.beginTransaction(IsolationLevel.READ_COMMITTED)) {
         transaction.setProperty("role/ann", "secret");
-        // The monitors block the save of the committed position and the writes to the log.
-        synchronized (readField(replica, "session.disk")) {
-          synchronized (findLastLogFile(replica)) {
-            assertThat(transaction.commit()).isPresent();
-          }
+        // The monitor blocks the writes to the log.
+        synchronized (findLastLogFile(replica)) {
+          assertThat(transaction.commit()).isPresent();
         }
       }
     }

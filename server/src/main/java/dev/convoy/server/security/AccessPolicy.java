@@ -1,6 +1,5 @@
 package dev.convoy.server.security;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.NodeState;
@@ -15,13 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides who may connect. A node with credentials requires TLS and a password. One without listens
  * on loopback only, and asks for a password only if the role has one.
- *
- * @param savedPassword null without {@code credentials}
  */
 public record AccessPolicy(
-    Cluster cluster,
-    @Nullable Credentials credentials,
-    @Nullable AdministratorPassword savedPassword) {
+    Cluster cluster, @Nullable Credentials credentials, AdministratorPassword savedPassword) {
   private static final Duration POLL_PERIOD = Duration.ofMillis(2);
 
   /**
@@ -35,9 +30,16 @@ public record AccessPolicy(
 
   /**
    * Returns the role if {@code password} is right. Roles cannot be read while the cluster is
-   * unavailable, so then only the administrator's last known password applies.
+   * unavailable, so then only the administrator's last saved password and the recovery password
+   * apply.
    */
   public Optional<Role> checkPassword(String userName, String password) {
+    if (credentials != null
+        && userName.equals(Role.ADMINISTRATOR.name())
+        && cluster.getState() != NodeState.UP
+        && credentials.isRecoveryPassword(password)) {
+      return Optional.of(Role.ADMINISTRATOR);
+    }
     Challenge challenge = awaitChallenge(userName);
     PasswordVerifier verifier = challenge.password();
     return verifier != null && verifier.matchesPassword(password)
@@ -65,9 +67,7 @@ public record AccessPolicy(
     return new Challenge(
         Role.ADMINISTRATOR,
         true,
-        requireNonNull(savedPassword)
-            .findNewestPassword()
-            .orElse(credentials.administratorPassword()));
+        savedPassword.findNewestPassword().orElse(credentials.administratorPassword()));
   }
 
   public Challenge getChallenge(AccessCatalog catalog, String userName) {

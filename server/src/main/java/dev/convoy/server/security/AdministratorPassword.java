@@ -1,12 +1,10 @@
 package dev.convoy.server.security;
 
 import dev.convoy.cluster.Cluster;
-import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.Role;
-import dev.convoy.cluster.node.NodeDirectory;
-import dev.convoy.cluster.raft.DurableFiles;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.NodeCalls;
 import dev.convoy.transport.TrafficClass;
@@ -16,7 +14,6 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
@@ -31,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Each node's copy of the password that ALTER ROLE has given the administrator. It authenticates
- * the commands that recover a cluster whose roles cannot be read.
+ * Each node's copy of the committed password that ALTER ROLE has given the administrator. It
+ * authenticates the commands that recover a cluster whose roles cannot be read.
  */
 public final class AdministratorPassword implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdministratorPassword.class);
@@ -46,37 +43,18 @@ public final class AdministratorPassword implements AutoCloseable {
 
   private static final SavedPassword UNKNOWN = new SavedPassword(-1, null);
 
-  /** What a data directory says about the password before its node starts. */
-  public static final class InitialState {
-    private final Path file;
-    private final boolean isFileCurrent;
-    private final boolean hasJoinedCluster;
-    private final SavedPassword password;
-
-    /**
-     * The metadata replica is ahead of the copy after an upgrade, or a stop just after a change.
-     */
-    public InitialState(Path dataDirectory) throws IOException {
-      file = dataDirectory.resolve("administrator-password");
-      Optional<SavedPassword> copy =
-          DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, SavedPassword.class));
-      hasJoinedCluster = NodeDirectory.hasTopology(dataDirectory);
-      password =
-          selectNewest(Stream.concat(copy.stream(), readFromReplica(dataDirectory).stream()));
-      isFileCurrent = copy.equals(Optional.of(password));
-    }
-
-    private static Optional<SavedPassword> readFromReplica(Path dataDirectory) throws IOException {
-      return NodeDirectory.readMetadata(dataDirectory)
-          .map(stored -> extractPassword(stored.version(), new AccessCatalog(stored.properties())));
-    }
-  }
-
   record Request() {}
 
   private static final Endpoint<Request, SavedPassword> READ =
       new Endpoint<>(
           "administrator.password", TrafficClass.INTERACTIVE, Request.class, SavedPassword.class);
+
+  private static final Endpoint<SavedPassword, Request> SAVE =
+      new Endpoint<>(
+          "administrator.savePassword",
+          TrafficClass.INTERACTIVE,
+          SavedPassword.class,
+          Request.class);
 
   private final Cluster cluster;
   private final Transport transport;
@@ -86,36 +64,72 @@ public final class AdministratorPassword implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("administrator-password").factory());
   private volatile SavedPassword saved;
-  private boolean isFileCurrent;
 
-  public AdministratorPassword(Cluster cluster, Transport transport, InitialState initial) {
+  /** The content of {@link #file}. */
+  private SavedPassword stored;
+
+  /** {@code hasJoinedCluster} is true if an earlier process of the node has reached a cluster. */
+  public AdministratorPassword(
+      Cluster cluster, Transport transport, Path dataDirectory, boolean hasJoinedCluster) {
     this.cluster = cluster;
     this.transport = transport;
-    file = initial.file;
-    isFileCurrent = initial.isFileCurrent;
-    hasJoinedCluster = initial.hasJoinedCluster;
-    saved = initial.password;
+    this.hasJoinedCluster = hasJoinedCluster;
+    file = dataDirectory.resolve("administrator-password");
+    stored = readCopy(file);
+    saved = stored;
     transport.registerHandler(READ, (_, _) -> CompletableFuture.completedFuture(saved));
+    transport.registerHandler(
+        SAVE,
+        (_, password) ->
+            CompletableFuture.runAsync(() -> saveCopy(password), Thread::startVirtualThread)
+                .thenApply(_ -> new Request()));
+  }
+
+  private static SavedPassword readCopy(Path file) {
+    try {
+      return DurableFiles.readFile(file)
+          .map(bytes -> RecordCodec.decode(bytes, SavedPassword.class))
+          .orElse(UNKNOWN);
+    } catch (IOException failure) {
+      LOGGER.warn("Cannot read {}: {}", file, failure.toString());
+      return UNKNOWN;
+    }
+  }
+
+  /** Reads the password periodically, because this node may miss a {@link #distributePassword}. */
+  public void startRefreshing() {
     var _ =
         refresher.scheduleWithFixedDelay(
-            this::refreshCopy, 0, REFRESH_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+            () -> {
+              if (cluster.getState() == NodeState.UP) {
+                refreshCopy();
+              }
+            },
+            0,
+            REFRESH_PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Saves the password on all reachable nodes. Call between a commit and its acknowledgement. */
+  public void distributePassword() {
+    refreshCopy();
+    var _ =
+        NodeCalls.callNodes(transport, cluster.getKnownMembers().listNodeIds(), SAVE, _ -> saved);
   }
 
   /**
-   * Returns the newest password that a reachable node has seen, also if this one has missed it.
-   * Throws 57P03 if only unreachable nodes can know whether it was changed.
+   * Returns the newest password that a reachable node has saved, also if this one has missed it.
+   * Throws 57P03 if no reachable node knows whether it was changed.
    */
   Optional<PasswordVerifier> findNewestPassword() {
-    ClusterStatus members = cluster.getKnownMembers();
     Map<Integer, SavedPassword> replies =
-        NodeCalls.callNodes(transport, members.listNodeIds(), READ, _ -> new Request());
+        NodeCalls.callNodes(
+            transport, cluster.getKnownMembers().listNodeIds(), READ, _ -> new Request());
     SavedPassword newest = selectNewest(Stream.concat(Stream.of(saved), replies.values().stream()));
-    if (newest.equals(UNKNOWN)
-        && hasJoinedCluster
-        && Collections.disjoint(replies.keySet(), members.metadataNodeIds())) {
+    if (newest.equals(UNKNOWN) && hasJoinedCluster) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
-          "this node cannot check the password until it reaches a member of the metadata group");
+          "this node cannot check the password until it is up or reaches a node that has saved it; use the file recovery-password of 'convoy credentials'");
     }
     return Optional.ofNullable(newest.storedForm()).map(PasswordVerifier::parse);
   }
@@ -136,18 +150,23 @@ public final class AdministratorPassword implements AutoCloseable {
   }
 
   private void refreshCopy() {
-    if (cluster.getState() != NodeState.UP) {
-      return;
-    }
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
-      SavedPassword current = extractPassword(snapshot.getVersion(), AccessCatalog.of(snapshot));
-      if (!isFileCurrent || !Objects.equals(current.storedForm(), saved.storedForm())) {
-        DurableFiles.writeFile(file, RecordCodec.encode(current));
-        isFileCurrent = true;
-      }
-      saved = current;
-    } catch (IOException | RuntimeException failure) {
+      saveCopy(extractPassword(snapshot.getVersion(), AccessCatalog.of(snapshot)));
+    } catch (RuntimeException failure) {
       LOGGER.debug("Could not refresh {}", file, failure);
+    }
+  }
+
+  private synchronized void saveCopy(SavedPassword password) {
+    saved = selectNewest(Stream.of(saved, password));
+    if (!saved.equals(stored)
+        && (stored.equals(UNKNOWN) || !Objects.equals(saved.storedForm(), stored.storedForm()))) {
+      try {
+        DurableFiles.writeFile(file, RecordCodec.encode(saved));
+        stored = saved;
+      } catch (IOException failure) {
+        LOGGER.debug("Could not write {}", file, failure);
+      }
     }
   }
 }

@@ -8,19 +8,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of a node's credentials directory.
  *
  * @param tlsContext serves SQL and HTTP clients
  * @param administratorPassword applies until ALTER ROLE sets another
+ * @param recoveryPassword applies on the HTTP port while the node is not up; null if there is none
  */
 public record Credentials(
-    TlsFiles tlsFiles, SSLContext tlsContext, PasswordVerifier administratorPassword) {
+    TlsFiles tlsFiles,
+    SSLContext tlsContext,
+    PasswordVerifier administratorPassword,
+    @Nullable PasswordVerifier recoveryPassword) {
   static final String AUTHORITY_CERTIFICATE = "ca.crt";
   static final String NODE_CERTIFICATE = "node.crt";
   static final String NODE_KEY = "node.key";
   static final String ADMINISTRATOR_VERIFIER = "convoy.scram";
+  static final String RECOVERY_VERIFIER = "recovery.scram";
 
   public static Credentials load(Path directory) throws IOException {
     PasswordVerifier password = readVerifier(directory.resolve(ADMINISTRATOR_VERIFIER));
@@ -34,7 +40,16 @@ public record Credentials(
             SslContextBuilder.forServer(files.certificate().toFile(), files.privateKey().toFile())
                 .sslProvider(SslProvider.JDK)
                 .build();
-    return new Credentials(files, context.context(), password);
+    Path recoveryFile = directory.resolve(RECOVERY_VERIFIER);
+    return new Credentials(
+        files,
+        context.context(),
+        password,
+        Files.exists(recoveryFile) ? readVerifier(recoveryFile) : null);
+  }
+
+  boolean isRecoveryPassword(String password) {
+    return recoveryPassword != null && recoveryPassword.matchesPassword(password);
   }
 
   /** Reads a password or a verifier, and refuses the empty password in either form. */

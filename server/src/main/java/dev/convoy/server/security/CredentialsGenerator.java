@@ -38,6 +38,10 @@ public record CredentialsGenerator(Path directory) {
     return directory.resolve("password");
   }
 
+  public Path getRecoveryPasswordFile() {
+    return directory.resolve("recovery-password");
+  }
+
   public Path getAuthorityCertificate() {
     return getNodeDirectory().resolve(Credentials.AUTHORITY_CERTIFICATE);
   }
@@ -69,6 +73,7 @@ public record CredentialsGenerator(Path directory) {
           "ku:critical=keyCertSign");
     }
     createPassword(getPasswordFile(), Credentials.ADMINISTRATOR_VERIFIER);
+    createPassword(getRecoveryPasswordFile(), Credentials.RECOVERY_VERIFIER);
     String alias = "node-" + UUID.randomUUID();
     String names =
         Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1"))

@@ -389,9 +389,14 @@ public final class Session implements AutoCloseable {
               statement,
               trace,
               successor,
-              context ->
-                  new AccessControlRunner(context, transactions.getGrantScopes())
-                      .runStatement(statement));
+              context -> {
+                if (statement instanceof Statement.AlterRole) {
+                  transactions.addCommitAction(
+                      0, context.node().administratorPassword()::distributePassword);
+                }
+                return new AccessControlRunner(context, transactions.getGrantScopes())
+                    .runStatement(statement);
+              });
     };
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
+import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.SessionScheduler;
@@ -13,6 +14,7 @@ import dev.convoy.server.activity.SessionMemoryPool;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.TemporaryTableCleaner;
 import dev.convoy.server.activity.Workload;
+import dev.convoy.server.security.AdministratorPassword;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.HeapShare;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -33,7 +35,8 @@ public record NodeServices(
     RemotePlanning remotePlanning,
     SessionMemoryPool sessionMemory,
     SessionScheduler sessionScheduler,
-    PausedResults pausedResults)
+    PausedResults pausedResults,
+    AdministratorPassword administratorPassword)
     implements AutoCloseable {
   private static final int SESSION_POOL_DIVISOR = 6;
   private static final Duration REMOTE_PLANNING_TIMEOUT = Duration.ofMillis(250);
@@ -44,6 +47,7 @@ public record NodeServices(
       Transport transport,
       NodeResources resources,
       PrometheusRegistry registry) {
+    boolean hasJoinedCluster = NodeDirectory.hasTopology(config.dataDirectory());
     ClusterNode cluster = ClusterNode.start(config, transport, resources);
     QueryLog queryLog = new QueryLog(transport.getLocalNodeId(), registry);
     QueryCoordinator coordinator = new QueryCoordinator(transport, resources, cluster::openShard);
@@ -73,11 +77,13 @@ public record NodeServices(
         new SessionMemoryPool(
             resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR)),
         new SessionScheduler(resources),
-        new PausedResults(Runtime.getRuntime().maxMemory()));
+        new PausedResults(Runtime.getRuntime().maxMemory()),
+        new AdministratorPassword(cluster, transport, config.dataDirectory(), hasJoinedCluster));
   }
 
   @Override
   public void close() {
+    administratorPassword.close();
     temporaryTables.close();
     sessions.terminateAll();
     planningService.close();
