@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
@@ -19,6 +20,12 @@ import picocli.CommandLine.Option;
 
 /** The options that say how to reach a cluster. */
 public final class ConnectionOptions {
+  /** The values of the driver's preferQueryMode, whose default is EXTENDED. */
+  public enum Protocol {
+    SIMPLE,
+    EXTENDED
+  }
+
   private static final int DEFAULT_PORT = 5544;
   private static final int CONNECT_TIMEOUT_SECONDS = 10;
 
@@ -67,17 +74,22 @@ public final class ConnectionOptions {
    * socketTimeout}, unless it is zero.
    */
   public Connection openConnection(int hostIndex, Duration socketTimeout) throws SQLException {
-    return openConnection(getHost(hostIndex), socketTimeout, "simple");
+    return openConnection(hostIndex, socketTimeout, Protocol.SIMPLE);
+  }
+
+  public Connection openConnection(int hostIndex, Duration socketTimeout, Protocol protocol)
+      throws SQLException {
+    return openConnection(getHost(hostIndex), socketTimeout, protocol);
   }
 
   /** Connects with the extended protocol to host number {@code hostIndex}, and to no other. */
   public Connection openExtendedConnection(int hostIndex) throws SQLException {
-    return openConnection(getHost(hostIndex), Duration.ZERO, "extended");
+    return openConnection(getHost(hostIndex), Duration.ZERO, Protocol.EXTENDED);
   }
 
   /** Connects to the first available host from number {@code hostIndex} on. */
   public Connection openAvailableConnection(int hostIndex) throws SQLException {
-    return openAvailableConnection(hostIndex, "simple");
+    return openAvailableConnection(hostIndex, Protocol.SIMPLE);
   }
 
   /**
@@ -85,11 +97,11 @@ public final class ConnectionOptions {
    * a fetch size reads its rows in parts.
    */
   public Connection openStreamingConnection(int hostIndex) throws SQLException {
-    return openAvailableConnection(hostIndex, "extended");
+    return openAvailableConnection(hostIndex, Protocol.EXTENDED);
   }
 
   /** Tries {@link #unavailableHosts} last, so that not every connection waits for their timeout. */
-  private Connection openAvailableConnection(int hostIndex, String queryMode) throws SQLException {
+  private Connection openAvailableConnection(int hostIndex, Protocol protocol) throws SQLException {
     Set<String> skippedHosts = Set.copyOf(unavailableHosts);
     List<String> candidates =
         IntStream.range(0, hosts.size())
@@ -98,7 +110,7 @@ public final class ConnectionOptions {
             .toList();
     for (String host : candidates.subList(0, candidates.size() - 1)) {
       try {
-        Connection connection = openConnection(host, Duration.ZERO, queryMode);
+        Connection connection = openConnection(host, Duration.ZERO, protocol);
         unavailableHosts.remove(host);
         return connection;
       } catch (SQLException failure) {
@@ -110,21 +122,21 @@ public final class ConnectionOptions {
         }
       }
     }
-    return openConnection(candidates.getLast(), Duration.ZERO, queryMode);
+    return openConnection(candidates.getLast(), Duration.ZERO, protocol);
   }
 
   private String getHost(int hostIndex) {
     return hosts.get(Math.floorMod(hostIndex, hosts.size()));
   }
 
-  private Connection openConnection(String host, Duration socketTimeout, String queryMode)
+  private Connection openConnection(String host, Duration socketTimeout, Protocol protocol)
       throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("user", user);
     properties.setProperty(
         "sslmode",
         Objects.requireNonNullElse(sslMode, rootCertificate == null ? "prefer" : "verify-full"));
-    properties.setProperty("preferQueryMode", queryMode);
+    properties.setProperty("preferQueryMode", protocol.name().toLowerCase(Locale.ROOT));
     properties.setProperty("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
     properties.setProperty("loginTimeout", Integer.toString(3 * CONNECT_TIMEOUT_SECONDS));
     properties.setProperty("socketTimeout", Long.toString(socketTimeout.toSeconds()));

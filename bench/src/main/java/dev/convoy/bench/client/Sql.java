@@ -1,9 +1,11 @@
 package dev.convoy.bench.client;
 
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Objects;
 
 /** JDBC calls. */
@@ -25,13 +27,40 @@ public final class Sql {
   public static String queryText(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
-      StringBuilder text = new StringBuilder();
-      int columnCount = rows.getMetaData().getColumnCount();
-      while (rows.next()) {
-        appendRow(rows, columnCount, text);
-      }
-      return text.toString();
+      return formatRows(rows);
     }
+  }
+
+  /**
+   * As {@link #queryText(Connection, String)}, for a prepared statement with {@code parameters}.
+   */
+  public static String queryText(Connection connection, String sql, List<Object> parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.size(); index++) {
+        statement.setObject(index + 1, parameters.get(index));
+      }
+      try (ResultSet rows = statement.executeQuery()) {
+        return formatRows(rows);
+      }
+    }
+  }
+
+  /**
+   * Returns whether a write may have committed although it failed with {@code sqlState}: class 08
+   * is a lost connection or an unknown outcome, and 57P01 a node that shuts down.
+   */
+  public static boolean isOutcomeUnknown(String sqlState) {
+    return sqlState.startsWith("08") || sqlState.startsWith("57P01");
+  }
+
+  private static String formatRows(ResultSet rows) throws SQLException {
+    StringBuilder text = new StringBuilder();
+    int columnCount = rows.getMetaData().getColumnCount();
+    while (rows.next()) {
+      appendRow(rows, columnCount, text);
+    }
+    return text.toString();
   }
 
   /** Appends the current row in the format of {@link #queryText}. */

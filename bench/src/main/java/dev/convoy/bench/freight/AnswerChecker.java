@@ -25,34 +25,13 @@ final class AnswerChecker {
   private static final long MAX_REFERENCE_SHIPMENT_COUNT = 50_000_000;
 
   private final DataSet data;
-  private final WriteGenerator generator;
-  private final List<WriteLedger.Entry> commits;
-  private final List<WriteLedger.Entry> uncertainCommits;
+  private final WriteHistory history;
   private final Path scratchDirectory;
 
-  AnswerChecker(DataSet data, WriteLedger ledger, Path scratchDirectory) {
+  AnswerChecker(DataSet data, WriteHistory history, Path scratchDirectory) {
+    this.history = history;
     this.data = data;
-    generator = new WriteGenerator(data);
-    commits =
-        ledger.getCommits().stream()
-            .sorted(Comparator.comparingLong(WriteLedger.Entry::maxVersion))
-            .toList();
-    uncertainCommits = ledger.listUncertainWrites();
     this.scratchDirectory = scratchDirectory;
-  }
-
-  private static boolean readsWrittenDays(Event.Answer answer) {
-    return answer.parameters().day() > DataSet.LAST_DAY - WriteGenerator.RECENT_DAY_COUNT;
-  }
-
-  /** Returns false if the answer may or may not include a write whose exact version is unknown. */
-  boolean canCheck(Event.Answer answer) {
-    return !readsWrittenDays(answer)
-        || uncertainCommits.stream()
-            .noneMatch(
-                commit ->
-                    commit.minVersion() <= answer.snapshotVersion()
-                        && answer.snapshotVersion() < commit.maxVersion());
   }
 
   /**
@@ -67,7 +46,10 @@ final class AnswerChecker {
         answers.stream().sorted(Comparator.comparingLong(Event.Answer::snapshotVersion)).toList();
     while (!remaining.isEmpty()) {
       int lastDay =
-          remaining.stream().mapToInt(answer -> answer.parameters().day()).max().orElseThrow();
+          remaining.stream()
+              .mapToInt(answer -> Math.min(DataSet.LAST_DAY, answer.parameters().day()))
+              .max()
+              .orElseThrow();
       Map<Boolean, List<Event.Answer>> partition =
           remaining.stream()
               .collect(
@@ -79,8 +61,10 @@ final class AnswerChecker {
   }
 
   private int getFirstDay(Event.Answer answer) {
-    return Math.max(
-        data.getFirstDay(), answer.parameters().day() - answer.template().historyDayCount());
+    return Math.clamp(
+        answer.parameters().day() - answer.template().historyDayCount(),
+        data.getFirstDay(),
+        DataSet.LAST_DAY);
   }
 
   private List<String> checkBatch(List<Event.Answer> answers, int lastDay)
@@ -104,21 +88,9 @@ final class AnswerChecker {
               .min()
               .orElse(lastDay + 1),
           lastDay);
-      int appliedCount = 0;
+      WriteHistory.Replay replay = history.startReplay(reference);
       for (Event.Answer answer : answers) {
-        int visibleCount = appliedCount;
-        while (readsWrittenDays(answer)
-            && visibleCount < commits.size()
-            && commits.get(visibleCount).maxVersion() <= answer.snapshotVersion()) {
-          visibleCount++;
-        }
-        reference.applyWrites(
-            commits.subList(appliedCount, visibleCount).stream()
-                .map(
-                    commit ->
-                        generator.createWrite(commit.intent().seed(), commit.intent().idBlock()))
-                .iterator());
-        appliedCount = visibleCount;
+        replay.advanceTo(answer);
         String expectedRows =
             Event.Answer.abbreviateRows(
                 reference.queryRows(answer.template(), answer.parameters()));

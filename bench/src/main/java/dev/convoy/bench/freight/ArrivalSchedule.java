@@ -1,19 +1,29 @@
 package dev.convoy.bench.freight;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
- * The arrivals of a run: independent Poisson processes of dashboard bursts, analyst queries and
- * writes.
+ * The arrivals of a run: independent Poisson processes of dashboard bursts, analyst queries, portal
+ * pages and writes.
  */
 final class ArrivalSchedule {
   static final int BURST_SIZE = 4;
 
   /** The queries that arrive at one time; none stands for a write. */
-  record Arrival(double seconds, List<QueryTemplate> templates) {}
+  record Arrival(double seconds, List<QueryTemplate> templates) {
+    boolean isPortalPage() {
+      return !templates.isEmpty() && templates.getFirst().isPortal();
+    }
+  }
+
+  record Rates(double queriesPerSecond, double portalQueriesPerSecond, double writesPerSecond) {}
 
   private ArrivalSchedule() {}
 
@@ -21,32 +31,46 @@ final class ArrivalSchedule {
   static List<Arrival> drawArrivals(
       RandomGenerator random,
       List<QueryTemplate> templates,
-      double queriesPerSecond,
-      double writesPerSecond,
+      Rates rates,
       double startSeconds,
       double endSeconds) {
-    List<QueryTemplate> dashboards = templates.stream().filter(QueryTemplate::isDashboard).toList();
-    List<QueryTemplate> analyses =
-        templates.stream().filter(template -> !template.isDashboard()).toList();
-    double burstRate =
-        queriesPerSecond * sumWeights(dashboards) / sumWeights(templates) / BURST_SIZE;
-    double analysisRate = queriesPerSecond * sumWeights(analyses) / sumWeights(templates);
-    double totalRate = burstRate + analysisRate + writesPerSecond;
     List<Arrival> arrivals = new ArrayList<>();
-    for (double seconds = startSeconds + random.nextExponential() / totalRate;
-        seconds < endSeconds;
-        seconds += random.nextExponential() / totalRate) {
-      double choice = random.nextDouble(totalRate);
-      int queryCount = choice < burstRate ? BURST_SIZE : choice < burstRate + analysisRate ? 1 : 0;
-      arrivals.add(
-          new Arrival(
-              seconds,
-              Stream.generate(
-                      () -> drawTemplate(random, choice < burstRate ? dashboards : analyses))
-                  .limit(queryCount)
-                  .toList()));
-    }
+    drawTimes(random, rates.writesPerSecond(), startSeconds, endSeconds)
+        .forEach(seconds -> arrivals.add(new Arrival(seconds, List.of())));
+    double mixWeight =
+        sumWeights(templates.stream().filter(template -> !template.isPortal()).toList());
+    templates.stream()
+        .collect(
+            Collectors.groupingBy(
+                QueryTemplate::queryClass, LinkedHashMap::new, Collectors.toList()))
+        .forEach(
+            (queryClass, members) -> {
+              int burstSize = queryClass == QueryTemplate.QueryClass.ANALYST ? 1 : BURST_SIZE;
+              double queryRate =
+                  queryClass == QueryTemplate.QueryClass.PORTAL
+                      ? rates.portalQueriesPerSecond()
+                      : rates.queriesPerSecond() * sumWeights(members) / mixWeight;
+              drawTimes(random, queryRate / burstSize, startSeconds, endSeconds)
+                  .forEach(
+                      seconds ->
+                          arrivals.add(
+                              new Arrival(
+                                  seconds,
+                                  Stream.generate(() -> drawTemplate(random, members))
+                                      .limit(burstSize)
+                                      .toList())));
+            });
+    arrivals.sort(Comparator.comparingDouble(Arrival::seconds));
     return arrivals;
+  }
+
+  private static DoubleStream drawTimes(
+      RandomGenerator random, double rate, double startSeconds, double endSeconds) {
+    return DoubleStream.iterate(
+            startSeconds,
+            seconds -> seconds < endSeconds,
+            seconds -> seconds + random.nextExponential() / rate)
+        .skip(1);
   }
 
   private static double sumWeights(List<QueryTemplate> templates) {

@@ -5,6 +5,7 @@ import dev.convoy.bench.client.ParallelTasks;
 import dev.convoy.bench.client.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,7 +32,7 @@ final class ConnectionPool implements AutoCloseable {
   /** Work on a connection. */
   @FunctionalInterface
   interface Operation<T> {
-    T run(Connection connection) throws SQLException;
+    T run(Connection connection) throws SQLException, InterruptedException;
   }
 
   private static final class Slot {
@@ -46,6 +47,7 @@ final class ConnectionPool implements AutoCloseable {
 
   private final ConnectionOptions cluster;
   private final List<String> setupStatements;
+  private final ConnectionOptions.Protocol protocol;
   private final Duration timeout;
   private final BlockingQueue<Slot> idleSlots;
 
@@ -60,21 +62,24 @@ final class ConnectionPool implements AutoCloseable {
       ConnectionOptions cluster,
       int firstHostIndex,
       int size,
-      List<String> settings,
+      ConnectionOptions.Protocol protocol,
+      List<String> setupStatements,
       Duration timeout)
       throws ExecutionException, InterruptedException {
     this.cluster = cluster;
     this.timeout = timeout;
-    setupStatements =
-        Stream.concat(Stream.of("statement_timeout = " + timeout.toMillis()), settings.stream())
-            .map(setting -> "SET " + setting)
+    this.protocol = protocol;
+    this.setupStatements =
+        Stream.concat(
+                Stream.of("SET statement_timeout = " + timeout.toMillis()),
+                setupStatements.stream())
             .toList();
     // Shuffled, so that a burst does not go to neighboring hosts only.
     List<Slot> slots =
         new ArrayList<>(
             IntStream.range(0, size).mapToObj(index -> new Slot(firstHostIndex + index)).toList());
     Collections.shuffle(slots);
-    idleSlots = new ArrayBlockingQueue<>(size, true, slots);
+    idleSlots = new ArrayBlockingQueue<>(Math.max(1, size), true, slots);
     ParallelTasks.runAll(
         CONNECT_THREAD_COUNT,
         slots.stream().<Callable<?>>map(slot -> () -> getConnection(slot)).toList());
@@ -84,7 +89,7 @@ final class ConnectionPool implements AutoCloseable {
   <T> T runOperation(Operation<T> operation) throws SQLException, InterruptedException {
     Slot slot = idleSlots.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
     if (slot == null) {
-      throw new SQLException(
+      throw new SQLTimeoutException(
           "no connection became free within " + timeout.toSeconds() + " s", "53300");
     }
     try {
@@ -127,7 +132,7 @@ final class ConnectionPool implements AutoCloseable {
 
   private Connection openConnection(int hostIndex) throws SQLException {
     // The server's own timeout should come first, since it keeps the connection usable.
-    Connection connection = cluster.openConnection(hostIndex, timeout.plusSeconds(5));
+    Connection connection = cluster.openConnection(hostIndex, timeout.plusSeconds(5), protocol);
     try {
       for (String sql : setupStatements) {
         Sql.executeStatement(connection, sql);

@@ -64,6 +64,11 @@ record DataSet(int dayCount, int shipmentsPerDay, long seed, int samplingInterva
     return (long) dayCount * shipmentsPerDay;
   }
 
+  int getDay(long shipmentId) {
+    return Math.clamp(
+        getFirstDay() + (shipmentId - 1) / shipmentsPerDay, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
   /** Returns the first shipment id of {@code day}, or of the first day if that is later. */
   long getFirstId(int day) {
     return (long) Math.max(0, day - getFirstDay()) * shipmentsPerDay + 1;

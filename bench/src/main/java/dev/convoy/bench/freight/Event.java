@@ -1,5 +1,7 @@
 package dev.convoy.bench.freight;
 
+import dev.convoy.bench.client.Sql;
+import java.util.Collections;
 import java.util.List;
 
 /** One line of a run log. */
@@ -25,7 +27,8 @@ sealed interface Event {
   }
 
   /**
-   * The time of a statement of {@code kind}: a template name or {@link #WRITE_KIND}.
+   * The time of a statement of {@code kind}: a template name, {@link #WRITE_KIND}, or {@link
+   * #CHANGE_KIND} for a transaction of the live load.
    *
    * @param arrivalSeconds the scheduled arrival after the end of the warm-up; negative during it
    * @param latencyMilliseconds from the scheduled arrival to the last row; infinite if {@code
@@ -39,6 +42,15 @@ sealed interface Event {
       String error)
       implements Event {
     static final String WRITE_KIND = "write";
+    static final String CHANGE_KIND = "change";
+
+    boolean isQuery() {
+      return !kind.equals(WRITE_KIND) && !kind.equals(CHANGE_KIND);
+    }
+
+    double getEndSeconds() {
+      return arrivalSeconds + latencyMilliseconds / 1000;
+    }
 
     @Override
     public List<Object> getFields() {
@@ -122,6 +134,63 @@ sealed interface Event {
     }
   }
 
+  /**
+   * A transaction of the live load, logged before it is sent. The random {@code seed} identifies
+   * it.
+   *
+   * @param firstInsertIndex the index of its first insert among all inserts of {@code part}
+   * @param committedInsertCount all inserts of {@code part} below this index have committed
+   * @param precedingVersion a version that is below its commit version
+   */
+  record ChangeIntent(
+      long seed,
+      int rowCount,
+      DriverPart part,
+      long firstInsertIndex,
+      long committedInsertCount,
+      long precedingVersion)
+      implements Event {
+    long getEndInsertIndex() {
+      return firstInsertIndex
+          + Collections.frequency(ChangeGenerator.drawKinds(seed, rowCount), RowChange.Kind.INSERT);
+    }
+
+    @Override
+    public List<Object> getFields() {
+      return List.of(
+          "change", seed, rowCount, part, firstInsertIndex, committedInsertCount, precedingVersion);
+    }
+  }
+
+  /**
+   * A transaction of the live load committed at {@code version}.
+   *
+   * @param minVersion the lowest at which an earlier attempt may have committed as well
+   * @param endSeconds the time of the acknowledgement, after the end of the warm-up
+   */
+  record ChangeCommit(
+      long seed,
+      long minVersion,
+      long version,
+      long changedRowCount,
+      int attemptCount,
+      double endSeconds)
+      implements Event {
+    @Override
+    public List<Object> getFields() {
+      return List.of(
+          "changed", seed, minVersion, version, changedRowCount, attemptCount, endSeconds);
+    }
+  }
+
+  /** The checksum that {@code table} had at {@code snapshotVersion}. */
+  record TableState(FactTable table, long snapshotVersion, Checksum checksum) implements Event {
+    @Override
+    public List<Object> getFields() {
+      return List.of("table", table, snapshotVersion, checksum);
+    }
+  }
+
   static Event parse(String line) {
     String[] fields = line.split("\t", -1);
     return switch (fields[0]) {
@@ -160,6 +229,25 @@ sealed interface Event {
       case "committed" ->
           new Commit(
               Long.parseLong(fields[1]), Long.parseLong(fields[2]), Long.parseLong(fields[3]));
+      case "change" ->
+          new ChangeIntent(
+              Long.parseLong(fields[1]),
+              Integer.parseInt(fields[2]),
+              new DriverPart.Converter().convert(fields[3]),
+              Long.parseLong(fields[4]),
+              Long.parseLong(fields[5]),
+              Long.parseLong(fields[6]));
+      case "changed" ->
+          new ChangeCommit(
+              Long.parseLong(fields[1]),
+              Long.parseLong(fields[2]),
+              Long.parseLong(fields[3]),
+              Long.parseLong(fields[4]),
+              Integer.parseInt(fields[5]),
+              Double.parseDouble(fields[6]));
+      case "table" ->
+          new TableState(
+              FactTable.valueOf(fields[1]), Long.parseLong(fields[2]), Checksum.parse(fields[3]));
       case "aborted" -> new Abort(Long.parseLong(fields[1]));
       default ->
           throw new IllegalArgumentException("unknown event kind in a run log: " + fields[0]);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,11 +21,18 @@ import java.util.regex.Pattern;
  */
 record QueryTemplate(
     String name,
-    boolean isDashboard,
+    QueryClass queryClass,
     double weight,
     int historyDayCount,
     String sql,
     String referenceSql) {
+  enum QueryClass {
+    DASHBOARD,
+    ANALYST,
+    PORTAL
+  }
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("(?:DATE )?'?\\{(\\w+)}'?");
   private static final Pattern HEADER =
       Pattern.compile("-- class: (\\w+), weight: ([\\d.]+)\\. .*\\n");
 
@@ -43,10 +51,16 @@ record QueryTemplate(
           read("q11_duplicate_tracking_codes", 10),
           read("q12_cost_rank_on_lane", 0),
           read("q13_cost_jump", 7),
-          read("q14_six_levels", 3));
+          read("q14_six_levels", 3),
+          read("p01_shipment_detail", 30),
+          read("p02_above_lane_average", 30),
+          read("p03_open_on_late_lanes", 14),
+          read("p04_delivered_without_payment", 5),
+          read("p05_lane_scorecard", 30));
 
   private static QueryTemplate read(String name, int historyDayCount) {
-    String text = readResource("queries/" + name + ".sql").orElseThrow();
+    String text =
+        readResource((name.startsWith("p") ? "portal/" : "queries/") + name + ".sql").orElseThrow();
     Matcher header = HEADER.matcher(text);
     if (!header.lookingAt()) {
       throw new IllegalStateException(
@@ -55,11 +69,28 @@ record QueryTemplate(
     String sql = text.substring(header.end()).strip();
     return new QueryTemplate(
         name,
-        header.group(1).equals("dashboard"),
+        QueryClass.valueOf(header.group(1).toUpperCase(Locale.ROOT)),
         Double.parseDouble(header.group(2)),
         historyDayCount,
         sql,
         readResource("reference/" + name + ".sql").orElse(sql));
+  }
+
+  boolean isDashboard() {
+    return queryClass == QueryClass.DASHBOARD;
+  }
+
+  boolean isPortal() {
+    return queryClass == QueryClass.PORTAL;
+  }
+
+  /** Returns the query with a JDBC parameter for each of {@link #listPlaceholders}. */
+  String createPreparedSql() {
+    return PLACEHOLDER.matcher(sql).replaceAll("?");
+  }
+
+  List<String> listPlaceholders() {
+    return PLACEHOLDER.matcher(sql).results().map(match -> match.group(1)).toList();
   }
 
   boolean readsInvoices() {
@@ -84,7 +115,9 @@ record QueryTemplate(
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "unknown template " + prefix + "; the templates are q01 to q" + ALL.size()));
+                    "unknown template "
+                        + prefix
+                        + "; the templates are q01 to q14 and p01 to p05"));
   }
 
   /** Returns the templates that {@code prefixes} name, or all if there is none. */

@@ -41,14 +41,8 @@ final class Reference implements AutoCloseable {
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "freight-reference-");
     url = "jdbc:duckdb:" + directory.resolve("reference.duckdb").toAbsolutePath();
     connection = DriverManager.getConnection(url);
-  }
-
-  /**
-   * Loads the shipments from {@code firstDay} through {@code lastDay}, the invoices of those from
-   * {@code firstInvoicedDay} on, and the other tables whole.
-   */
-  void loadDays(DataSet data, int firstDay, int firstInvoicedDay, int lastDay)
-      throws SQLException, ExecutionException, InterruptedException {
+    Sql.executeStatement(
+        connection, "SET memory_limit = '" + Runtime.getRuntime().maxMemory() + "B'");
     for (String sql : FreightTable.readSchema(false)) {
       // Key indexes would take most of the time and memory.
       Sql.executeStatement(
@@ -57,36 +51,48 @@ final class Reference implements AutoCloseable {
     Sql.executeStatement(
         connection,
         "CREATE TABLE updates (shipment_id bigint, delivered_at timestamp); CREATE TABLE deletions (invoice_id bigint)");
+  }
+
+  /**
+   * Loads the shipments from {@code firstDay} through {@code lastDay}, the invoices of those from
+   * {@code firstInvoicedDay} on, and the other tables whole.
+   */
+  void loadDays(DataSet data, int firstDay, int firstInvoicedDay, int lastDay)
+      throws SQLException, ExecutionException, InterruptedException {
     List<Chunk> chunks = new ArrayList<>(Chunk.createDimensions(data));
     chunks.addAll(Chunk.createFacts(data, FreightTable.SHIPMENTS, firstDay, lastDay, CHUNK_SIZE));
     chunks.addAll(
         Chunk.createFacts(data, FreightTable.INVOICES, firstInvoicedDay, lastDay, CHUNK_SIZE));
+    runLoadTasks(chunks.stream().<Callable<?>>map(chunk -> () -> loadChunk(data, chunk)).toList());
+  }
+
+  static void runLoadTasks(List<Callable<?>> tasks)
+      throws ExecutionException, InterruptedException {
     ParallelTasks.runAll(
-        Math.min(MAX_LOAD_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
-        chunks.stream().<Callable<?>>map(chunk -> () -> loadChunk(data, chunk)).toList());
+        Math.min(MAX_LOAD_THREAD_COUNT, Runtime.getRuntime().availableProcessors()), tasks);
   }
 
   private long loadChunk(DataSet data, Chunk chunk) throws IOException, SQLException {
-    return loadCsv(chunk.table(), output -> chunk.writeCsv(data, output));
+    return loadCsv(chunk.table().getName(), output -> chunk.writeCsv(data, output));
   }
 
   /** Adds the shipments with {@code ids}, without their invoices. */
   void loadShipments(DataSet data, long[] ids) throws IOException, SQLException {
     loadCsv(
-        FreightTable.SHIPMENTS,
+        FreightTable.SHIPMENTS.getName(),
         output -> Chunk.writeCsv(data, FreightTable.SHIPMENTS, Arrays.stream(ids), output));
   }
 
-  private interface CsvWriter {
+  interface CsvWriter {
     void writeCsv(OutputStream output) throws IOException;
   }
 
-  private long loadCsv(FreightTable table, CsvWriter writer) throws IOException, SQLException {
-    Path file = Files.createTempFile(directory, table.getName(), ".csv").toAbsolutePath();
+  long loadCsv(String tableName, CsvWriter writer) throws IOException, SQLException {
+    Path file = Files.createTempFile(directory, tableName, ".csv").toAbsolutePath();
     try (OutputStream output = Files.newOutputStream(file);
         Connection loader = DriverManager.getConnection(url)) {
       writer.writeCsv(output);
-      return copyFile(loader, table.getName(), file);
+      return copyFile(loader, tableName, file);
     } finally {
       Files.delete(file);
     }
@@ -159,7 +165,8 @@ final class Reference implements AutoCloseable {
   }
 
   String queryRows(String sql) throws SQLException {
-    return Sql.queryText(connection, sql);
+    // DuckDB's driver prints a timestamp without a fraction with ".0".
+    return Sql.queryText(connection, sql).replaceAll("(?<=:\\d\\d)\\.0(?=[|;])", "");
   }
 
   @Override

@@ -1,11 +1,15 @@
 package dev.convoy.bench.freight;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The latency statistics of one run, from the events of all its drivers. */
 final class Report {
@@ -18,6 +22,9 @@ final class Report {
   private final List<Event.Timing> timings;
   private final List<Event.Timing> queries;
   private final List<Event.Timing> dashboards;
+  private final List<Event.Timing> portalQueries;
+  private final List<Event.Timing> changes;
+  private final List<Event.ChangeCommit> commits;
 
   Report(List<Event> events) {
     starts = Event.selectKind(events, Event.Start.class);
@@ -29,12 +36,46 @@ final class Report {
         Event.selectKind(events, Event.Timing.class).stream()
             .filter(timing -> timing.arrivalSeconds() >= 0)
             .toList();
-    queries =
-        timings.stream().filter(timing -> !timing.kind().equals(Event.Timing.WRITE_KIND)).toList();
-    dashboards =
-        queries.stream()
-            .filter(timing -> QueryTemplate.findByPrefix(timing.kind()).isDashboard())
+    queries = selectQueries(template -> !template.isPortal());
+    dashboards = selectQueries(QueryTemplate::isDashboard);
+    portalQueries = selectQueries(QueryTemplate::isPortal);
+    changes =
+        timings.stream().filter(timing -> timing.kind().equals(Event.Timing.CHANGE_KIND)).toList();
+    commits =
+        Event.selectKind(events, Event.ChangeCommit.class).stream()
+            .filter(
+                commit ->
+                    commit.endSeconds() >= 0
+                        && commit.endSeconds() < starts.getFirst().durationSeconds())
+            .sorted(Comparator.comparingDouble(Event.ChangeCommit::endSeconds))
             .toList();
+  }
+
+  private List<Event.Timing> selectQueries(Predicate<QueryTemplate> predicate) {
+    return timings.stream()
+        .filter(
+            timing -> timing.isQuery() && predicate.test(QueryTemplate.findByPrefix(timing.kind())))
+        .toList();
+  }
+
+  /** Returns a description of each of {@code limits} that the run exceeded. */
+  List<String> listExceededLimits(LiveLimits limits) {
+    return Stream.of(
+            describeExcess("dashboard", dashboards, limits.dashboardMilliseconds),
+            describeExcess("portal", portalQueries, limits.portalMilliseconds),
+            describeExcess("lag", changes, limits.lagMilliseconds))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static Optional<String> describeExcess(
+      String label, List<Event.Timing> group, int limitMilliseconds) {
+    double p99 = getPercentile(group, 0.99);
+    return p99 > limitMilliseconds
+        ? Optional.of(
+            String.format(
+                Locale.ROOT, "%s p99 %.0f ms exceeds %d ms", label, p99, limitMilliseconds))
+        : Optional.empty();
   }
 
   boolean hasErrors() {
@@ -85,6 +126,9 @@ final class Report {
         .forEach((kind, group) -> lines.add(formatRow(kind, group)));
     lines.add(formatRow("all queries", queries));
     lines.add(formatRow("dashboard", dashboards));
+    if (!portalQueries.isEmpty()) {
+      lines.add(formatRow("portal", portalQueries));
+    }
     if (selectSuccesses(dashboards).size() < dashboards.size()) {
       lines.add(formatRow("answered dashboard", selectSuccesses(dashboards)));
     }
@@ -105,10 +149,22 @@ final class Report {
                         WINDOW_SECONDS,
                         worst.getValue(),
                         worst.getKey())));
+    if (!changes.isEmpty()) {
+      lines.add(formatCommits());
+      lines.add(
+          "p99 ms in the first and the last fifth: "
+              + formatDrift("dashboard", dashboards)
+              + "; "
+              + formatDrift("portal", portalQueries)
+              + "; "
+              + formatDrift("lag", changes));
+    }
     lines.add("queries sent again after their connection broke: " + resendCount);
     lines.add(
         "queries above their round-trip bound: "
-            + queries.stream().filter(timing -> !timing.counters().isWithinBound()).count());
+            + timings.stream()
+                .filter(timing -> timing.isQuery() && !timing.counters().isWithinBound())
+                .count());
     timings.stream()
         .filter(timing -> !timing.error().isEmpty())
         .collect(
@@ -123,13 +179,46 @@ final class Report {
     return String.join("\n", lines);
   }
 
+  private String formatCommits() {
+    int durationSeconds = starts.getFirst().durationSeconds();
+    double previousSeconds = 0;
+    double maxGapSeconds = 0;
+    for (Event.ChangeCommit commit : commits) {
+      maxGapSeconds = Math.max(maxGapSeconds, commit.endSeconds() - previousSeconds);
+      previousSeconds = commit.endSeconds();
+    }
+    return String.format(
+        Locale.ROOT,
+        "changed %d rows a second in %.1f transactions a second; %d retries; longest time without a commit %.2f s",
+        commits.stream().mapToLong(Event.ChangeCommit::changedRowCount).sum() / durationSeconds,
+        (double) commits.size() / durationSeconds,
+        commits.stream().mapToLong(commit -> commit.attemptCount() - 1L).sum(),
+        Math.max(maxGapSeconds, durationSeconds - previousSeconds));
+  }
+
+  private String formatDrift(String label, List<Event.Timing> group) {
+    double fifthSeconds = starts.getFirst().durationSeconds() / 5.0;
+    return String.format(
+        Locale.ROOT,
+        "%s %.0f, %.0f",
+        label,
+        getPercentile(
+            group.stream().filter(timing -> timing.arrivalSeconds() < fifthSeconds).toList(), 0.99),
+        getPercentile(
+            group.stream().filter(timing -> timing.arrivalSeconds() >= 4 * fifthSeconds).toList(),
+            0.99));
+  }
+
   private static List<Event.Timing> selectSuccesses(List<Event.Timing> timings) {
     return timings.stream().filter(timing -> timing.error().isEmpty()).toList();
   }
 
   private static String formatRow(String label, List<Event.Timing> group) {
     List<StatementCounters> counters =
-        selectSuccesses(group).stream().map(Event.Timing::counters).toList();
+        selectSuccesses(group).stream()
+            .map(Event.Timing::counters)
+            .filter(Predicate.not(StatementCounters.NONE::equals))
+            .toList();
     return String.format(
         Locale.ROOT,
         "%-30s %7d %6d %9.1f %9.1f %9.1f %8.3f %11d",

@@ -53,18 +53,30 @@ final class RowGenerator {
   }
 
   private final DataSet data;
+  private final int maxShipDay;
   private final long seedHash;
   private final Zipf depots = new Zipf(900);
   private final Zipf contracts = new Zipf(40);
   private final Zipf lanes;
   private final Zipf customers;
 
+  /** An id past the base data is a new shipment on the last day. */
   RowGenerator(DataSet data) {
+    this(data, DataSet.LAST_DAY);
+  }
+
+  private RowGenerator(DataSet data, int maxShipDay) {
     this.data = data;
+    this.maxShipDay = maxShipDay;
     seedHash = mixBits(data.seed());
     // Lane 1 is drawn separately, and the last 5% of lane ids have no shipment.
     lanes = new Zipf(data.getLaneCount() * 95 / 100 - 1);
     customers = new Zipf(data.getCustomerCount());
+  }
+
+  /** Returns a generator whose ids past the base data continue on the following days. */
+  static RowGenerator createUnbounded(DataSet data) {
+    return new RowGenerator(data, Integer.MAX_VALUE);
   }
 
   private static byte[][] encodeTexts(String... texts) {
@@ -127,9 +139,8 @@ final class RowGenerator {
     output.endRow();
   }
 
-  /** An id past the base data is a new shipment on the last day. */
   private int getShipDay(long id) {
-    return (int) Math.min(DataSet.LAST_DAY, data.getFirstDay() + (id - 1) / data.shipmentsPerDay());
+    return Math.min(maxShipDay, data.getDay(id));
   }
 
   int drawLane(long id) {
@@ -161,6 +172,18 @@ final class RowGenerator {
 
   boolean isCancelled(long id) {
     return drawUniform(id, 12) < 0.01;
+  }
+
+  boolean isDeletable(long id) {
+    return drawUniform(id, 32) < 0.5;
+  }
+
+  boolean isRepriced(long id) {
+    return drawUniform(id, 33) < 0.1;
+  }
+
+  boolean isRerouted(long id) {
+    return drawUniform(id, 34) < 0.01;
   }
 
   boolean isLate(long id, int laneId, long contractId) {
@@ -245,12 +268,15 @@ final class RowGenerator {
     }
   }
 
-  /** Writes an invoice that is not in the base data, issued on the last day. */
+  /**
+   * Writes an invoice that is not in the base data, issued on the last day, or on its shipment's if
+   * that is later.
+   */
   void writeNewInvoice(long invoiceId, long shipmentId, CsvBuffer output) {
     writeInvoice(
         invoiceId,
         shipmentId,
-        DataSet.LAST_DAY,
+        Math.max(DataSet.LAST_DAY, getShipDay(shipmentId)),
         Math.max(2000, drawCostCents(shipmentId, drawLane(shipmentId))),
         output);
   }

@@ -1,15 +1,21 @@
 package dev.convoy.bench.freight;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.ConnectionOptions.Protocol;
 import dev.convoy.bench.client.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +23,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,21 +33,32 @@ import picocli.CommandLine.Option;
 @Command(
     name = "run",
     description =
-        "Sends the query mix and writes in an open loop, once for each cache setting and rate. Exits with 1 if a statement failed.")
+        "Sends the query mix and writes in an open loop, once for each cache setting and rate. After a live load, it checks answers and checksums. Exits with 1 if a statement failed or something is wrong.")
 public final class RunCommand implements Callable<Integer> {
+  private static final double DEFAULT_WRITE_RATE = 100;
+  private static final double SAMPLED_PORTAL_QUERIES_PER_SECOND = 20;
+
   enum CacheSetting {
     OFF,
     ON
   }
 
+  /** The settings that differ between the runs of one command. */
+  private record Step(String cache, int queryRate, int changeRate) {}
+
   @Mixin private ConnectionOptions cluster = new ConnectionOptions();
   @Mixin private DataOptions dataOptions = new DataOptions();
+  @Mixin private LiveOptions live = new LiveOptions();
+  @Mixin private AnswerVerification verification = new AnswerVerification();
 
   @Option(names = "--rate", split = ",", description = "Queries a minute, over all drivers.")
   private List<Integer> rates = List.of(2000);
 
-  @Option(names = "--write-rate", description = "Write statements a second, over all drivers.")
-  private double writeRate = 100;
+  @Option(
+      names = "--write-rate",
+      description =
+          "Write statements a second, over all drivers. Default: 100, or none in a live load.")
+  private @Nullable Double writeRate;
 
   @Option(names = "--duration", description = "Measured seconds of each run.")
   private int durationSeconds = 600;
@@ -53,8 +69,9 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--cache",
       split = ",",
-      description = "The values of convoy.enable_cache to run with: off, on or both.")
-  private List<CacheSetting> cacheSettings = List.of(CacheSetting.OFF);
+      description =
+          "The values of convoy.enable_cache to run with: off, on or both. Default: off, or on in a live load.")
+  private @Nullable List<CacheSetting> cacheSettings;
 
   @Option(names = "--connections", description = "Query connections, over all drivers.")
   private int connectionCount = 400;
@@ -97,7 +114,7 @@ public final class RunCommand implements Callable<Integer> {
         || connectionCount < 1
         || writeConnectionCount < 1
         || warmUpSeconds < 0
-        || !(writeRate >= 0)
+        || !(getWriteRate() >= 0)
         || Collections.min(rates) < 0) {
       throw new IllegalArgumentException(
           "--duration, --timeout and the connection counts must be positive, and --warm-up and the rates not negative");
@@ -108,21 +125,36 @@ public final class RunCommand implements Callable<Integer> {
             () ->
                 DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss", Locale.ROOT)
                     .format(LocalDateTime.now(ZoneOffset.UTC)));
+    live.checkOptions();
+    verification.checkOptions();
+    if (live.hasChanges() && getWriteRate() > 0) {
+      throw new IllegalArgumentException("--change-rate excludes --write-rate " + writeRate);
+    }
     boolean hasErrors = false;
-    for (CacheSetting cacheSetting : cacheSettings) {
+    int sustainedRate = 0;
+    List<Event.Answer> answers = new ArrayList<>();
+    for (CacheSetting cacheSetting :
+        requireNonNullElse(
+            cacheSettings, List.of(live.isLive() ? CacheSetting.ON : CacheSetting.OFF))) {
       String cache = cacheSetting.name().toLowerCase(Locale.ROOT);
       int highestRate = 0;
-      for (int rate : rates) {
-        Event.Start start =
-            new Event.Start(
-                namePrefix + "-cache-" + cache + "-rate-" + rate,
-                dataOptions.getDataSet(),
-                (double) rate / part.count(),
-                durationSeconds);
-        Report report = new Report(RunLog.readEvents(executeRun(start, cache)));
+      for (Step step : listSteps(cache)) {
+        List<Event> events = RunLog.readEvents(executeRun(namePrefix, step));
+        answers.addAll(Event.selectKind(events, Event.Answer.class));
+        Report report = new Report(events);
         System.out.println(report.formatText());
         hasErrors |= report.hasErrors();
-        highestRate = report.meetsTarget() ? Math.max(highestRate, rate) : highestRate;
+        highestRate = report.meetsTarget() ? Math.max(highestRate, step.queryRate()) : highestRate;
+        if (live.isLive()) {
+          List<String> exceeded = report.listExceededLimits(live.limits);
+          System.out.println(
+              "at "
+                  + step.changeRate()
+                  + " changed rows a second: "
+                  + (exceeded.isEmpty() ? "all limits hold" : String.join("; ", exceeded)));
+          sustainedRate =
+              exceeded.isEmpty() ? Math.max(sustainedRate, step.changeRate()) : sustainedRate;
+        }
       }
       if (rates.size() > 1) {
         System.out.println(
@@ -132,101 +164,172 @@ public final class RunCommand implements Callable<Integer> {
                 + (highestRate == 0 ? "none" : highestRate + " queries a minute"));
       }
     }
+    if (live.isLive()) {
+      boolean isChecked = !live.isUnchecked && !live.isPostgres && part.count() == 1;
+      boolean isWrong = isChecked && !verifyRuns(answers);
+      hasErrors |= isWrong;
+      System.out.println(
+          "sustained change rate: "
+              + (isWrong ? 0 : sustainedRate)
+              + " rows a second ("
+              + live.form.getName()
+              + (isWrong ? ", the check failed)" : isChecked ? ", checked)" : ", not checked)"));
+    }
     return hasErrors ? 1 : 0;
   }
 
-  private Path executeRun(Event.Start start, String cache)
+  private double getWriteRate() {
+    return requireNonNullElse(writeRate, live.isLive() ? 0 : DEFAULT_WRITE_RATE);
+  }
+
+  private List<Step> listSteps(String cache) {
+    List<Integer> changeRates = live.hasChanges() ? live.changeRates : List.of(0);
+    return rates.stream()
+        .flatMap(
+            queryRate ->
+                changeRates.stream().map(changeRate -> new Step(cache, queryRate, changeRate)))
+        .toList();
+  }
+
+  private boolean verifyRuns(List<Event.Answer> answers)
       throws IOException, SQLException, ExecutionException, InterruptedException {
+    DataSet data = dataOptions.getDataSet();
+    List<Event> events = RunLog.readWriteEvents(dataOptions.getResultsDirectory(), data);
+    ChangeHistory changes = new ChangeHistory(data, new ChangeLedger(events));
+    boolean hasDefects =
+        !changes.ledger().isEmpty()
+            && !ChangeAudit.findDefects(
+                    cluster, changes, events, verification.getScratchDirectory())
+                .isEmpty();
+    return (answers.isEmpty()
+            || verification.verifyAnswers(data, WriteHistory.create(data, events), answers, false))
+        && !hasDefects;
+  }
+
+  private Path executeRun(String namePrefix, Step step)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    DataSet data = dataOptions.getDataSet();
     List<QueryTemplate> templates = QueryTemplate.selectByPrefixes(templatePrefixes);
-    try (ConnectionPool queryPool =
+    List<Event> earlierEvents = RunLog.readWriteEvents(dataOptions.getResultsDirectory(), data);
+    long startVersion = checkTables(data, earlierEvents);
+    Event.Start start =
+        new Event.Start(
+            namePrefix
+                + "-cache-"
+                + step.cache()
+                + "-rate-"
+                + step.queryRate()
+                + (live.hasChanges() ? "-" + live.form.getName() + "-" + step.changeRate() : ""),
+            data,
+            (double) step.queryRate() / part.count(),
+            durationSeconds);
+    List<String> setupStatements =
+        Stream.concat(
+                live.isPostgres
+                    ? Stream.empty()
+                    : Stream.of("convoy.enable_cache = " + step.cache()),
+                settings.stream())
+            .map(setting -> "SET " + setting)
+            .toList();
+    try (ConnectionPool queryPool = createPool(connectionCount, Protocol.SIMPLE, setupStatements);
+        ConnectionPool portalPool =
             createPool(
-                connectionCount,
-                Stream.concat(Stream.of("convoy.enable_cache = " + cache), settings.stream())
-                    .toList());
-        ConnectionPool writePool = createPool(writeConnectionCount, List.of())) {
-      // Resolving what a killed driver left bounds those versions below the snapshots of this run.
-      List<Event> earlierOutcomes =
-          new OutcomeResolver(start.data(), writePool)
-              .resolveAll(
-                  new WriteLedger(
-                          RunLog.readAllEvents(dataOptions.getResultsDirectory(), start.data()))
-                      .getUnresolvedWrites());
-      long firstBlock =
-          WriteGenerator.getFirstBlock(
-              part, writePool.runOperation(connection -> findMaxUsedId(connection, start.data())));
-      long startVersion =
-          writePool.runOperation(
-              connection -> {
-                Sql.queryLong(connection, "SELECT count(*) FROM carriers");
-                return StatementCounters.read(connection).snapshotVersion();
-              });
-      // Each run draws new parameters, so that none is answered from what an earlier run left in a
-      // cache.
-      SplittableRandom random = new SplittableRandom(new java.security.SecureRandom().nextLong());
+                live.portalRate > 0 ? live.portalConnectionCount : 0,
+                Protocol.EXTENDED,
+                setupStatements);
+        ConnectionPool writePool =
+            live.hasChanges()
+                ? createPool(
+                    live.changeConnectionCount, Protocol.EXTENDED, live.form.listSetupStatements())
+                : createPool(writeConnectionCount, Protocol.SIMPLE, List.of());
+        RunLog log = new RunLog(dataOptions.getResultsDirectory(), start, part)) {
+      WriteSender writes =
+          live.hasChanges()
+              ? createChangeSender(writePool, earlierEvents, log)
+              : new StatementSender(data, part, writePool, earlierEvents, log);
+      // Each run draws new parameters, so that none is answered from an earlier run's cache.
+      SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+      double writesPerSecond =
+          live.hasChanges()
+              ? (double) step.changeRate() / live.form.getRowsPerTransaction()
+              : getWriteRate();
       List<ArrivalSchedule.Arrival> arrivals =
           ArrivalSchedule.drawArrivals(
               random,
               templates,
-              start.queriesPerMinute() / 60,
-              writeRate / part.count(),
+              new ArrivalSchedule.Rates(
+                  start.queriesPerMinute() / 60,
+                  live.portalRate / part.count(),
+                  writesPerSecond / part.count()),
               -warmUpSeconds,
               durationSeconds);
-      try (RunLog log = new RunLog(dataOptions.getResultsDirectory(), start, part)) {
-        System.out.println(
-            "running for "
-                + warmUpSeconds
-                + " + "
-                + durationSeconds
-                + " s, logging to "
-                + log.getPath());
-        earlierOutcomes.forEach(log::appendEvent);
-        new LoadDriver(
-                start.data(),
-                queryPool,
-                writePool,
-                log,
-                startVersion,
-                Duration.ofSeconds(warmUpSeconds))
-            .runSchedule(
-                arrivals,
-                LongStream.iterate(firstBlock, block -> block + part.count()).iterator(),
-                random);
-        return log.getPath();
-      }
+      System.out.println(
+          "running for %d + %d s, logging to %s"
+              .formatted(warmUpSeconds, durationSeconds, log.getPath()));
+      RunRecorder recorder =
+          new RunRecorder(log, !live.isPostgres, startVersion, Duration.ofSeconds(warmUpSeconds));
+      new LoadDriver(data, queryPool, portalPool, writes, recorder)
+          .runSchedule(arrivals, SAMPLED_PORTAL_QUERIES_PER_SECOND / live.portalRate, random);
+      return log.getPath();
     }
   }
 
-  private ConnectionPool createPool(int totalSize, List<String> poolSettings)
+  private ChangeSender createChangeSender(
+      ConnectionPool pool, List<Event> earlierEvents, RunLog log)
+      throws SQLException, InterruptedException {
+    ChangeLedger ledger = new ChangeLedger(earlierEvents);
+    if (ledger.isEmpty() && !live.isPostgres) {
+      ChangeAudit.readTableStates(cluster).forEach(log::appendEvent);
+    }
+    return new ChangeSender(
+        dataOptions.getDataSet(),
+        part,
+        live.form,
+        pool,
+        ledger,
+        new RunRecorder(log, !live.isPostgres, 0, Duration.ZERO));
+  }
+
+  private ConnectionPool createPool(int totalSize, Protocol protocol, List<String> setupStatements)
       throws ExecutionException, InterruptedException {
     int size = Math.ceilDiv(totalSize, part.count());
     return new ConnectionPool(
-        cluster, part.index() * size, size, poolSettings, Duration.ofSeconds(timeoutSeconds));
+        cluster,
+        part.index() * size,
+        size,
+        protocol,
+        setupStatements,
+        Duration.ofSeconds(timeoutSeconds));
   }
 
-  /** Returns the highest id that the base data or an earlier run has used. */
-  private static long findMaxUsedId(java.sql.Connection connection, DataSet data)
-      throws SQLException {
-    String onLastDay = " = DATE '" + LocalDate.ofEpochDay(DataSet.LAST_DAY) + "'";
-    if (Sql.queryLong(
-            connection,
-            "SELECT count(*) FROM shipments WHERE ship_date"
-                + onLastDay
-                + " AND shipment_id BETWEEN "
-                + data.getFirstId(DataSet.LAST_DAY)
-                + " AND "
-                + data.getShipmentCount())
-        != data.listSampledIds(data.getFirstId(DataSet.LAST_DAY), data.getShipmentCount() + 1)
-            .count()) {
+  /**
+   * Throws unless the tables hold {@code data} and suit this run's writes. Returns a current
+   * version.
+   */
+  private long checkTables(DataSet data, List<Event> earlierEvents) throws SQLException {
+    boolean isChanged = earlierEvents.stream().anyMatch(Event.ChangeIntent.class::isInstance);
+    if (live.hasChanges()
+        ? earlierEvents.stream().anyMatch(Event.Intent.class::isInstance)
+        : isChanged && getWriteRate() > 0) {
       throw new IllegalArgumentException(
-          "the tables do not hold "
-              + data
-              + "; pass the --size, --days and --shipments-per-day of the load");
+          "--change-rate and --write-rate insert the same ids; load the data again between them");
     }
-    return Math.max(
-        Sql.queryLong(
-            connection, "SELECT max(shipment_id) FROM shipments WHERE ship_date" + onLastDay),
-        Sql.queryLong(
-                connection, "SELECT max(invoice_id) FROM invoices WHERE issued_on" + onLastDay)
-            / 2);
+    try (Connection connection = cluster.openAvailableConnection(0)) {
+      long firstId = data.getFirstId(DataSet.LAST_DAY);
+      long rowCount =
+          Sql.queryLong(
+              connection,
+              "SELECT count(*) FROM shipments WHERE ship_date = DATE '%s' AND shipment_id BETWEEN %d AND %d"
+                  .formatted(
+                      LocalDate.ofEpochDay(DataSet.LAST_DAY), firstId, data.getShipmentCount()));
+      if (!isChanged
+          && rowCount != data.listSampledIds(firstId, data.getShipmentCount() + 1).count()) {
+        throw new IllegalArgumentException(
+            "the tables do not hold "
+                + data
+                + "; pass the --size, --days and --shipments-per-day of the load, and the --results of the runs since");
+      }
+      return live.isPostgres ? 0 : StatementCounters.read(connection).snapshotVersion();
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -74,6 +75,19 @@ final class RunLog implements AutoCloseable {
 
   /** Returns the events of all logs in {@code directory}, which must be runs on {@code data}. */
   static List<Event> readAllEvents(Path directory, DataSet data) throws IOException {
+    return readMatchingEvents(directory, data, _ -> true);
+  }
+
+  /** As {@link #readAllEvents}, without the timings and the answers. */
+  static List<Event> readWriteEvents(Path directory, DataSet data) throws IOException {
+    return readMatchingEvents(
+        directory,
+        data,
+        event -> !(event instanceof Event.Timing || event instanceof Event.Answer));
+  }
+
+  private static List<Event> readMatchingEvents(
+      Path directory, DataSet data, Predicate<Event> predicate) throws IOException {
     List<Event> events = new ArrayList<>();
     for (Path log : listLogs(directory)) {
       List<Event> logEvents = readEvents(log);
@@ -83,7 +97,7 @@ final class RunLog implements AutoCloseable {
               log + " is a run on " + start.data() + ", but the options say " + data);
         }
       }
-      events.addAll(logEvents);
+      logEvents.stream().filter(predicate).forEach(events::add);
     }
     return events;
   }

@@ -2,19 +2,16 @@ package dev.convoy.bench.freight;
 
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,23 +23,14 @@ import picocli.CommandLine.Option;
     description =
         "Checks the cluster's inserted rows against the logs, and the logged answers against DuckDB, which replays the logged writes. Exits with 1 if something is wrong, and with 3 if the logs are incomplete.")
 public final class VerifyCommand implements Callable<Integer> {
-  private static final int MAX_SMALL_SHIPMENTS_PER_DAY = 10_000;
-  private static final int DEFAULT_SAMPLE_SIZE = 10;
-  private static final int DEFAULT_RECENT_DAY_COUNT = 3;
   private static final int DEFAULT_LIVE_COUNT = 3;
   private static final int INCOMPLETE_LOG_STATUS = 3;
   private static final int PROBE_CONNECTION_COUNT = 8;
   private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(5);
-  private static final int MAX_LISTED_MISMATCH_COUNT = 20;
 
   @Mixin private ConnectionOptions cluster = new ConnectionOptions();
   @Mixin private DataOptions dataOptions = new DataOptions();
-
-  @Option(
-      names = "--sample",
-      description =
-          "Checks this many random answers of each template. Default: all up to 10000 shipments a day, else 10.")
-  private @Nullable Integer sampleSize;
+  @Mixin private AnswerVerification verification = new AnswerVerification();
 
   @Option(
       names = "--live",
@@ -55,21 +43,6 @@ public final class VerifyCommand implements Callable<Integer> {
       split = ",",
       description = "Restricts the check, for example to q01,q03.")
   private List<String> templatePrefixes = List.of();
-
-  @Option(names = "--scratch", description = "The directory for the reference's temporary files.")
-  private Path scratchDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(
-      names = "--recent-days",
-      description =
-          "Checks only answers about this many last days, which share one reference. Default: all up to 10000 shipments a day, else 3.")
-  private @Nullable Integer recentDayCount;
-
-  @Option(
-      names = "--older",
-      description =
-          "Also checks this many random answers about days before --recent-days. Each can need a reference of its own.")
-  private int olderCount = 2;
 
   @Option(
       names = "--offline",
@@ -84,15 +57,19 @@ public final class VerifyCommand implements Callable<Integer> {
     List<Event> events =
         new ArrayList<>(RunLog.readAllEvents(dataOptions.getResultsDirectory(), data));
     boolean isLive = liveCount != null || events.isEmpty();
-    if (olderCount < 0 || (isLive && isOffline)) {
-      throw new IllegalArgumentException(
-          "--older must not be negative, and --offline needs logs in --results and excludes --live");
+    verification.checkOptions();
+    if (isLive && isOffline) {
+      throw new IllegalArgumentException("--offline needs logs in --results and excludes --live");
     }
     List<String> defects = List.of();
-    if (!isOffline) {
+    ChangeHistory changes = new ChangeHistory(data, new ChangeLedger(events));
+    if (!isOffline && !changes.ledger().isEmpty()) {
+      defects =
+          ChangeAudit.findDefects(cluster, changes, events, verification.getScratchDirectory());
+    } else if (!isOffline) {
       WriteAudit.Result audit = auditWrites(data, events);
       defects = audit.defects();
-      printMismatches(defects);
+      AnswerVerification.printMismatches(defects);
       System.out.println(
           "audited "
               + audit.insertCount()
@@ -116,37 +93,8 @@ public final class VerifyCommand implements Callable<Integer> {
             : Event.selectKind(events, Event.Answer.class).stream()
                 .filter(answer -> templates.contains(answer.template()))
                 .toList();
-    AnswerChecker checker = new AnswerChecker(data, new WriteLedger(events), scratchDirectory);
-    List<Event.Answer> checkable = answers.stream().filter(checker::canCheck).toList();
-    List<Event.Answer> sample = isLive ? checkable : drawSample(data, templates, checkable);
-    List<String> mismatches = checker.findMismatches(sample);
-    printMismatches(mismatches);
-    System.out.println(
-        "checked "
-            + sample.size()
-            + " of "
-            + answers.size()
-            + " answers ("
-            + (sample.size() == checkable.size()
-                ? "every answer"
-                : "a random sample of "
-                    + sample.stream().map(Event.Answer::template).distinct().count()
-                    + " templates")
-            + (checkable.size() < answers.size()
-                ? ", without "
-                    + (answers.size() - checkable.size())
-                    + " concurrent with a write of unknown version"
-                : "")
-            + "): "
-            + mismatches.size()
-            + " wrong");
-    return defects.isEmpty() && mismatches.isEmpty() && !sample.isEmpty() ? 0 : 1;
-  }
-
-  private static void printMismatches(List<String> mismatches) {
-    mismatches.stream()
-        .limit(MAX_LISTED_MISMATCH_COUNT)
-        .forEach(mismatch -> System.out.println("WRONG: " + mismatch));
+    WriteHistory history = WriteHistory.create(data, events);
+    return verification.verifyAnswers(data, history, answers, isLive) && defects.isEmpty() ? 0 : 1;
   }
 
   /**
@@ -156,40 +104,19 @@ public final class VerifyCommand implements Callable<Integer> {
   private WriteAudit.Result auditWrites(DataSet data, List<Event> events)
       throws SQLException, ExecutionException, InterruptedException {
     try (ConnectionPool pool =
-        new ConnectionPool(cluster, 0, PROBE_CONNECTION_COUNT, List.of(), AUDIT_TIMEOUT)) {
+        new ConnectionPool(
+            cluster,
+            0,
+            PROBE_CONNECTION_COUNT,
+            ConnectionOptions.Protocol.SIMPLE,
+            List.of(),
+            AUDIT_TIMEOUT)) {
       events.addAll(
           new OutcomeResolver(data, pool)
               .resolveAll(new WriteLedger(events).getUnresolvedWrites()));
       return pool.runOperation(
           connection -> WriteAudit.auditCluster(connection, data, new WriteLedger(events)));
     }
-  }
-
-  private List<Event.Answer> drawSample(
-      DataSet data, List<QueryTemplate> templates, List<Event.Answer> answers) {
-    boolean isSmall = data.shipmentsPerDay() <= MAX_SMALL_SHIPMENTS_PER_DAY;
-    int limit =
-        Objects.requireNonNullElse(sampleSize, isSmall ? Integer.MAX_VALUE : DEFAULT_SAMPLE_SIZE);
-    int lastOlderDay =
-        DataSet.LAST_DAY
-            - Objects.requireNonNullElse(
-                recentDayCount, isSmall ? data.dayCount() : DEFAULT_RECENT_DAY_COUNT);
-    List<Event.Answer> shuffled = new ArrayList<>(answers);
-    Collections.shuffle(shuffled);
-    return Stream.concat(
-            templates.stream()
-                .flatMap(
-                    template ->
-                        shuffled.stream()
-                            .filter(
-                                answer ->
-                                    answer.template().equals(template)
-                                        && answer.parameters().day() > lastOlderDay)
-                            .limit(limit)),
-            shuffled.stream()
-                .filter(answer -> answer.parameters().day() <= lastOlderDay)
-                .limit(olderCount))
-        .toList();
   }
 
   /** Runs the templates while no driver writes, so their snapshots include every logged write. */
@@ -201,7 +128,8 @@ public final class VerifyCommand implements Callable<Integer> {
       for (QueryTemplate template : templates) {
         StringBuilder times = new StringBuilder();
         for (int run = 0; run < count; run++) {
-          QueryParameters parameters = QueryParameters.draw(random, data, 0);
+          QueryParameters parameters =
+              QueryParameters.draw(random, data, data.getShipmentCount() + 1, 0);
           long startTime = System.nanoTime();
           answers.add(
               new Event.Answer(

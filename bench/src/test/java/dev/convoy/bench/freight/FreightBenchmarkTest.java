@@ -67,7 +67,12 @@ class FreightBenchmarkTest {
   @Test
   void schedulesBurstsAndWritesAtTheirRates() {
     List<ArrivalSchedule.Arrival> arrivals =
-        ArrivalSchedule.drawArrivals(new SplittableRandom(1), QueryTemplate.ALL, 50, 100, 0, 1000);
+        ArrivalSchedule.drawArrivals(
+            new SplittableRandom(1),
+            QueryTemplate.ALL,
+            new ArrivalSchedule.Rates(50, 0, 100),
+            0,
+            1000);
     List<QueryTemplate> queries =
         arrivals.stream().flatMap(arrival -> arrival.templates().stream()).toList();
     assertThat(queries.size()).isCloseTo(50_000, within(1500));
@@ -124,7 +129,8 @@ class FreightBenchmarkTest {
       throws Exception {
     List<Event.Answer> answers = new ArrayList<>();
     try (Reference whole = createDatabase(directory, createCommits(100))) {
-      QueryParameters parameters = new QueryParameters(DataSet.LAST_DAY, "1.1", "DE", "north", 1);
+      QueryParameters parameters =
+          new QueryParameters(DataSet.LAST_DAY, "1.1", "DE", "north", 1, DATA.getShipmentCount());
       for (QueryTemplate template : QueryTemplate.ALL) {
         answers.add(
             new Event.Answer(
@@ -134,7 +140,8 @@ class FreightBenchmarkTest {
                 Event.Answer.abbreviateRows(whole.queryRows(template, parameters))));
       }
     }
-    AnswerChecker checker = new AnswerChecker(DATA, new WriteLedger(createCommits(200)), directory);
+    AnswerChecker checker =
+        new AnswerChecker(DATA, WriteHistory.create(DATA, createCommits(200)), directory);
     for (Event.Answer answer : answers) {
       assertThat(checker.findMismatches(List.of(answer))).isEmpty();
     }
@@ -146,17 +153,18 @@ class FreightBenchmarkTest {
   }
 
   @Test
-  void skipsAnswersAfterWriteWithoutOutcome(@TempDir Path directory) {
+  void skipsAnswersAfterWriteWithoutOutcome() {
     List<Event> events = new ArrayList<>(createCommits(10));
     events.removeLast();
-    QueryParameters parameters = new QueryParameters(DataSet.LAST_DAY, "1.1", "DE", "north", 1);
+    QueryParameters parameters =
+        new QueryParameters(DataSet.LAST_DAY, "1.1", "DE", "north", 1, DATA.getShipmentCount());
     LongFunction<Event.Answer> answerAt =
         version -> new Event.Answer(QueryTemplate.ALL.getFirst(), parameters, version, "");
-    AnswerChecker unresolved = new AnswerChecker(DATA, new WriteLedger(events), directory);
+    WriteHistory unresolved = WriteHistory.create(DATA, events);
     assertThat(LongStream.of(9, 10, 15).mapToObj(answerAt).map(unresolved::canCheck))
         .containsExactly(true, false, false);
     events.add(new Event.Commit(10, 10, 15));
-    AnswerChecker resolved = new AnswerChecker(DATA, new WriteLedger(events), directory);
+    WriteHistory resolved = WriteHistory.create(DATA, events);
     assertThat(LongStream.of(9, 10, 15).mapToObj(answerAt).map(resolved::canCheck))
         .containsExactly(true, false, true);
   }
