@@ -3,6 +3,7 @@ package dev.convoy.parser;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.PrimaryKey;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
@@ -11,6 +12,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +37,10 @@ final class TableDefinitionBuilder {
     QualifiedName name =
         getTableName(context.qualifiedName(), context.temporary(), context.onCommit());
     List<TableElement> elements = new ArrayList<>();
-    List<List<String>> primaryKeys = new ArrayList<>();
+    List<PrimaryKey> primaryKeys = new ArrayList<>();
     for (PostgresParser.TableElementContext element : context.tableElement()) {
       if (element.primaryKey() != null) {
-        primaryKeys.add(Lexemes.getNames(element.primaryKey().identifierList()));
+        primaryKeys.add(buildPrimaryKey(element.primaryKey()));
         continue;
       }
       if (element.LIKE() != null) {
@@ -51,9 +53,7 @@ final class TableDefinitionBuilder {
       }
       ColumnDefinition column = buildColumn(element.columnDefinition());
       elements.add(column);
-      if (isPrimaryKey(element.columnDefinition())) {
-        primaryKeys.add(List.of(column.name()));
-      }
+      findPrimaryKey(element.columnDefinition()).ifPresent(primaryKeys::add);
     }
     if (primaryKeys.size() > 1) {
       throw new SqlException(
@@ -64,7 +64,7 @@ final class TableDefinitionBuilder {
         name,
         context.ifNotExists() != null,
         List.copyOf(elements),
-        primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst(),
+        primaryKeys.isEmpty() ? PrimaryKey.NONE : primaryKeys.getFirst(),
         options);
   }
 
@@ -121,12 +121,12 @@ final class TableDefinitionBuilder {
   private static TableChange buildChange(PostgresParser.TableChangeContext context) {
     return switch (context) {
       case PostgresParser.AddPrimaryKeyContext add ->
-          new TableChange.AddPrimaryKey(Lexemes.getNames(add.primaryKey().identifierList()));
+          new TableChange.AddPrimaryKey(buildPrimaryKey(add.primaryKey()));
       case PostgresParser.AddColumnContext add ->
           new TableChange.AddColumn(
               buildColumn(add.columnDefinition()),
               add.ifNotExists() != null,
-              isPrimaryKey(add.columnDefinition()));
+              findPrimaryKey(add.columnDefinition()).orElse(PrimaryKey.NONE));
       case PostgresParser.DropColumnContext drop ->
           new TableChange.DropColumn(Lexemes.getName(drop.identifier()), drop.ifExists() != null);
       case PostgresParser.RenameTableContext rename ->
@@ -144,8 +144,21 @@ final class TableDefinitionBuilder {
     };
   }
 
-  private static boolean isPrimaryKey(PostgresParser.ColumnDefinitionContext context) {
-    return context.columnConstraint().stream().anyMatch(constraint -> constraint.PRIMARY() != null);
+  private static PrimaryKey buildPrimaryKey(PostgresParser.PrimaryKeyContext context) {
+    return new PrimaryKey(
+        Lexemes.findName(context.identifier()), Lexemes.getNames(context.identifierList()));
+  }
+
+  private static Optional<PrimaryKey> findPrimaryKey(
+      PostgresParser.ColumnDefinitionContext context) {
+    return context.columnConstraint().stream()
+        .filter(constraint -> constraint.PRIMARY() != null)
+        .findFirst()
+        .map(
+            constraint ->
+                new PrimaryKey(
+                    Lexemes.findName(constraint.identifier()),
+                    List.of(Lexemes.getName(context.identifier()))));
   }
 
   private static ColumnDefinition buildColumn(PostgresParser.ColumnDefinitionContext context) {

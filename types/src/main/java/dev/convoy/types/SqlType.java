@@ -10,10 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A SQL type.
  *
  * @param precision the digit count of a numeric or the length of a varchar or char; -1 if
- *     unconstrained; -2 for {@link #CATALOG_OID} and {@link #CATALOG_VECTOR}, and less for an OID
- *     that is printed as a name
- * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR} and {@link
- *     #CATALOG_CHAR}; else 0
+ *     unconstrained. For the row type of a relation it is the OID of that type.
+ * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR}; else 0
  * @param elementType the element type of an array, else null
  */
 public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
@@ -38,14 +36,13 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
   /** A char without a length. Each value is a {@link PaddedText} and keeps its own padding. */
   public static final SqlType BPCHAR = of(TypeKind.CHAR);
 
-  /** Text of one ASCII character in a catalog, which a result describes as PostgreSQL's "char". */
-  public static final SqlType CATALOG_CHAR = new SqlType(TypeKind.TEXT, -1, 1, null);
-
-  /** A bigint that holds an OID in a catalog. A result describes an array of these as oid[]. */
-  public static final SqlType CATALOG_OID = new SqlType(TypeKind.BIGINT, -2, 0, null);
-
-  /** PostgreSQL's int2vector: its subscripts start at 0, and it is printed with spaces. */
-  public static final SqlType CATALOG_VECTOR = new SqlType(TypeKind.ARRAY, -2, 0, SMALLINT);
+  public static final SqlType OID = of(TypeKind.OID);
+  public static final SqlType REGTYPE = of(TypeKind.REGTYPE);
+  public static final SqlType NAME = of(TypeKind.NAME);
+  public static final SqlType BYTE_CHAR = of(TypeKind.BYTE_CHAR);
+  public static final SqlType INT2VECTOR = new SqlType(TypeKind.VECTOR, -1, 0, SMALLINT);
+  public static final SqlType OIDVECTOR = new SqlType(TypeKind.VECTOR, -1, 0, OID);
+  public static final SqlType RECORD = of(TypeKind.RECORD);
 
   /** Text without trailing spaces: the type in which chars are compared. */
   public static final SqlType TRIMMED_CHAR = new SqlType(TypeKind.CHAR, -1, 0, null);
@@ -58,14 +55,34 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
     return new SqlType(TypeKind.NUMERIC, precision, scale, null);
   }
 
-  /** Returns the array type with the elements of this one, and subscripts that start at 0. */
-  public SqlType toZeroBasedArray() {
-    return new SqlType(TypeKind.ARRAY, CATALOG_VECTOR.precision - 1, 0, elementType);
+  /** Returns the type of the rows of a relation, which has {@code typeOid} in pg_type. */
+  public static SqlType createRowType(int typeOid) {
+    return new SqlType(TypeKind.RECORD, typeOid, 0, null);
   }
 
-  /** Returns whether this is the type of a catalog's vector, or of a cast of one to an array. */
-  public boolean isZeroBasedArray() {
-    return kind == TypeKind.ARRAY && precision <= CATALOG_VECTOR.precision;
+  /** Returns the array type of {@code arrayKind} that has the elements of this one. */
+  public SqlType withArrayKind(TypeKind arrayKind) {
+    return new SqlType(arrayKind, -1, 0, requireNonNull(elementType));
+  }
+
+  /** Returns the element type of an array, and any other type itself. */
+  public SqlType getScalarType() {
+    return elementType == null ? this : elementType;
+  }
+
+  /** Returns {@code scalarType}, or an array of it if this is an array. */
+  public SqlType withScalarType(SqlType scalarType) {
+    return elementType == null ? scalarType : new SqlType(kind, -1, 0, scalarType);
+  }
+
+  /** Returns whether this is oid or one of its aliases. */
+  public boolean isOid() {
+    return kind == TypeKind.OID || kind.isOidAlias();
+  }
+
+  /** Returns whether the text of a value depends on the names in the catalog. */
+  public boolean hasObjectNames() {
+    return getScalarType().kind.isOidAlias();
   }
 
   public static SqlType createArray(SqlType elementType) {
@@ -79,15 +96,17 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
   public PhysicalType getPhysicalType() {
     return switch (kind) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> PhysicalType.LONG;
+      case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
+          PhysicalType.LONG;
       case NUMERIC ->
           precision > 0 && precision <= MAX_LONG_PRECISION
               ? PhysicalType.LONG
               : PhysicalType.NUMERIC;
       case REAL, DOUBLE -> PhysicalType.DOUBLE;
-      case TEXT, VARCHAR, UNKNOWN -> PhysicalType.TEXT;
+      case TEXT, VARCHAR, NAME, BYTE_CHAR, UNKNOWN -> PhysicalType.TEXT;
       case CHAR -> scale == 0 ? PhysicalType.TEXT : PhysicalType.OBJECT;
       case INTERVAL -> PhysicalType.INTERVAL;
-      case UUID, ARRAY -> PhysicalType.OBJECT;
+      case UUID, RECORD, ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> PhysicalType.OBJECT;
     };
   }
 
@@ -98,7 +117,9 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
     }
     return switch (getPhysicalType()) {
       case LONG ->
-          (isInteger() && other.isInteger()) || (kind == other.kind && scale == other.scale);
+          (isInteger() && other.isInteger())
+              || (isOid() && other.isOid())
+              || (kind == other.kind && scale == other.scale);
       case DOUBLE, TEXT, NUMERIC, INTERVAL -> true;
       case OBJECT ->
           kind == other.kind
@@ -112,8 +133,11 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
     return switch (kind) {
       case NUMERIC -> precision > 0;
       case CHAR -> scale == 0;
-      case REAL, DOUBLE, INTERVAL -> false;
-      case ARRAY -> requireNonNull(elementType).isEqualityIdentity();
+      case REAL, DOUBLE, INTERVAL, RECORD -> false;
+      case NAME, BYTE_CHAR, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
+          true;
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
+          requireNonNull(elementType).isEqualityIdentity();
       case BOOLEAN,
           SMALLINT,
           INTEGER,
@@ -139,8 +163,28 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case DOUBLE -> "double precision";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
-      case ARRAY -> elementType + "[]";
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, TEXT, DATE, INTERVAL, UUID, UNKNOWN ->
+      case ARRAY, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> elementType + "[]";
+      case VECTOR -> equals(OIDVECTOR) ? "oidvector" : "int2vector";
+      case BYTE_CHAR -> "\"char\"";
+      case BOOLEAN,
+          SMALLINT,
+          INTEGER,
+          BIGINT,
+          REAL,
+          TEXT,
+          DATE,
+          INTERVAL,
+          UUID,
+          UNKNOWN,
+          NAME,
+          RECORD,
+          OID,
+          REGCLASS,
+          REGTYPE,
+          REGNAMESPACE,
+          REGROLE,
+          REGPROC,
+          REGPROCEDURE ->
           kind.name().toLowerCase(Locale.ROOT);
     };
   }

@@ -99,6 +99,7 @@ public record NullabilityRepair(Gateway gateway) {
         table.shardKey(),
         table.primaryKey(),
         table.sortKey(),
-        table.history());
+        table.history(),
+        table.primaryKeyName());
   }
 }

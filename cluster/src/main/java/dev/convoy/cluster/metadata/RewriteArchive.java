@@ -77,7 +77,8 @@ final class RewriteArchive {
         table.shardKey(),
         table.primaryKey(),
         table.sortKey(),
-        table.history());
+        table.history(),
+        table.primaryKeyName());
   }
 
   /** Evicts the oldest rewrites that every replica has resolved, and then the newest tables. */

@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.PrimaryKey;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds ALTER TABLE by applying its changes to a draft of the table's definition. */
 final class AlterTableBinder {
@@ -52,7 +54,7 @@ final class AlterTableBinder {
   private ColumnHistory history;
   private String name;
   private List<String> primaryKey;
-  private boolean hasNewPrimaryKey;
+  private @Nullable PrimaryKey addedPrimaryKey;
   private boolean rewritesRows;
 
   AlterTableBinder(BindingContext context, TableDescriptor table) {
@@ -84,12 +86,13 @@ final class AlterTableBinder {
     } else {
       List<String> shardKey = getCurrentNames(List.of(table.shardKey()));
       // A primary key that is added later decides the shard key, as it would have in CREATE TABLE.
-      if (!hasNewPrimaryKey || (table.shardKey() != 0 && primaryKey.containsAll(shardKey))) {
+      if (addedPrimaryKey == null || (table.shardKey() != 0 && primaryKey.containsAll(shardKey))) {
         options.add(new Option("shard_key", shardKey));
       }
     }
     TableDescriptor draft =
-        definitions.createTable(name, columns, primaryKey, options).withSchema(table.schema());
+        assignKeyName(
+            definitions.createTable(name, columns, primaryKey, options).withSchema(table.schema()));
     if (!rewritesRows) {
       return new BoundStatement.AlterTable(
           table,
@@ -102,7 +105,8 @@ final class AlterTableBinder {
               draft.shardKey(),
               draft.primaryKey(),
               draft.sortKey(),
-              history.equals(table.getHistory()) ? table.history() : history),
+              history.equals(table.getHistory()) ? table.history() : history,
+              draft.primaryKeyName()),
           droppedOrdinals,
           null);
     }
@@ -113,6 +117,12 @@ final class AlterTableBinder {
         Binder.createQuery(
             context,
             new Relation(scan, FromBinder.getColumnNames(draft), List.copyOf(sources), List.of())));
+  }
+
+  private TableDescriptor assignKeyName(TableDescriptor draft) {
+    return addedPrimaryKey == null
+        ? draft.withPrimaryKeyName(table.getPrimaryKeyName())
+        : PrimaryKeyNames.assignName(context.catalog, draft, addedPrimaryKey.name());
   }
 
   private static Pass getPass(TableChange change) {
@@ -139,17 +149,14 @@ final class AlterTableBinder {
 
   private void applyChange(TableChange change) {
     switch (change) {
-      case TableChange.AddColumn(
-              ColumnDefinition column,
-              boolean ifNotExists,
-              boolean isPrimaryKey) -> {
+      case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists, PrimaryKey key) -> {
         if (!ifNotExists || findIndex(column.name()) < 0) {
           addColumn(DefinitionBinder.bindColumn(column));
           TableDescriptor draft = createDraftWithAddedColumns();
           rejectDependentViews(
               "adding a column", view -> storedViews.isAffectedByLastColumn(view, draft));
-          if (isPrimaryKey) {
-            addPrimaryKey(List.of(column.name()));
+          if (!key.equals(PrimaryKey.NONE)) {
+            addPrimaryKey(key);
           }
         }
       }
@@ -160,7 +167,7 @@ final class AlterTableBinder {
           dropColumn(index);
         }
       }
-      case TableChange.AddPrimaryKey(List<String> columnNames) -> addPrimaryKey(columnNames);
+      case TableChange.AddPrimaryKey(PrimaryKey key) -> addPrimaryKey(key);
       case TableChange.RenameTable(String newName) -> {
         rejectDependentViews("renaming the table", _ -> true);
         QualifiedName qualifiedName = new QualifiedName(BindingContext.USER_SCHEMA, newName);
@@ -207,14 +214,14 @@ final class AlterTableBinder {
     }
   }
 
-  private void addPrimaryKey(List<String> columnNames) {
+  private void addPrimaryKey(PrimaryKey key) {
     if (!primaryKey.isEmpty()) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
           "multiple primary keys for table \"" + name + "\" are not allowed");
     }
-    primaryKey = columnNames;
-    hasNewPrimaryKey = true;
+    primaryKey = key.columnNames();
+    addedPrimaryKey = key;
     rewritesRows = true;
   }
 

@@ -81,21 +81,15 @@ public final class Binder {
     return switch (bound) {
       case BoundQuery query ->
           new StatementDescription(
-              parameters.getTypes(),
-              parameters.getInferredOids(),
-              true,
-              query.columnNames(),
-              query.declaredTypes());
+              parameters.getTypes(), true, query.columnNames(), query.declaredTypes());
+
       case BoundStatement.Write write ->
           new StatementDescription(
               parameters.getTypes(),
-              parameters.getInferredOids(),
               !write.returningNames().isEmpty(),
               write.returningNames(),
               write.getDeclaredReturningTypes());
-      default ->
-          new StatementDescription(
-              parameters.getTypes(), parameters.getInferredOids(), false, List.of(), List.of());
+      default -> new StatementDescription(parameters.getTypes(), false, List.of(), List.of());
     };
   }
 
@@ -195,9 +189,7 @@ public final class Binder {
   private static BoundQuery bindQuery(BindingContext context, Query query) {
     return createQuery(
         context,
-        ObjectNames.bindNames(
-            context,
-            QueryBinder.bindQuery(Scope.createRoot(context), query, QueryBinder.Usage.PRINTED)));
+        QueryBinder.bindQuery(Scope.createRoot(context), query, QueryBinder.Usage.PRINTED));
   }
 
   private static BoundStatement bindCopyFrom(BindingContext context, Statement.CopyFrom copy) {

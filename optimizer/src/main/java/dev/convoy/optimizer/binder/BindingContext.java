@@ -80,6 +80,10 @@ final class BindingContext {
   /** The schema of each table or view without an alias, by the identity of its list of fields. */
   final IdentityHashMap<List<Namespace.Field>, String> tableSchemas = new IdentityHashMap<>();
 
+  /** The name of each table or view in a FROM clause, by the identity of its list of fields. */
+  final IdentityHashMap<List<Namespace.Field>, QualifiedName> relationNames =
+      new IdentityHashMap<>();
+
   /** The results of functions in FROM that have no other column, by identity. */
   final Set<Namespace.Field> scalarFields = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -110,9 +114,6 @@ final class BindingContext {
   /** How many items of nested queries have had a side effect so far. */
   int sideEffectCount;
 
-  /** How many rows have been turned into text so far. */
-  int printedRowCount;
-
   ReadListener readListener = (_, _, _) -> {};
 
   SearchPath searchPath = SearchPath.DEFAULT;
@@ -133,7 +134,8 @@ final class BindingContext {
     this.parameters = parameters;
     this.timeLiterals = new TimeLiterals(evaluation);
     this.factory =
-        new ExpressionFactory(evaluation, timeLiterals::recordValue, exactConstants::put);
+        new ExpressionFactory(
+            evaluation, functions.getObjectNames(), timeLiterals::recordValue, exactConstants::put);
   }
 
   void recordReference(Column column, Block owner) {

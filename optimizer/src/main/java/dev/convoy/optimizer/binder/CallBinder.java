@@ -17,7 +17,6 @@ import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.function.FunctionSignature;
 import dev.convoy.types.function.SetFunctions;
-import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +31,6 @@ import java.util.stream.Stream;
  */
 final class CallBinder {
   static final Set<String> ORDER_SENSITIVE_AGGREGATES = Set.of("array_agg", "string_agg");
-  private static final Set<String> PRINTING_FUNCTIONS = Set.of("concat", "concat_ws", "format");
 
   private final Scope scope;
   private final BindingContext context;
@@ -68,12 +66,7 @@ final class CallBinder {
           : new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
-    List<Expression> arguments =
-        PRINTING_FUNCTIONS.contains(name)
-            ? call.arguments().stream()
-                .map(new CompositeValues(scope, expressions)::bindNamed)
-                .toList()
-            : expressions.bindTerms(call.arguments());
+    List<Expression> arguments = expressions.bindTerms(call.arguments());
     Expression result =
         SetFunctions.containsFunction(name)
             ? bindSetCall(name, arguments)
@@ -95,14 +88,7 @@ final class CallBinder {
     }
     Optional<SqlFunction> function = context.functions.findFunction(name, arguments.size());
     if (function.isPresent()) {
-      if ((name.equals("to_regtype") || name.equals("regtypein"))
-          && arguments.getFirst() instanceof Constant(_, String text)
-          && !TypeAliases.getCanonicalName(text).equals(text)) {
-        return expandFunction(
-            name,
-            function.get(),
-            List.of(new Constant(SqlType.TEXT, TypeAliases.getCanonicalName(text))));
-      }
+
       return expandFunction(name, function.get(), arguments);
     }
     if (name.equals("coalesce") && !arguments.isEmpty()) {
@@ -111,9 +97,7 @@ final class CallBinder {
           .setCalls
           .rejectCallsIn("COALESCE", new Coalesce(context.factory.unify("COALESCE", arguments)));
     }
-    if (name.equals("pg_typeof") && arguments.size() == 1) {
-      return new Constant(SqlType.TEXT, TypeCoercion.formatTypeName(arguments.getFirst().type()));
-    }
+
     if (name.equals("array_slice") && arguments.size() == 3) {
       return context.factory.createCall(
           name,

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -108,25 +107,14 @@ final class ComparisonBinder {
   }
 
   Expression bindInfix(String symbol, Term left, Term right) {
+
     if (symbol.equals("||")) {
-      List<Expression> operands = expressions.bindTerms(List.of(left, right));
-      boolean hasText = operands.stream().anyMatch(value -> TypeCoercion.isString(value.type()));
-      return context.factory.createCall(
-          symbol,
-          operands.stream()
-              .map(
-                  value ->
-                      hasText || !value.type().isZeroBasedArray()
-                          ? ObjectNames.bindName(scope, expressions, value)
-                          : value)
-              .toList());
+      return bindConcatenation(expressions.bindTerms(List.of(left, right)));
     }
     if (!OPERATORS.containsKey(symbol)) {
       return context.factory.createCall(symbol, expressions.bindTerms(List.of(left, right)));
     }
-    if (right.equals(new Term.NumberLiteral("0")) && isFunctionNameColumn(left)) {
-      return bindInfix(symbol, left, new Term.StringLiteral("-"));
-    }
+
     if (isWholeRow(left) || isWholeRow(right)) {
       return compareRecords(OPERATORS.get(symbol), left, right);
     }
@@ -134,20 +122,22 @@ final class ComparisonBinder {
       List<Expression> subqueryRow = bindRightRow(left, right);
       return compareRows(symbol, bindRow(left), subqueryRow);
     }
-    return compareRows(
-        symbol,
-        bindRow(TypeAliases.adaptOperand(left, right)),
-        bindRow(TypeAliases.adaptOperand(right, left)));
+    return compareRows(symbol, bindRow(left), bindRow(right));
   }
 
-  /**
-   * PostgreSQL's type regproc is text here, in which the OID 0 is a hyphen. Drivers test two
-   * columns of pg_type for it.
-   */
-  private boolean isFunctionNameColumn(Term term) {
-    return term instanceof Term.Name(List<String> parts)
-        && Set.of("typreceive", "typsend").contains(parts.getLast())
-        && expressions.bindTerm(term).type().kind() == TypeKind.TEXT;
+  /** An int2vector or oidvector beside a string is printed. */
+  private Expression bindConcatenation(List<Expression> values) {
+    boolean hasString = values.stream().anyMatch(value -> TypeCoercion.isString(value.type()));
+    List<Expression> operands =
+        values.stream()
+            .map(
+                value ->
+                    hasString && value.type().kind() == TypeKind.VECTOR
+                        ? context.coerce(value, SqlType.TEXT, CoercionContext.EXPLICIT)
+                        : value)
+            .toList();
+    return ZeroBasedArrays.convertResult(
+        context, "||", operands, context.factory.createCall("||", operands));
   }
 
   private boolean isWholeRow(Term term) {
@@ -261,9 +251,7 @@ final class ComparisonBinder {
       return compareRecords(ComparisonOperator.NOT_DISTINCT, test.left(), test.right());
     }
     return compareRows(
-        ComparisonOperator.NOT_DISTINCT,
-        bindRow(TypeAliases.adaptOperand(test.left(), test.right())),
-        bindRow(TypeAliases.adaptOperand(test.right(), test.left())));
+        ComparisonOperator.NOT_DISTINCT, bindRow(test.left()), bindRow(test.right()));
   }
 
   Expression bindBetween(Term.Between between) {
@@ -300,11 +288,10 @@ final class ComparisonBinder {
               .toList();
       return matches.size() == 1 ? matches.getFirst() : new Or(matches);
     }
-    List<Term> candidates =
-        in.candidates().stream().map(term -> TypeAliases.adaptOperand(term, in.operand())).toList();
+
     Expression test =
         context.factory.createInList(
-            operand.getFirst(), bindCandidates(operand.getFirst().type(), candidates));
+            operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
     List<Constant> constants =
         test.getOperands().stream()
             .flatMap(part -> part instanceof InList list ? list.values().stream() : Stream.empty())

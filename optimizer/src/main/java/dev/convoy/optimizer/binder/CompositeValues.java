@@ -1,31 +1,31 @@
 package dev.convoy.optimizer.binder;
 
+import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.IsNull;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.ObjectDirectory;
+import dev.convoy.types.format.RecordFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * The uses of composite values that need no composite type: printing a row, and selecting a field.
- * A row becomes text only where nothing compares or sorts it, because the order of the text is not
- * the order of the row.
+ * A row becomes a record only where nothing compares or sorts it, because the type of a record does
+ * not hold the types of its fields.
  */
 final class CompositeValues {
-  private static final String FIELD_TEXT_SQL =
-      """
-      CASE WHEN $2 THEN '' WHEN $1 = '' OR $1 ~ '[(),"\\\\[:space:]]'
-      THEN '"' || replace(replace($1, '\\', '\\\\'), '"', '""') || '"' ELSE $1 END""";
-  private static final SqlFunction FIELD_TEXT =
-      new SqlFunction(List.of(SqlType.TEXT, SqlType.BOOLEAN), FIELD_TEXT_SQL);
 
   /**
    * Returns the elements {@code x} and positions {@code n} of an array. JDBC drivers read index
@@ -55,14 +55,10 @@ final class CompositeValues {
 
   /** Binds a term whose value is only printed, so that it may be a row. */
   Expression bindPrinted(Term term) {
-    return ObjectNames.bindName(scope, expressions, bindResultItem(term));
-  }
 
-  /** As {@link #bindPrinted}, but a column of OIDs is named only after it has been sorted. */
-  Expression bindResultItem(Term term) {
     return switch (resolveWholeRow(scope, term)) {
       case Term.Row(List<Term> fields) ->
-          formatRow(
+          createRecord(
               fields.stream()
                   .flatMap(
                       field ->
@@ -75,20 +71,13 @@ final class CompositeValues {
         if (hasOuterJoin(fields)) {
           throw SqlException.createUnsupported("a whole-row reference above an outer join");
         }
-        yield formatRow(fields);
+        yield context.coerce(createRecord(fields), getRowType(star));
       }
       case Term.Subquery(Query query) when !scope.block().grouping.isAggregated() ->
           expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
-      case Term.TypeCast _ -> bindNamed(term);
+
       default -> expressions.bindTerm(term);
     };
-  }
-
-  /**
-   * Binds a term whose value becomes text. A value of a type such as regclass then gives a name.
-   */
-  Expression bindNamed(Term term) {
-    return ObjectNames.bindName(scope, expressions, expressions.bindTerm(term));
   }
 
   /**
@@ -120,26 +109,31 @@ final class CompositeValues {
         .toList();
   }
 
-  private Expression formatRow(List<Expression> fields) {
-    context.printedRowCount++;
-    List<Expression> parts = new ArrayList<>(List.of(new Constant(SqlType.TEXT, "(")));
-    for (Expression rawField : fields) {
-      Expression field = ObjectNames.bindName(scope, expressions, rawField);
-      if (parts.size() > 1) {
-        parts.add(new Constant(SqlType.TEXT, ","));
-      }
-      Expression value = context.deferredValues.shareValue(context.resolveUnknown(field));
-      // Unlike a cast, concat prints a boolean as t or f.
-      parts.add(
-          new CallBinder(scope, expressions)
-              .expandFunction(
-                  "ROW",
-                  FIELD_TEXT,
-                  List.of(
-                      context.factory.createCall("concat", List.of(value)), new IsNull(value))));
+  /** Returns the row type of the table or view that {@code star} denotes, or else record. */
+  private SqlType getRowType(Term.Star star) {
+    QualifiedName name = context.relationNames.get(scope.resolveTable(star.qualifier()));
+    if (name == null) {
+      return SqlType.RECORD;
     }
-    parts.add(new Constant(SqlType.TEXT, ")"));
-    return context.factory.createCall("concat", parts);
+    ObjectDirectory types = context.functions.getObjectNames().getDirectory(TypeKind.REGTYPE);
+    return context
+        .findTable(name)
+        .map(TableDescriptor::schema)
+        .or(() -> context.findView(name).map(ViewDescriptor::schema))
+        .map(schema -> types.findOid(quoteIdentifier(schema) + "." + quoteIdentifier(name.name())))
+        .map(oid -> SqlType.createRowType(oid.intValue()))
+        .orElse(SqlType.RECORD);
+  }
+
+  private Expression createRecord(List<Expression> fields) {
+    List<Expression> arguments = new ArrayList<>();
+    for (Expression field : fields) {
+      Expression value = context.deferredValues.shareValue(context.resolveUnknown(field));
+      arguments.add(value);
+      // Unlike a cast, concat prints a boolean as t or f.
+      arguments.add(context.factory.createCall("concat", List.of(value)));
+    }
+    return context.factory.createCall(RecordFormat.CONSTRUCTOR_NAME, arguments);
   }
 
   /**

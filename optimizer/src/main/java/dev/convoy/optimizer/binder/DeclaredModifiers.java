@@ -61,9 +61,7 @@ final class DeclaredModifiers {
     List<Expression> operands = value.getOperands();
     return context.declaredValues.contains(value)
         || switch (value) {
-          case Column column ->
-              declaredColumns.contains(column) && !column.type().equals(SqlType.CATALOG_CHAR);
-
+          case Column column -> declaredColumns.contains(column);
           case Cast cast -> cast.isExplicit();
           case Coalesce _ -> operands.stream().allMatch(this::isDeclaredOperand);
           case Case _ ->

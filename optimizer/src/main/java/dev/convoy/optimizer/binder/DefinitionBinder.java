@@ -53,9 +53,7 @@ final class DefinitionBinder {
   }
 
   static ColumnDescriptor bindColumn(ColumnDefinition column) {
-    if (column.type().name().equals("char")) {
-      throw SqlException.createUnsupported("a column of the one-byte type \"char\"");
-    }
+
     return new ColumnDescriptor(
         column.name(),
         TypeResolver.resolveType(column.type()),
@@ -78,11 +76,14 @@ final class DefinitionBinder {
   BoundStatement bindCreateTable(Statement.CreateTable create) {
     TableElements elements = new TableElements(context, create);
     return new BoundStatement.CreateTable(
-        createNamedTable(
-            create.name(),
-            elements.getColumns().stream().map(this::bindNewDefault).toList(),
-            elements.getPrimaryKey(),
-            elements.getOptions()),
+        PrimaryKeyNames.assignName(
+            context.catalog,
+            createNamedTable(
+                create.name(),
+                elements.getColumns().stream().map(this::bindNewDefault).toList(),
+                elements.getPrimaryKey(),
+                elements.getOptions()),
+            create.primaryKey().name()),
         create.ifNotExists(),
         null);
   }
@@ -94,6 +95,7 @@ final class DefinitionBinder {
             .removeOrder()
             .projectValues(context);
     List<Expression> values = coerceToDeclaredTypes(context, relation);
+    values.forEach(value -> ZeroBasedArrays.checkStorable(value.type(), value.type()));
     List<ColumnDescriptor> columns =
         IntStream.range(0, values.size())
             .mapToObj(
@@ -113,7 +115,7 @@ final class DefinitionBinder {
     return relation.getColumns().stream()
         .map(
             column ->
-                modifiers.isDeclared(column) && !ObjectNames.isMarked(column.type())
+                modifiers.isDeclared(column)
                     ? column
                     : context.coerce(column, TypeCoercion.removeModifiers(column.type())))
         .toList();

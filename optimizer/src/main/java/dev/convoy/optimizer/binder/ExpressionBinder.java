@@ -6,7 +6,6 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
-import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -22,14 +21,13 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
+import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.numeric.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the value expressions of one clause. */
@@ -174,8 +172,15 @@ final class ExpressionBinder {
       case Term.CaseWhen caseWhen -> bindCase(caseWhen);
       case Term.TypeCast(Term operand, TypeName type) -> bindCast(operand, type);
       case Term.FunctionCall call ->
-          ObjectNames.markLookup(new CallBinder(scope, this).bindCall(call), call.name());
+          call.name().equals("pg_typeof") && call.arguments().size() == 1
+              ? bindTypeOf(call.arguments().getFirst())
+              : new CallBinder(scope, this).bindCall(call);
     };
+  }
+
+  private Expression bindTypeOf(Term term) {
+    SqlType type = new CompositeValues(scope, this).bindPrinted(term).type();
+    return new Constant(SqlType.REGTYPE, (long) PostgresTypes.getOid(type));
   }
 
   private Expression bindSubscript(Expression array, Expression subscript) {
@@ -241,11 +246,7 @@ final class ExpressionBinder {
               ? bindCondition("CASE/WHEN", condition)
               : context.parameters.inferTypes(
                   context.factory.createComparison(
-                      ComparisonOperator.EQUAL,
-                      operand,
-                      bindTerm(
-                          TypeAliases.adaptOperand(
-                              condition, Objects.requireNonNull(caseWhen.operand()))))));
+                      ComparisonOperator.EQUAL, operand, bindTerm(condition))));
       branches.add(bindTerm(caseWhen.results().get(branches.size())));
     }
     // PostgreSQL gives the ELSE branch priority in choosing the result type.
@@ -269,9 +270,7 @@ final class ExpressionBinder {
               TimestampRounding.createFunction(time.type(), typeName.modifiers().getFirst()),
               List.of(time));
     }
-    if (Set.of("char", "name").contains(typeName.name()) && typeName.modifiers().isEmpty()) {
-      return bindCatalogTextCast(operand, typeName);
-    }
+
     SqlType type = TypeResolver.resolveType(typeName);
     SqlType elementType = type.elementType();
     if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {
@@ -287,25 +286,9 @@ final class ExpressionBinder {
         TypeCoercion.isString(type)
             ? new CompositeValues(scope, this).bindPrinted(operand)
             : bindTerm(operand);
-    if (TypeResolver.isObjectName(typeName)) {
-      String conversion = typeName.name() + (value.type().isInteger() ? "out" : "in");
-      if (context.functions.findFunction(conversion, 1).isEmpty()) {
-        throw SqlException.createUnsupported(
-            "a cast from " + value.type() + " to " + typeName.name());
-      }
-      return ObjectNames.markOid(
-          new CallBinder(scope, this).bindScalarCall(conversion, List.of(value)), typeName.name());
-    }
-    if (typeName.name().equals("oid")) {
-      context.parameters.inferOidType(value, typeName.isArray());
-    }
-    if (value.type().equals(SqlType.CATALOG_CHAR) && type.equals(SqlType.INTEGER)) {
-      return context.factory.createCall("ascii", List.of(value));
-    }
-    Expression result = context.coerce(value, type, CoercionContext.EXPLICIT);
-    if (value.type().isZeroBasedArray() && elementType != null) {
-      return new Cast(result, type.toZeroBasedArray(), false);
-    }
+    Expression result =
+        context.coerce(
+            value, ZeroBasedArrays.keepLowerBound(value.type(), type), CoercionContext.EXPLICIT);
     if (result instanceof Constant) {
       context.declaredValues.add(result);
     } else if (!typeName.modifiers().isEmpty()) {
@@ -316,19 +299,5 @@ final class ExpressionBinder {
       context.castResults.add(result);
     }
     return result;
-  }
-
-  /** Binds a cast to {@code "char"} or {@code name}, which truncate their text. */
-  private Expression bindCatalogTextCast(Term operand, TypeName typeName) {
-    Expression value =
-        typeName.isArray()
-            ? bindCast(operand, new TypeName("text", List.of(), true))
-            : new CompositeValues(scope, this).bindPrinted(operand);
-    if (typeName.name().equals("char") && value.type().isInteger()) {
-      throw SqlException.createUnsupported("a cast from " + value.type() + " to \"char\"");
-    }
-    Expression text =
-        typeName.isArray() ? value : context.coerce(value, SqlType.TEXT, CoercionContext.EXPLICIT);
-    return context.factory.createCall("convoy_to_" + typeName.name(), List.of(text));
   }
 }

@@ -84,9 +84,8 @@ final class FromBinder {
       // A system view also serves as the table function of its name.
       case FromItem.TableFunction function
           when function.call().arguments().isEmpty()
-              && context
-                  .findView(new QualifiedName("pg_catalog", function.call().name()))
-                  .isPresent() ->
+              && context.isSystemRelation(
+                  new QualifiedName("pg_catalog", function.call().name())) ->
           bindItem(
               new FromItem.Table(
                   new QualifiedName("pg_catalog", function.call().name()), function.alias()),
@@ -117,6 +116,9 @@ final class FromBinder {
     Source source = createSource(bindTable(name), name.name(), table.alias());
     if (findCommonTable(name) == null && context.isSystemRelation(name)) {
       context.systemFields.addAll(source.namespace().fields());
+    }
+    if (findCommonTable(name) == null) {
+      context.relationNames.put(source.namespace().fields(), name);
     }
     if (findCommonTable(name) == null && table.alias() == null) {
       context

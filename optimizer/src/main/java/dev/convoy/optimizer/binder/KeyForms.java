@@ -204,7 +204,7 @@ final class KeyForms {
       return false;
     }
     return target.precision() < 0
-        ? TypeCoercion.isString(target)
+        ? TypeCoercion.isString(target) && !TypeCoercion.isCatalogText(target)
         : target.kind() == source.kind()
             && source.precision() >= 0
             && source.precision() <= target.precision();

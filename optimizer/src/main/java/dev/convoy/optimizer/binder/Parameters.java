@@ -9,15 +9,12 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Parameters {
   private final @Nullable List<Constant> values;
   private final List<SqlType> types;
-  private final Map<Integer, Integer> oidsByIndex = new HashMap<>();
 
   /** The indexes of the placeholders that had no type at their first reference. */
   private final Set<Integer> untypedIndexes = new HashSet<>();
@@ -75,9 +71,7 @@ final class Parameters {
     Parameters ordered = createPlaceholders(declaredTypes);
     ordered.isOrderedInference = true;
     var _ = binding.apply(ordered);
-    Parameters typed = createPlaceholders(ordered.types);
-    typed.oidsByIndex.putAll(ordered.oidsByIndex);
-    return binding.apply(typed);
+    return binding.apply(createPlaceholders(ordered.types));
   }
 
   /**
@@ -164,21 +158,6 @@ final class Parameters {
   void completeAssignments() {
     deferredAssignments.forEach(this::inferTypes);
     deferredAssignments.clear();
-  }
-
-  /** Describes {@code value} as oid or oid[] to the client, if it is an untyped placeholder. */
-  void inferOidType(Expression value, boolean isArray) {
-    if (value instanceof Column column
-        && column.id() < 0
-        && column.type().kind() == TypeKind.UNKNOWN) {
-      oidsByIndex.put(
-          -column.id() - 1, isArray ? PostgresTypes.OID_ARRAY_OID : PostgresTypes.OID_TYPE_OID);
-    }
-  }
-
-  /** Returns the type OIDs that differ from those of {@link #getTypes}, by parameter index. */
-  Map<Integer, Integer> getInferredOids() {
-    return Map.copyOf(oidsByIndex);
   }
 
   /** Returns the declared and inferred types; text where nothing determines one. */

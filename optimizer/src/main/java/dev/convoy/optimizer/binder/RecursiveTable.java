@@ -81,16 +81,12 @@ final class RecursiveTable {
                 index ->
                     context.ids.createColumn(
                         initial.names().get(index),
-                        removeBounds(context.resolveUnknown(initial.values().get(index)).type())))
+                        TypeCoercion.removeModifiers(
+                            context.resolveUnknown(initial.values().get(index)).type())))
             .toList();
     WorkTableScan scan = new WorkTableScan(context.ids.allocateId(), columns);
     reference = new SelfReference(initial, scan, reader.block());
     return Relation.create(scan, initial.names()).renameColumns(table.name(), table.columnNames());
-  }
-
-  /** The length, precision and scale of the initial rows do not bound those of later rows. */
-  private static SqlType removeBounds(SqlType type) {
-    return type.equals(SqlType.CATALOG_CHAR) ? type : TypeCoercion.removeModifiers(type);
   }
 
   private Relation bindOperation(Scope operandScope, Query.SetOperation operation) {

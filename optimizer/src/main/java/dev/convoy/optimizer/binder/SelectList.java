@@ -12,6 +12,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,13 +84,12 @@ final class SelectList {
   List<Expression> bindValues(boolean isPrinted) {
     for (int index = 0; isPrinted && index < names.size(); index++) {
       if (values.get(index) == null) {
-        int rowCount = scope.context().printedRowCount;
+
         values.set(
             index,
             new CompositeValues(scope, new ExpressionBinder(scope))
-                .bindResultItem(requireNonNull(terms.get(index))));
-        if (scope.context().printedRowCount > rowCount
-            && !(terms.get(index) instanceof Term.TypeCast)) {
+                .bindPrinted(requireNonNull(terms.get(index))));
+        if (requireNonNull(values.get(index)).type().kind() == TypeKind.RECORD) {
           printedRowIndexes.add(index);
         }
       }

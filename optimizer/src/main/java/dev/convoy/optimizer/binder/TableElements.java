@@ -19,7 +19,7 @@ final class TableElements {
   private List<Option> options;
 
   TableElements(BindingContext context, Statement.CreateTable create) {
-    primaryKey = create.primaryKey();
+    primaryKey = create.primaryKey().columnNames();
     options = create.options();
     for (TableElement element : create.elements()) {
       switch (element) {

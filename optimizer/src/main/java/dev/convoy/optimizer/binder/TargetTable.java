@@ -72,12 +72,7 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
               + " but expression is of type "
               + TypeCoercion.removeModifiers(value.type()));
     }
-    if (ObjectNames.isMarkedOid(value.type()) && TypeCoercion.isString(column.type())) {
-      throw SqlException.createUnsupported(
-          "assigning an object identifier to column \""
-              + column.name()
-              + "\" without a cast to text");
-    }
+    ZeroBasedArrays.checkStorable(value.type(), column.type());
     return context.coerce(value, column.type(), CoercionContext.ASSIGNMENT);
   }
 

@@ -5,9 +5,9 @@ import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.ObjectKeys;
+import dev.convoy.types.format.PostgresTypes;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,29 +17,7 @@ final class TypeResolver {
   private static final int MAX_NUMERIC_PRECISION = 1000;
   private static final int MAX_TEXT_LENGTH = 10_485_760;
   static final int MICROSECOND_PRECISION = 6;
-  private static final int MAX_REAL_BIT_COUNT = 24;
-  private static final Map<String, String> INTERNAL_NAMES =
-      Map.of(
-          "boolean",
-          "bool",
-          "smallint",
-          "int2",
-          "int",
-          "int4",
-          "integer",
-          "int4",
-          "bigint",
-          "int8",
-          "decimal",
-          "numeric",
-          "dec",
-          "numeric",
-          "real",
-          "float4",
-          "float",
-          "float8");
-  private static final Set<String> OBJECT_NAME_TYPES =
-      Set.of("regclass", "regtype", "regproc", "regprocedure", "regnamespace", "regrole");
+
   private static final Set<String> UNSUPPORTED_TYPES =
       Set.of(
           "json",
@@ -65,6 +43,7 @@ final class TypeResolver {
           "tsvector",
           "tsquery",
           "record",
+          "unknown",
           "serial",
           "smallserial",
           "bigserial",
@@ -98,47 +77,32 @@ final class TypeResolver {
 
   /** Returns the name in {@code pg_type}, which is also the column name of a cast. */
   static String getInternalName(TypeName type) {
-    boolean isReal =
-        type.name().equals("float")
-            && !type.modifiers().isEmpty()
-            && type.modifiers().getFirst() <= MAX_REAL_BIT_COUNT;
-    return isReal ? "float4" : INTERNAL_NAMES.getOrDefault(type.name(), type.name());
-  }
-
-  static boolean isObjectName(TypeName type) {
-    return !type.isArray() && OBJECT_NAME_TYPES.contains(type.name());
+    // The parser gives the key word CHAR the name bpchar.
+    return type.name().equals("char")
+        ? type.name()
+        : ObjectKeys.getInternalTypeName(type.name(), type.modifiers());
   }
 
   static SqlType resolveType(TypeName type) {
     String name = getInternalName(type);
     List<Integer> modifiers = type.name().equals("float") ? List.of() : type.modifiers();
-    SqlType baseType = SqlType.of(resolveKind(name));
+    SqlType baseType = resolveBaseType(name);
+    if (type.isArray() && baseType.elementType() != null) {
+      throw SqlException.createUnsupported("an array of " + baseType);
+    }
     SqlType elementType = modifiers.isEmpty() ? baseType : applyModifiers(baseType, modifiers);
     return type.isArray() ? SqlType.createArray(elementType) : elementType;
   }
 
-  private static TypeKind resolveKind(String name) {
-    return switch (OBJECT_NAME_TYPES.contains(name) ? "oid" : name) {
-      case "bool" -> TypeKind.BOOLEAN;
-      case "int2" -> TypeKind.SMALLINT;
-      case "int4" -> TypeKind.INTEGER;
-      case "int8", "oid" -> TypeKind.BIGINT;
-      case "numeric" -> TypeKind.NUMERIC;
-      case "float4" -> TypeKind.REAL;
-      case "float8" -> TypeKind.DOUBLE;
-      case "text", "name", "char" -> TypeKind.TEXT;
-      case "varchar" -> TypeKind.VARCHAR;
-      case "bpchar" -> TypeKind.CHAR;
-      case "date" -> TypeKind.DATE;
-      case "timestamp" -> TypeKind.TIMESTAMP;
-      case "timestamptz" -> TypeKind.TIMESTAMPTZ;
-      case "interval" -> TypeKind.INTERVAL;
-      case "uuid" -> TypeKind.UUID;
-      default ->
-          throw UNSUPPORTED_TYPES.contains(name)
-              ? SqlException.createUnsupported("type " + name)
-              : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
-    };
+  private static SqlType resolveBaseType(String name) {
+    if (UNSUPPORTED_TYPES.contains(name)) {
+      throw SqlException.createUnsupported("type " + name);
+    }
+    return PostgresTypes.findType(name)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist"));
   }
 
   private static SqlType applyModifiers(SqlType type, List<Integer> modifiers) {

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
@@ -257,14 +258,14 @@ final class WriteBinder {
   private boolean hasConflictKey(Statement.OnConflict onConflict) {
     String constraintName = onConflict.constraintName();
     if (constraintName != null) {
-      if (table.primaryKey().isEmpty() || !constraintName.equals(table.name() + "_pkey")) {
+      if (table.primaryKey().isEmpty() || !constraintName.equals(table.getPrimaryKeyName())) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT,
             "constraint \""
                 + constraintName
                 + "\" for table \""
                 + table.name()
-                + "\" does not exist; a primary key is named TABLE_pkey");
+                + "\" does not exist");
       }
       return true;
     }
@@ -432,6 +433,7 @@ final class WriteBinder {
 
   Namespace createNamespace(String name, List<Column> row) {
     Namespace namespace = Namespace.createTable(name, FromBinder.getColumnNames(table), row);
+    context.relationNames.put(namespace.fields(), new QualifiedName(table.schema(), table.name()));
     if (name.equals(table.name())) {
       context.tableSchemas.put(namespace.fields(), table.schema());
     }
@@ -479,8 +481,7 @@ final class WriteBinder {
             values.stream()
                 .map(value -> value instanceof Column column ? column.name() : "shard_key")
                 .toList());
-    for (Expression item : items.bindValues(true)) {
-      Expression value = ObjectNames.bindName(scope, new ExpressionBinder(scope), item);
+    for (Expression value : items.bindValues(true)) {
       values.add(
           builder.prepareExpression(
               isWritten == null

@@ -76,7 +76,7 @@ public sealed interface Statement {
       QualifiedName name,
       boolean ifNotExists,
       List<TableElement> elements,
-      List<String> primaryKey,
+      PrimaryKey primaryKey,
       List<Option> options)
       implements Bindable {}
 

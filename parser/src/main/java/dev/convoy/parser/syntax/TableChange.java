@@ -1,19 +1,18 @@
 package dev.convoy.parser.syntax;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One action of ALTER TABLE. */
 public sealed interface TableChange {
   /** ADD COLUMN. If the column is skipped, so is its PRIMARY KEY. */
-  record AddColumn(ColumnDefinition column, boolean ifNotExists, boolean isPrimaryKey)
+  record AddColumn(ColumnDefinition column, boolean ifNotExists, PrimaryKey primaryKey)
       implements TableChange {}
 
   /** DROP COLUMN. */
   record DropColumn(String name, boolean ifExists) implements TableChange {}
 
   /** ADD PRIMARY KEY. */
-  record AddPrimaryKey(List<String> columnNames) implements TableChange {}
+  record AddPrimaryKey(PrimaryKey primaryKey) implements TableChange {}
 
   /** RENAME TO. */
   record RenameTable(String newName) implements TableChange {}

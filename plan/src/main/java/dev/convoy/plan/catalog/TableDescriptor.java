@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableId identifies the stored data and is never reused: TRUNCATE assigns a new one
  * @param history null unless a column has been added or dropped
+ * @param primaryKeyName null if the primary key is named TABLE_pkey, or there is none
  */
 public record TableDescriptor(
     long tableId,
@@ -20,9 +21,12 @@ public record TableDescriptor(
     int shardKey,
     List<Integer> primaryKey,
     List<Integer> sortKey,
-    @Appended @Nullable ColumnHistory history) {
+    @Appended @Nullable ColumnHistory history,
+    @Appended @Nullable String primaryKeyName) {
   /** The ordinal of the hidden bigint column that holds a row's immutable id. */
   public static final int ROW_ID_ORDINAL = -1;
+
+  public static final String PRIMARY_KEY_SUFFIX = "_pkey";
 
   public TableDescriptor(
       long tableId,
@@ -34,6 +38,39 @@ public record TableDescriptor(
       List<Integer> primaryKey,
       List<Integer> sortKey) {
     this(tableId, schema, name, columns, distribution, shardKey, primaryKey, sortKey, null);
+  }
+
+  public TableDescriptor(
+      long tableId,
+      String schema,
+      String name,
+      List<ColumnDescriptor> columns,
+      TableDistribution distribution,
+      int shardKey,
+      List<Integer> primaryKey,
+      List<Integer> sortKey,
+      @Nullable ColumnHistory history) {
+    this(
+        tableId, schema, name, columns, distribution, shardKey, primaryKey, sortKey, history, null);
+  }
+
+  public String getPrimaryKeyName() {
+    return primaryKeyName != null ? primaryKeyName : name + PRIMARY_KEY_SUFFIX;
+  }
+
+  public TableDescriptor withPrimaryKeyName(String keyName) {
+    boolean isImplied = primaryKey.isEmpty() || keyName.equals(name + PRIMARY_KEY_SUFFIX);
+    return new TableDescriptor(
+        tableId,
+        schema,
+        name,
+        columns,
+        distribution,
+        shardKey,
+        primaryKey,
+        sortKey,
+        history,
+        isImplied ? null : keyName);
   }
 
   public ColumnHistory getHistory() {
@@ -61,7 +98,16 @@ public record TableDescriptor(
 
   public TableDescriptor withTableId(long newTableId) {
     return new TableDescriptor(
-        newTableId, schema, name, columns, distribution, shardKey, primaryKey, sortKey, history);
+        newTableId,
+        schema,
+        name,
+        columns,
+        distribution,
+        shardKey,
+        primaryKey,
+        sortKey,
+        history,
+        primaryKeyName);
   }
 
   public boolean isIndexStorage() {

@@ -15,6 +15,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.function.CastMode;
 import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.CoercionContext;
@@ -38,11 +39,12 @@ import java.util.stream.IntStream;
  */
 public final class ExpressionFactory {
   private final EvaluationContext context;
+  private final ObjectNameCasts nameCasts;
   private final BiConsumer<Constant, Constant> literalListener;
   private final BiConsumer<Constant, Constant> adaptationListener;
 
   public ExpressionFactory(EvaluationContext context) {
-    this(context, (_, _) -> {}, (_, _) -> {});
+    this(context, ObjectNames.NONE, (_, _) -> {}, (_, _) -> {});
   }
 
   /**
@@ -52,19 +54,25 @@ public final class ExpressionFactory {
    */
   public ExpressionFactory(
       EvaluationContext context,
+      ObjectNames objectNames,
       BiConsumer<Constant, Constant> literalListener,
       BiConsumer<Constant, Constant> adaptationListener) {
     this.context = context;
+    this.nameCasts = new ObjectNameCasts(this, objectNames);
     this.literalListener = literalListener;
     this.adaptationListener = adaptationListener;
   }
 
   /** Calls a function or operator. Raises 42883 or 42725. */
   public Expression createCall(String name, List<Expression> arguments) {
+    Expression lookup = nameCasts.tryCreateLookup(name, arguments);
+    if (lookup != null) {
+      return lookup;
+    }
     List<Expression> converted =
         name.equals("greatest") || name.equals("least")
             ? unify(name.toUpperCase(Locale.ROOT), arguments)
-            : arguments;
+            : nameCasts.formatArguments(name, arguments);
     converted =
         convertAll(converted, FunctionRegistry.resolve(name, getTypes(converted)).argumentTypes())
             .stream()
@@ -184,7 +192,8 @@ public final class ExpressionFactory {
         branches, Collections.nCopies(branches.size(), getCommonType(construct, branches)));
   }
 
-  private Expression convert(Expression operand, SqlType type, boolean isExplicit) {
+  private Expression convert(Expression input, SqlType type, boolean isExplicit) {
+    Expression operand = nameCasts.convertNames(input, type);
     if (operand.type().equals(type)) {
       return operand;
     }

@@ -2,7 +2,6 @@ package dev.convoy.plan.expression;
 
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.TypeKind;
 
 /** Decides whether an expression gives equal results in all statements with one time zone. */
 public final class Repeatability {
@@ -27,6 +26,6 @@ public final class Repeatability {
   }
 
   private static boolean mayHoldText(SqlType type) {
-    return type.getPhysicalType() == PhysicalType.TEXT || type.kind() == TypeKind.ARRAY;
+    return type.getPhysicalType() == PhysicalType.TEXT || type.elementType() != null;
   }
 }

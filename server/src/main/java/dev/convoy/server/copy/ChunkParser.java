@@ -6,7 +6,7 @@ import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.format.ValueParser;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -33,7 +33,11 @@ final class ChunkParser {
   private final RowAssembler rows;
   private boolean scansPlainRows;
 
-  ChunkParser(BoundStatement.CopyFrom copy, CopyOptions options, EvaluationContext context) {
+  ChunkParser(
+      BoundStatement.CopyFrom copy,
+      CopyOptions options,
+      ObjectNames objectNames,
+      EvaluationContext context) {
     this.options = options;
     tokenizer = new RowTokenizer(options);
     tableName = copy.table().name();
@@ -42,7 +46,7 @@ final class ChunkParser {
     hasColumnList = !fieldColumns.equals(copy.table().columns());
     parsers =
         fieldColumns.stream()
-            .map(column -> TextFormat.createParser(column.type(), context))
+            .map(column -> objectNames.createParser(column.type(), context))
             .toArray(ValueParser[]::new);
     rows = new RowAssembler(copy, context);
     fieldVectors = rows.getFieldVectors();

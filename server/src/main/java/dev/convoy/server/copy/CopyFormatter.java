@@ -2,6 +2,7 @@ package dev.convoy.server.copy;
 
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.FlatVector;
@@ -22,11 +23,12 @@ public sealed interface CopyFormatter permits TextCopyFormatter, BinaryCopyForma
       List<Option> copyOptions,
       List<String> columnNames,
       List<SqlType> types,
+      ObjectNames objectNames,
       EvaluationContext context) {
     CopyOptions options = CopyOptions.parse(copyOptions, columnNames);
     return options.format() == CopyOptions.Format.BINARY
         ? new BinaryCopyFormatter(types)
-        : new TextCopyFormatter(options, columnNames, types, context);
+        : new TextCopyFormatter(options, columnNames, types, objectNames, context);
   }
 
   default boolean isBinary() {

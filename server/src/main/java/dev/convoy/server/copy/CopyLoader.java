@@ -7,6 +7,7 @@ import dev.convoy.runtime.QueryPriority;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class CopyLoader {
 
   private final BoundStatement.CopyFrom copy;
   private final CopyOptions options;
+  private final ObjectNames objectNames;
   private final EvaluationContext context;
   private final NodeResources resources;
   private final Consumer<Batch> sink;
@@ -40,10 +42,12 @@ public final class CopyLoader {
   /** {@code sink} borrows batches of the table's columns, and is called from several threads. */
   public CopyLoader(
       BoundStatement.CopyFrom copy,
+      ObjectNames objectNames,
       EvaluationContext context,
       NodeResources resources,
       Consumer<Batch> sink) {
     this.copy = copy;
+    this.objectNames = objectNames;
     this.context = context;
     this.resources = resources;
     this.sink = sink;
@@ -80,7 +84,7 @@ public final class CopyLoader {
             !tasks.isEmpty()
                 && (tasks.size() == maxTaskCount || tasks.getFirst().rowCount().isDone());
         ChunkParser parser =
-            canReuse ? finishOldestTask() : new ChunkParser(copy, options, context);
+            canReuse ? finishOldestTask() : new ChunkParser(copy, options, objectNames, context);
         if (!readChunk(reader, parser.getChunk())) {
           finishAllTasks();
           return rowCount;

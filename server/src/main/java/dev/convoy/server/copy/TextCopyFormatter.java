@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.time.EvaluationContext;
@@ -32,6 +32,7 @@ final class TextCopyFormatter implements CopyFormatter {
       CopyOptions options,
       List<String> columnNames,
       List<SqlType> types,
+      ObjectNames objectNames,
       EvaluationContext context) {
     this.columnNames = columnNames;
     this.options = options;
@@ -40,7 +41,7 @@ final class TextCopyFormatter implements CopyFormatter {
     }
     writers =
         types.stream()
-            .map(type -> TextFormat.createWriter(type, context))
+            .map(type -> objectNames.createWriter(type, context))
             .toArray(ValueWriter[]::new);
     nullBytes = options.nullText().getBytes(UTF_8);
     specials =

@@ -18,7 +18,10 @@ import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.BinaryFormat;
+import dev.convoy.types.format.PostgresTypes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
@@ -274,8 +277,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     PreparedQuery query =
         new PreparedQuery(
             statements.isEmpty() ? null : statements.getFirst(),
-            oids.stream().map(ParameterDecoder::getType).toList(),
-            oids);
+            oids.stream().map(PostgresTypes::getType).toList());
     query.setDefinitionContext(session.getFormatContext());
     session.checkAllowed(query);
     boolean isAnalysisDeferred = query.isAnalyzedAtParse() && "BD".indexOf(peekNextType()) >= 0;
@@ -340,12 +342,10 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
                 message,
                 query.getParameterType(parameters.size()),
                 () ->
-                    ParameterDecoder.decodeValue(
-                        query,
-                        parameters.size(),
+                    decodeParameter(
+                        query.getParameterType(parameters.size()),
                         length == -1 ? null : message.readBytes(length),
-                        isBinary,
-                        session.getFormatContext())));
+                        isBinary)));
       } catch (SqlException failure) {
         session.logRejectedQuery(query, failure);
         throw failure;
@@ -451,6 +451,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
                     && session.getTransactionStatus() == TransactionStatus.IDLE),
             rows.columns().types(),
             portal.getBinaryColumns(),
+            rows.objectNames(),
             session.getFormatContext());
     if (rowCount == maxRowCount) {
       writer.writeEmpty('s');
@@ -471,5 +472,14 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       session.getObjects().closePortal(message.readString());
     }
     writer.writeEmpty('3');
+  }
+
+  private Constant decodeParameter(SqlType type, byte @Nullable [] bytes, boolean isBinary) {
+    if (bytes == null) {
+      return new Constant(type, null);
+    }
+    return isBinary
+        ? new Constant(type, BinaryFormat.parse(type, bytes))
+        : session.parseValue(type, Message.decodeText(bytes));
   }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.server.protocol;
 
 import dev.convoy.parser.SqlParser;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -20,7 +21,7 @@ final class ErrorFields {
       Map.of(
           SqlState.UNIQUE_VIOLATION,
               Pattern.compile(
-                  "(?s)duplicate key value violates unique constraint \"(?<n>(?<t>.*?)_pkey)\"(?:: (?<D>key .+))?"),
+                  "(?s)duplicate key value violates unique constraint \"(?<n>.*?)\"(?: of relation \"(?<t>.*?)\")?(?:: (?<D>key .+))?$"),
           SqlState.NOT_NULL_VIOLATION,
               Pattern.compile(
                   "(?s)null value in column \"(?<c>.*?)\" of relation \"(?<t>.*?)\" violates"));
@@ -43,6 +44,9 @@ final class ErrorFields {
       matcher
           .namedGroups()
           .forEach((type, group) -> fields.compute(type, (_, _) -> matcher.group(group)));
+      // The message omits the table after which its primary key is named.
+      fields.computeIfAbsent(
+          "t", _ -> matcher.group("n").replaceFirst(TableDescriptor.PRIMARY_KEY_SUFFIX + "$", ""));
       fields.computeIfPresent("D", (_, detail) -> detail.replaceFirst("key", "Key") + ".");
     }
     int position = sql == null ? 0 : findPosition(error, sql);

@@ -169,7 +169,7 @@ final class MessageWriter {
       writeString(columns.names().get(column));
       writeInt(0); // table OID
       writeShort(0); // column number
-      writeInt(PostgresTypes.getResultOid(type));
+      writeInt(PostgresTypes.getOid(type));
       writeShort(PostgresTypes.getSize(type));
       writeInt(PostgresTypes.getModifier(type));
       writeShort(binaryColumns.get(column) ? 1 : 0);

@@ -7,7 +7,7 @@ import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.BinaryFormat;
-import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.TimeRanges;
@@ -55,7 +55,11 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
 
   /** Sends {@code source} as DataRow messages, and returns the row count. */
   long sendDataRows(
-      BatchSource source, List<SqlType> types, List<Boolean> formats, EvaluationContext context)
+      BatchSource source,
+      List<SqlType> types,
+      List<Boolean> formats,
+      ObjectNames objectNames,
+      EvaluationContext context)
       throws IOException {
     List<Boolean> binaryColumns = Message.expandFormats(formats, types.size());
     return sendRows(
@@ -69,7 +73,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
               column ->
                   binaryColumns.get(column)
                       ? BinaryFormat.createWriter(types.get(column))
-                      : TextFormat.createWriter(types.get(column), context));
+                      : objectNames.createWriter(types.get(column), context));
           return (vectors, row) -> target.writeDataRow(vectors, writers, row);
         });
   }

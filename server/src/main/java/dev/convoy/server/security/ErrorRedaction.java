@@ -7,7 +7,7 @@ import java.util.Set;
 
 /** Removes values from errors, which shards and workers format without knowing the role. */
 public final class ErrorRedaction {
-  private static final String END_OF_CONSTRAINT_NAME = "_pkey\"";
+  private static final String KEY_PREFIX = "\": key (";
 
   /**
    * The prefixes of the SQLSTATEs whose messages describe nodes and resources, and never rows.
@@ -20,11 +20,10 @@ public final class ErrorRedaction {
 
   /** Removes the key from a 23505, and returns any other {@code failure} as it is. */
   public static SqlException removeKeyValues(SqlException failure) {
-    int nameEnd = failure.getMessage().indexOf(END_OF_CONSTRAINT_NAME);
+    int nameEnd = failure.getMessage().indexOf(KEY_PREFIX);
     return failure.getState() == SqlState.UNIQUE_VIOLATION && nameEnd >= 0
         ? new SqlException(
-            SqlState.UNIQUE_VIOLATION,
-            failure.getMessage().substring(0, nameEnd) + END_OF_CONSTRAINT_NAME)
+            SqlState.UNIQUE_VIOLATION, failure.getMessage().substring(0, nameEnd) + '"')
         : failure;
   }
 

@@ -34,7 +34,8 @@ record CursorRunner(Session session, SessionObjects objects, TransactionState tr
             ? cursor.fetchCurrentRow()
             : cursor.fetchRows(fetch.rowCount(), false);
     if (!fetch.isMove()) {
-      return new StatementResult.Rows(rows.columns(), source, rowCount -> "FETCH " + rowCount);
+      return new StatementResult.Rows(
+          rows.columns(), source, rows.objectNames(), rowCount -> "FETCH " + rowCount);
     }
     long rowCount = 0;
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {

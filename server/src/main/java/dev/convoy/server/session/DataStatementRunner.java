@@ -123,7 +123,7 @@ final class DataStatementRunner {
               new SystemCatalog(snapshot.getCatalog(), activity.getTemporarySchema()),
               transactions.getSettings().getSearchPath(),
               evaluation,
-              new SystemFunctions(activity, transactions.getSettings())));
+              new SystemFunctions(activity, transactions.getSettings(), snapshot)));
     }
   }
 

@@ -13,10 +13,8 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +24,8 @@ public final class PreparedQuery {
   /** Drivers prepare a statement again when they get this error. */
   public static final String RESULT_TYPE_CHANGED = "cached plan must not change result type";
 
-  private static final int UNKNOWN_OID = PostgresTypes.getOid(SqlType.UNKNOWN);
-
   private final @Nullable ParsedStatement parsed;
-  private final List<Integer> declaredOids;
-  private final Map<Integer, Integer> inferredOids = new HashMap<>();
+
   private final int parameterCount;
   private List<SqlType> parameterTypes;
   private @Nullable ResultColumns describedColumns;
@@ -39,31 +34,22 @@ public final class PreparedQuery {
 
   /**
    * {@code parsed} is null for an empty query. A parameter type is UNKNOWN or missing if it is to
-   * be inferred. {@code declaredOids} are the types as a Parse message gives them.
+   * be inferred.
    */
-  public PreparedQuery(
-      @Nullable ParsedStatement parsed, List<SqlType> parameterTypes, List<Integer> declaredOids) {
+  public PreparedQuery(@Nullable ParsedStatement parsed, List<SqlType> parameterTypes) {
     this.parsed = parsed;
     this.parameterTypes = parameterTypes;
-    this.declaredOids = declaredOids;
+
     parameterCount =
         Math.max(parameterTypes.size(), parsed == null ? 0 : parsed.getParameterCount());
-  }
-
-  public PreparedQuery(ParsedStatement parsed, List<SqlType> parameterTypes) {
-    this(parsed, parameterTypes, List.of());
   }
 
   public int getParameterCount() {
     return parameterCount;
   }
 
-  /** Returns the declared OID, or else that of the inferred type. */
   public int getParameterOid(int index) {
-    int oid = index < declaredOids.size() ? declaredOids.get(index) : 0;
-    return oid == 0 || oid == UNKNOWN_OID
-        ? inferredOids.getOrDefault(index, PostgresTypes.getOid(getParameterType(index)))
-        : oid;
+    return PostgresTypes.getOid(getParameterType(index));
   }
 
   /** Returns whether a parameter without a type has several references, which must agree on one. */
@@ -147,7 +133,6 @@ public final class PreparedQuery {
 
   void setParameterTypes(StatementDescription description) {
     parameterTypes = description.parameterTypes();
-    inferredOids.putAll(description.inferredOids());
   }
 
   /** Raises 0A000 if the client may have been told other column names or types before. */

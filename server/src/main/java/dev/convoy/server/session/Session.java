@@ -9,6 +9,7 @@ import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
@@ -26,6 +27,8 @@ import dev.convoy.server.statement.StatementResult;
 import dev.convoy.server.system.UnimplementedNames;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
@@ -95,6 +98,13 @@ public final class Session implements AutoCloseable {
         getSettings().getValue(Setting.TIME_ZONE),
         transactions.isOpen() ? transactions.getStartMicroseconds() : now,
         now);
+  }
+
+  /** Returns the value of a parameter in the text format. */
+  public Constant parseValue(SqlType type, String text) {
+    return type.hasObjectNames()
+        ? withBinder(binder -> binder.evaluateArgument(new Term.StringLiteral(text), type))
+        : new Constant(type, TextFormat.parse(type, text, getFormatContext()));
   }
 
   /** Returns how long the session may wait for its client; 0 for no limit. */

@@ -22,6 +22,7 @@ import dev.convoy.server.settings.Setting;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
@@ -59,18 +60,28 @@ public final class QueryRunner {
     return createSelectResult(remote.columns(), openWithRetry(plan, query));
   }
 
-  private static StatementResult.Rows createSelectResult(ResultColumns columns, BatchSource rows) {
-    return new StatementResult.Rows(columns, rows, rowCount -> "SELECT " + rowCount);
+  private StatementResult.Rows createSelectResult(ResultColumns columns, BatchSource rows) {
+    return new StatementResult.Rows(
+        columns, rows, context.getObjectNames(), rowCount -> "SELECT " + rowCount);
   }
 
   public StatementResult.Rows runCopyTo(BoundStatement.CopyTo copy) {
     BoundQuery query = copy.query();
+    ObjectNames names = context.getObjectNames();
     Supplier<CopyFormatter> formatters =
         () ->
             CopyFormatter.create(
-                copy.options(), query.columnNames(), query.getColumnTypes(), context.evaluation());
+                copy.options(),
+                query.columnNames(),
+                query.getColumnTypes(),
+                names,
+                context.evaluation());
     return new StatementResult.Rows(
-        ResultColumns.of(query), openQuery(query), rowCount -> "COPY " + rowCount, formatters);
+        ResultColumns.of(query),
+        openQuery(query),
+        names,
+        rowCount -> "COPY " + rowCount,
+        formatters);
   }
 
   public StatementResult.Rows runExplain(BoundStatement statement, List<Option> options) {

@@ -128,6 +128,7 @@ public record RowWriter(StatementContext context) {
                 write.getReturningTypes(),
                 write.getDeclaredReturningTypes()),
             Concatenation.defer(() -> BatchSource.of(returning), reservation::close),
+            context.getObjectNames(),
             sentCount -> tagPrefix + sentCount);
   }
 
@@ -144,6 +145,7 @@ public record RowWriter(StatementContext context) {
     CopyLoader loader =
         new CopyLoader(
             copy,
+            context.getObjectNames(),
             context.evaluation(),
             context.node().resources(),
             batch -> insertRows(copy.table(), batch));

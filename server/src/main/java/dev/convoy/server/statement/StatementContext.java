@@ -19,6 +19,7 @@ import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.server.system.SystemContext;
 import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +39,14 @@ public record StatementContext(
     ClientChannel client) {
   public Catalog getCatalog() {
     return new SystemCatalog(snapshot.getCatalog(), session.getTemporarySchema());
+  }
+
+  ObjectNames getObjectNames() {
+    return getSystemFunctions().getObjectNames();
+  }
+
+  private SystemFunctions getSystemFunctions() {
+    return new SystemFunctions(session, settings, snapshot);
   }
 
   public SystemContext getSystemContext() {
@@ -67,11 +76,7 @@ public record StatementContext(
     BoundStatement bound =
         callInSlices(
             () ->
-                new Binder(
-                        getCatalog(),
-                        settings.getSearchPath(),
-                        evaluation,
-                        new SystemFunctions(session, settings))
+                new Binder(getCatalog(), settings.getSearchPath(), evaluation, getSystemFunctions())
                     .bind(statement, parameters, listener));
     checker.checkChanges(bound);
     boolean returnsRows = bound instanceof BoundQuery || bound instanceof BoundStatement.CopyTo;

@@ -2,6 +2,7 @@ package dev.convoy.server.statement;
 
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.server.copy.CopyFormatter;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
@@ -23,27 +24,33 @@ public sealed interface StatementResult {
   /**
    * A result set.
    *
+   * @param objectNames the names that the columns of types such as regclass print
    * @param tagFormatter returns the command tag for a row count
    * @param copyFormatters non-null if the rows are sent as COPY data
    */
   record Rows(
       ResultColumns columns,
       BatchSource source,
+      ObjectNames objectNames,
       LongFunction<String> tagFormatter,
       @Nullable Supplier<CopyFormatter> copyFormatters)
       implements StatementResult {
-    public Rows(ResultColumns columns, BatchSource source, LongFunction<String> tagFormatter) {
-      this(columns, source, tagFormatter, null);
+    public Rows(
+        ResultColumns columns,
+        BatchSource source,
+        ObjectNames objectNames,
+        LongFunction<String> tagFormatter) {
+      this(columns, source, objectNames, tagFormatter, null);
     }
 
     public static Rows of(ResultColumns columns, List<List<String>> values, String tag) {
       BatchBuilder rows = new BatchBuilder(columns.types());
       values.forEach(rows::appendValues);
-      return new Rows(columns, new BatchSlicer(rows.toBatch()), _ -> tag);
+      return new Rows(columns, new BatchSlicer(rows.toBatch()), ObjectNames.NONE, _ -> tag);
     }
 
     public Rows withSource(BatchSource newSource) {
-      return new Rows(columns, newSource, tagFormatter, copyFormatters);
+      return new Rows(columns, newSource, objectNames, tagFormatter, copyFormatters);
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.server.system;
 
-import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
@@ -10,14 +9,12 @@ import com.google.common.collect.Sets;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
-import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.PredefinedRole;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -51,9 +48,12 @@ final class AccessTables {
 
   static List<VirtualTable<?>> createTables() {
     return List.of(
-        new VirtualTable<>("pg_catalog", "pg_roles", AccessTables::listRoles)
-            .addColumn("oid", BIGINT, RoleRow::oid)
-            .addColumn("rolname", TEXT, row -> row.role().name())
+        createSchemaTable(),
+        createDatabaseTable(),
+        new VirtualTable<>(
+                "pg_catalog", "pg_roles", context -> listRoles(context.getAccessCatalog()))
+            .addColumn("oid", SqlType.OID, RoleRow::oid)
+            .addColumn("rolname", SqlType.NAME, row -> row.role().name())
             .addColumn("rolsuper", BOOLEAN, row -> row.role().isSuperuser())
             .addColumn("rolcanlogin", BOOLEAN, row -> row.role().canLogin())
             .addColumn("rolconfig", TEXT_ARRAY, row -> listSettings(row.role()))
@@ -84,12 +84,10 @@ final class AccessTables {
   /** Returns the getter of {@code pg_class.relowner}. */
   static Function<CatalogRelation, @Nullable Object> createOwnerGetter(SystemContext context) {
     AccessCatalog catalog = context.getAccessCatalog();
-    Map<String, Long> oids =
-        listRoles(context).stream()
-            .collect(Collectors.toMap(row -> row.role().name(), RoleRow::oid));
+    Map<String, Long> oids = getRoleOids(catalog);
     return relation ->
         oids.get(
-            TemporarySchema.isTemporary(relation.schema())
+            relation.schema() == CatalogSchema.PG_TEMP
                 ? context.session().getUserName()
                 : relation
                     .findSecurable()
@@ -102,20 +100,53 @@ final class AccessTables {
   static Function<CatalogRelation, @Nullable Object> createListGetter(SystemContext context) {
     AccessCatalog catalog = context.getAccessCatalog();
     return relation ->
-        relation
-            .findSecurable()
-            .filter(
-                object ->
-                    !relation.kind().equals("i")
-                        && (!catalog.getList(object).grants().isEmpty()
-                            || !catalog.getList(object).getRevokedPrivileges().isEmpty()))
-            .map(
-                object ->
-                    listExplicitGrants(catalog, object)
-                        .filter(grant -> !grant.privileges().isEmpty())
-                        .map(AccessTables::formatItem)
-                        .toList())
-            .orElse(null);
+        relation instanceof CatalogRelation.Index
+            ? null
+            : relation.findSecurable().map(object -> formatList(catalog, object)).orElse(null);
+  }
+
+  /** Returns the items of an access control list, or null if only the owner has its privileges. */
+  private static @Nullable List<String> formatList(AccessCatalog catalog, Securable object) {
+    AccessControlList list = catalog.getList(object);
+    return list.grants().isEmpty() && list.getRevokedPrivileges().isEmpty()
+        ? null
+        : listExplicitGrants(catalog, object)
+            .filter(grant -> !grant.privileges().isEmpty())
+            .map(AccessTables::formatItem)
+            .toList();
+  }
+
+  private static VirtualTable<CatalogSchema> createSchemaTable() {
+    return new VirtualTable<CatalogSchema>(
+            "pg_catalog", "pg_namespace", _ -> List.of(CatalogSchema.values()))
+        .addColumn("oid", SqlType.OID, CatalogSchema::getOid)
+        .addColumn("nspname", SqlType.NAME, CatalogSchema::getName)
+        .addConstants("nspowner", SqlType.OID, ADMINISTRATOR_OID)
+        .addContextColumn(
+            "nspacl",
+            TEXT_ARRAY,
+            context ->
+                schema ->
+                    schema == CatalogSchema.PUBLIC
+                        ? formatList(context.getAccessCatalog(), Securable.SCHEMA)
+                        : null);
+  }
+
+  private static VirtualTable<AccessCatalog> createDatabaseTable() {
+    return new VirtualTable<AccessCatalog>(
+            "pg_catalog", "pg_database", context -> List.of(context.getAccessCatalog()))
+        .addConstants("oid", SqlType.OID, 1)
+        .addConstants("datname", SqlType.NAME, SystemContext.DATABASE_NAME)
+        .addConstants("datdba", SqlType.OID, ADMINISTRATOR_OID)
+        .addConstants("encoding", INTEGER, 6)
+        .addConstants("datlocprovider", SqlType.BYTE_CHAR, "c")
+        .addConstants("datistemplate", BOOLEAN, false)
+        .addConstants("datallowconn", BOOLEAN, true)
+        .addConstants("datconnlimit", INTEGER, -1)
+        .addConstants("dattablespace", SqlType.OID, 1663)
+        .addConstants("datcollate datctype", TEXT, "C")
+        .addConstants("daticulocale", TEXT, null)
+        .addColumn("datacl", TEXT_ARRAY, catalog -> formatList(catalog, Securable.DATABASE));
   }
 
   /** Returns the test of whether the session owns a relation or has any privilege on it. */
@@ -148,18 +179,23 @@ final class AccessTables {
     return settings.isEmpty() ? null : settings.entrySet().stream().map(Object::toString).toList();
   }
 
-  private static List<RoleRow> listRoles(SystemContext context) {
-    Set<Long> usedOids = new HashSet<>();
+  static Map<String, Long> getRoleOids(AccessCatalog catalog) {
+    return listRoles(catalog).stream()
+        .collect(Collectors.toMap(row -> row.role().name(), RoleRow::oid, (first, _) -> first));
+  }
+
+  private static List<RoleRow> listRoles(AccessCatalog catalog) {
+    OidAllocator oids = new OidAllocator();
     return Stream.concat(
             Arrays.stream(PredefinedRole.values())
                 .map(role -> new RoleRow(role.getOid(), Role.create(role.getRoleName(), 0))),
-            context.getAccessCatalog().listRoles().stream()
+            catalog.listRoles().stream()
                 .map(
                     role ->
                         new RoleRow(
                             role.isAdministrator()
                                 ? ADMINISTRATOR_OID
-                                : CatalogRelation.allocateOid(role.name(), usedOids),
+                                : oids.allocateHashed(role.id() + " " + role.name()),
                             role)))
         .toList();
   }

@@ -1,171 +1,198 @@
 package dev.convoy.server.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Securable;
-import dev.convoy.types.SqlType;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A table, a view, an index, or the index that stands for a primary key.
- *
- * @param kind the value of {@code pg_class.relkind}
- * @param table the table itself, or the one that an index belongs to; null for a view
- * @param tableOid the OID of {@code table}
- * @param index null unless CREATE INDEX has created the relation
- */
-record CatalogRelation(
-    long oid,
-    String schema,
-    String name,
-    String kind,
-    @Nullable TableDescriptor table,
-    long tableOid,
-    Supplier<List<ColumnDescriptor>> columns,
-    @Nullable String definition,
-    double rowCount,
-    @Nullable IndexDescriptor index) {
-  private static final int FIRST_USER_OID = 16_384;
+/** A row of {@code pg_class}. */
+sealed interface CatalogRelation {
+  long oid();
 
-  CatalogRelation(
-      long oid,
-      String schema,
-      String name,
-      String kind,
-      @Nullable TableDescriptor table,
-      long tableOid,
-      Supplier<List<ColumnDescriptor>> columns,
-      @Nullable String definition,
-      double rowCount) {
-    this(oid, schema, name, kind, table, tableOid, columns, definition, rowCount, null);
-  }
+  CatalogSchema schema();
 
-  /** Returns the user's relations and the system's. The columns of system views are left out. */
-  static List<CatalogRelation> listAll(SystemContext context) {
-    Catalog catalog = context.getCatalog();
-    Set<Long> usedOids = new HashSet<>();
-    List<CatalogRelation> relations = new ArrayList<>();
-    for (TableDescriptor table :
-        Stream.concat(SystemCatalog.getSystemTables().stream(), catalog.getTables().stream())
-            .toList()) {
-      long oid = allocateOid(table.schema() + "." + table.name(), usedOids);
-      boolean isStored = table.distribution() != TableDistribution.VIRTUAL;
-      relations.add(
-          new CatalogRelation(
-              oid,
-              table.schema(),
-              table.name(),
-              isStored ? "r" : "v",
-              isStored ? table : null,
-              oid,
-              table::columns,
-              null,
-              isStored ? catalog.getStatistics(table.tableId()).rowCount() : -1));
-      for (IndexDescriptor index : catalog.getIndexes(table.tableId())) {
-        String name = index.storage().name();
-        relations.add(
-            new CatalogRelation(
-                allocateOid(table.schema() + "." + name, usedOids),
-                table.schema(),
-                name,
-                "i",
-                table,
-                oid,
-                index.storage()::columns,
-                SchemaFormatter.formatCreateIndex(table, index),
-                catalog.getStatistics(index.getIndexId()).rowCount(),
-                index));
-      }
-      if (!table.primaryKey().isEmpty()) {
-        String name = table.name() + "_pkey";
-        String definition =
-            "CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)"
-                .formatted(
-                    SchemaFormatter.quoteName(name),
-                    SchemaFormatter.quoteName(table.name()),
-                    SchemaFormatter.joinColumnNames(table, table.primaryKey()));
-        relations.add(
-            new CatalogRelation(
-                allocateOid(name, usedOids),
-                table.schema(),
-                name,
-                "i",
-                table,
-                oid,
-                () -> table.primaryKey().stream().map(table.columns()::get).toList(),
-                definition,
-                -1));
-      }
-    }
-    for (ViewDescriptor view : SystemCatalog.getSystemViews()) {
-      relations.add(describeView(view, List::of, usedOids));
-    }
-    for (ViewDescriptor view : catalog.getViews()) {
-      relations.add(describeView(view, () -> bindViewColumns(view, context), usedOids));
-    }
-    return relations;
+  String name();
+
+  /** Returns the value of {@code relkind}. */
+  String kind();
+
+  /** Returns the OID that is {@code offset} after the first of the relation's block. */
+  default long getDependentOid(int offset) {
+    return oid() + offset;
   }
 
   /**
    * Returns the object whose owner and privileges apply; nothing for a system or temporary
    * relation.
    */
-  Optional<Securable> findSecurable() {
-    return schema.equals(Securable.SCHEMA.name())
-        ? Optional.of(Securable.ofRelation(table == null ? name : table.name()))
+  default Optional<Securable> findSecurable() {
+    return schema() == CatalogSchema.PUBLIC
+        ? Optional.of(Securable.ofRelation(name()))
         : Optional.empty();
   }
 
-  private static CatalogRelation describeView(
-      ViewDescriptor view, Supplier<List<ColumnDescriptor>> columns, Set<Long> usedOids) {
-    return new CatalogRelation(
-        allocateOid(view.schema() + "." + view.name(), usedOids),
-        view.schema(),
-        view.name(),
-        "v",
-        null,
-        0,
-        columns,
-        view.querySql(),
-        -1);
-  }
+  /** A table or view of a user. */
+  sealed interface UserRelation extends CatalogRelation {
+    RelationDescriptor relation();
 
-  /**
-   * Derives a 31-bit OID from a name, so that it is the same in every statement and on every node.
-   */
-  static long allocateOid(String name, Set<Long> usedOids) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(name.getBytes(UTF_8));
-    long oid = FIRST_USER_OID + (checksum.getValue() >> 2);
-    while (!usedOids.add(oid)) {
-      oid++;
+    @Override
+    default CatalogSchema schema() {
+      return CatalogSchema.of(relation().schema());
     }
-    return oid;
+
+    @Override
+    default String name() {
+      return relation().name();
+    }
   }
 
-  /** An invalid view has no columns, so that it does not fail the queries about other relations. */
-  private static List<ColumnDescriptor> bindViewColumns(
-      ViewDescriptor view, SystemContext context) {
-    List<SqlType> types = context.getStoredViews().findColumnTypes(view).orElse(List.of());
-    return IntStream.range(0, types.size())
-        .mapToObj(
-            index ->
-                new ColumnDescriptor(view.columnNames().get(index), types.get(index), true, null))
-        .toList();
+  record Table(long oid, RelationDescriptor.Table relation, boolean hasIndex)
+      implements UserRelation {
+    @Override
+    public String kind() {
+      return "r";
+    }
+
+    TableDescriptor getDescriptor() {
+      return relation.descriptor();
+    }
+
+    /** Returns the {@code attnum} of the column at each of {@code ordinals}. */
+    List<Integer> getColumnIds(List<Integer> ordinals) {
+      return ordinals.stream().map(relation.columnIds()::get).toList();
+    }
+  }
+
+  record View(long oid, RelationDescriptor.View relation) implements UserRelation {
+    @Override
+    public String kind() {
+      return "v";
+    }
+  }
+
+  /** An index. {@code descriptor} is null for the one that stands for the primary key. */
+  record Index(long oid, Table table, @Nullable IndexDescriptor descriptor)
+      implements CatalogRelation {
+    @Override
+    public CatalogSchema schema() {
+      return table.schema();
+    }
+
+    @Override
+    public String name() {
+      return descriptor == null
+          ? table.getDescriptor().getPrimaryKeyName()
+          : descriptor.storage().name();
+    }
+
+    @Override
+    public String kind() {
+      return "i";
+    }
+
+    @Override
+    public Optional<Securable> findSecurable() {
+      return table.findSecurable();
+    }
+
+    /** Returns the ordinals in the table of the key columns, and then of the included ones. */
+    List<Integer> getOrdinals() {
+      return descriptor == null ? table.getDescriptor().primaryKey() : descriptor.tableOrdinals();
+    }
+
+    int getKeyCount() {
+      return descriptor == null ? getOrdinals().size() : descriptor.keyColumnCount();
+    }
+  }
+
+  /** A built-in relation. {@code definition} is null unless a query defines it. */
+  record SystemRelation(
+      long blockOid, CatalogSchema schema, String name, @Nullable String definition)
+      implements CatalogRelation {
+    @Override
+    public long oid() {
+      return OidAllocator.getSystemOid(name, blockOid);
+    }
+
+    @Override
+    public String kind() {
+      return OidAllocator.isCatalogTable(name) ? "r" : "v";
+    }
+
+    @Override
+    public long getDependentOid(int offset) {
+      return blockOid + offset;
+    }
+  }
+
+  static List<CatalogRelation> listAll(SystemContext context) {
+    return listAll(context.getCatalog());
+  }
+
+  static <T extends CatalogRelation> List<T> listAll(SystemContext context, Class<T> type) {
+    return listAll(context).stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns the system's relations, and then the user's in the order of their creation. */
+  static List<CatalogRelation> listAll(Catalog catalog) {
+    List<CatalogRelation> relations = new ArrayList<>();
+    for (TableDescriptor table : SystemCatalog.getSystemTables()) {
+      addSystemRelation(table.schema(), table.name(), null, relations);
+    }
+    for (ViewDescriptor view : SystemCatalog.getSystemViews()) {
+      addSystemRelation(view.schema(), view.name(), view.querySql(), relations);
+    }
+    OidAllocator oids = new OidAllocator();
+    Stream.concat(
+            catalog.getTables().stream()
+                .map(table -> catalog.findRelation(table.schema(), table.name())),
+            catalog.getViews().stream()
+                .map(view -> catalog.findRelation(view.schema(), view.name())))
+        .flatMap(Optional::stream)
+        .sorted(Comparator.comparingLong(RelationDescriptor::relationId))
+        .forEachOrdered(relation -> addUserRelation(catalog, relation, oids, relations));
+    return relations;
+  }
+
+  private static void addSystemRelation(
+      String schema, String name, @Nullable String definition, List<CatalogRelation> relations) {
+    relations.add(
+        new SystemRelation(
+            OidAllocator.getSystemBlock(relations.size()),
+            CatalogSchema.of(schema),
+            name,
+            definition));
+  }
+
+  private static void addUserRelation(
+      Catalog catalog,
+      RelationDescriptor relation,
+      OidAllocator oids,
+      List<CatalogRelation> relations) {
+    long oid = oids.allocateBlock(relation.relationId());
+    switch (relation) {
+      case RelationDescriptor.View view -> relations.add(new View(oid, view));
+      case RelationDescriptor.Table stored -> {
+        List<IndexDescriptor> indexes = catalog.getIndexes(stored.descriptor().tableId());
+        boolean hasKey = !stored.descriptor().primaryKey().isEmpty();
+        Table table = new Table(oid, stored, hasKey || !indexes.isEmpty());
+        relations.add(table);
+        if (hasKey) {
+          relations.add(new Index(oid + OidAllocator.PRIMARY_INDEX_OFFSET, table, null));
+        }
+        for (IndexDescriptor index : indexes) {
+          relations.add(
+              new Index(oids.allocateHashed(oid + " " + index.storage().name()), table, index));
+        }
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.server.system;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -19,20 +21,33 @@ record Definition(int creationOrder, String kind, String name, String sql) {
   static List<Definition> listAll(SystemContext context) {
     List<Definition> definitions = new ArrayList<>();
     Catalog catalog = context.snapshot().getCatalog();
+    Multiset<String> relationNames =
+        CatalogRelation.listAll(context).stream()
+            .filter(relation -> relation.schema() == CatalogSchema.PUBLIC)
+            .map(CatalogRelation::name)
+            .collect(ImmutableMultiset.toImmutableMultiset());
     for (TableDescriptor table : catalog.getTables()) {
       if (TemporarySchema.isTemporary(table.schema())) {
         continue;
       }
+      // CREATE TABLE would refuse a key's name that a later relation has taken too.
+      TableDescriptor creatable =
+          relationNames.count(table.getPrimaryKeyName()) > 1
+              ? table.withPrimaryKeyName(table.name() + TableDescriptor.PRIMARY_KEY_SUFFIX)
+              : table;
       definitions.add(
           new Definition(
-              definitions.size(), "table", table.name(), SchemaFormatter.formatCreateTable(table)));
+              definitions.size(),
+              "table",
+              table.name(),
+              SchemaFormatter.formatCreateTable(creatable)));
       for (IndexDescriptor index : catalog.getIndexes(table.tableId())) {
         definitions.add(
             new Definition(
                 definitions.size(),
                 "index",
                 index.storage().name(),
-                SchemaFormatter.formatCreateIndex(table, index)));
+                SchemaFormatter.formatCreateIndex(table, index, SchemaFormatter::quoteName)));
       }
     }
     StoredViews views = context.getStoredViews();

@@ -1,41 +1,86 @@
 package dev.convoy.server.system;
 
-import static dev.convoy.types.SqlType.CATALOG_OID;
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.BYTE_CHAR;
 import static dev.convoy.types.SqlType.INTEGER;
-import static dev.convoy.types.SqlType.TEXT;
-import static java.util.Objects.requireNonNull;
+import static dev.convoy.types.SqlType.NAME;
+import static dev.convoy.types.SqlType.OID;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
-import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.optimizer.binder.IndexBinder;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.server.system.CatalogRelation.Index;
+import dev.convoy.server.system.CatalogRelation.Table;
+import dev.convoy.server.system.CatalogRelation.UserRelation;
+import dev.convoy.server.system.CatalogRelation.View;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** The rule of each view, which has the view's OID, and the relations on which it depends. */
+/** The rule of each view, and the dependencies among the user's objects. */
 final class DependencyTables {
   private static final String SCHEMA = "pg_catalog";
+  private static final String NORMAL = "n";
+  private static final String AUTOMATIC = "a";
+  private static final String INTERNAL = "i";
 
-  private record Dependency(
-      long ruleCatalogOid, long ruleOid, long relationCatalogOid, long relationOid) {}
+  /** An object by its catalog table and OID. {@code columnId} is 0 unless it is a column. */
+  private record Address(String catalogName, long oid, int columnId) {
+    static Address ofRelation(CatalogRelation relation) {
+      return ofColumn(relation, 0);
+    }
 
-  private DependencyTables() {}
+    static Address ofColumn(CatalogRelation relation, int columnId) {
+      return new Address("pg_class", relation.oid(), columnId);
+    }
+
+    static Address ofDependent(String catalogName, CatalogRelation relation, int offset) {
+      return new Address(catalogName, relation.getDependentOid(offset), 0);
+    }
+
+    long getCatalogOid() {
+      return OidAllocator.getSystemOid(catalogName, 0);
+    }
+  }
+
+  private record Dependency(Address dependent, Address referenced, String type) {}
+
+  private final List<Dependency> dependencies = new ArrayList<>();
+  private final Map<Long, UserRelation> relationsById = new LinkedHashMap<>();
+
+  private DependencyTables(SystemContext context) {
+    CatalogRelation.listAll(context, UserRelation.class)
+        .forEach(relation -> relationsById.put(relation.relation().relationId(), relation));
+    relationsById.values().forEach(this::addRelation);
+    CatalogRelation.listAll(context, Index.class).forEach(this::addIndex);
+    for (AttributeTables.ColumnDefault row : AttributeTables.listDefaults(context)) {
+      addColumns(
+          new Address("pg_attrdef", row.oid(), 0),
+          row.attribute().relation(),
+          List.of(row.attribute().number()),
+          AUTOMATIC);
+    }
+  }
 
   static List<VirtualTable<?>> createTables() {
     return List.of(
         new VirtualTable<>(SCHEMA, "pg_rewrite", DependencyTables::listViews)
-            .addColumn("oid", CATALOG_OID, CatalogRelation::oid)
-            .addConstants("rulename", TEXT, "_RETURN")
-            .addColumn("ev_class", CATALOG_OID, CatalogRelation::oid)
-            .addConstants("ev_type", TEXT, "1")
-            .addConstants("ev_enabled", TEXT, "O"),
-        new VirtualTable<>(SCHEMA, "pg_depend", DependencyTables::listDependencies)
-            .addColumn("classid", CATALOG_OID, Dependency::ruleCatalogOid)
-            .addColumn("objid", CATALOG_OID, Dependency::ruleOid)
-            .addConstants("objsubid", INTEGER, 0)
-            .addColumn("refclassid", CATALOG_OID, Dependency::relationCatalogOid)
-            .addColumn("refobjid", CATALOG_OID, Dependency::relationOid)
-            .addConstants("refobjsubid", INTEGER, 0)
-            .addConstants("deptype", TEXT, "n"));
+            .addColumn("oid", OID, view -> view.getDependentOid(OidAllocator.CONSTRAINT_OFFSET))
+            .addConstants("rulename", NAME, "_RETURN")
+            .addColumn("ev_class", OID, CatalogRelation::oid)
+            .addConstants("ev_type", BYTE_CHAR, "1")
+            .addConstants("ev_enabled", BYTE_CHAR, "O")
+            .addConstants("is_instead", BOOLEAN, true),
+        new VirtualTable<>(
+                SCHEMA, "pg_depend", context -> new DependencyTables(context).dependencies)
+            .addColumn("classid", OID, row -> row.dependent().getCatalogOid())
+            .addColumn("objid", OID, row -> row.dependent().oid())
+            .addColumn("objsubid", INTEGER, row -> row.dependent().columnId())
+            .addColumn("refclassid", OID, row -> row.referenced().getCatalogOid())
+            .addColumn("refobjid", OID, row -> row.referenced().oid())
+            .addColumn("refobjsubid", INTEGER, row -> row.referenced().columnId())
+            .addColumn("deptype", BYTE_CHAR, Dependency::type));
   }
 
   private static List<CatalogRelation> listViews(SystemContext context) {
@@ -44,25 +89,63 @@ final class DependencyTables {
         .toList();
   }
 
-  private static List<Dependency> listDependencies(SystemContext context) {
-    Table<String, String, Long> oids = HashBasedTable.create();
-    for (CatalogRelation relation : CatalogRelation.listAll(context)) {
-      oids.put(relation.schema(), relation.name(), relation.oid());
-    }
-    List<Dependency> dependencies = new ArrayList<>();
-    for (ViewDescriptor view : context.getCatalog().getViews()) {
-      for (String name : view.dependencies()) {
-        Long relationOid = oids.get(view.schema(), name);
-        if (relationOid != null) {
-          dependencies.add(
-              new Dependency(
-                  requireNonNull(oids.get(SCHEMA, "pg_rewrite")),
-                  requireNonNull(oids.get(view.schema(), view.name())),
-                  requireNonNull(oids.get(SCHEMA, "pg_class")),
-                  relationOid));
+  private void addRelation(UserRelation relation) {
+    Address address = Address.ofRelation(relation);
+    Address rowType = Address.ofDependent("pg_type", relation, OidAllocator.ROW_TYPE_OFFSET);
+    Address arrayType = Address.ofDependent("pg_type", relation, OidAllocator.ARRAY_TYPE_OFFSET);
+    dependencies.add(
+        new Dependency(
+            address, new Address("pg_namespace", relation.schema().getOid(), 0), NORMAL));
+    dependencies.add(new Dependency(rowType, address, INTERNAL));
+    dependencies.add(new Dependency(arrayType, rowType, INTERNAL));
+    if (relation instanceof View view) {
+      Address rule = Address.ofDependent("pg_rewrite", view, OidAllocator.CONSTRAINT_OFFSET);
+      dependencies.add(new Dependency(rule, address, INTERNAL));
+      for (RelationDescriptor.Dependency edge : listEdges(view.relation())) {
+        UserRelation source = relationsById.get(edge.relationId());
+        if (source != null) {
+          addColumns(
+              rule, source, edge.columnIds().isEmpty() ? List.of(0) : edge.columnIds(), NORMAL);
         }
       }
     }
-    return dependencies;
+  }
+
+  private List<RelationDescriptor.Dependency> listEdges(RelationDescriptor.View view) {
+    return !view.dependencies().isEmpty()
+        ? view.dependencies()
+        : relationsById.values().stream()
+            .map(UserRelation::relation)
+            .filter(
+                source ->
+                    source.schema().equals(view.schema())
+                        && view.descriptor().dependencies().contains(source.name()))
+            .map(source -> new RelationDescriptor.Dependency(source.relationId(), List.of()))
+            .toList();
+  }
+
+  private void addIndex(Index index) {
+    Table table = index.table();
+    IndexDescriptor descriptor = index.descriptor();
+    if (descriptor != null) {
+      List<Integer> ordinals =
+          IndexBinder.listUsedOrdinals(table.getDescriptor(), descriptor).stream()
+              .distinct()
+              .toList();
+      addColumns(Address.ofRelation(index), table, table.getColumnIds(ordinals), AUTOMATIC);
+    } else {
+      Address constraint =
+          Address.ofDependent("pg_constraint", table, OidAllocator.CONSTRAINT_OFFSET);
+      dependencies.add(new Dependency(Address.ofRelation(index), constraint, INTERNAL));
+      addColumns(constraint, table, table.getColumnIds(index.getOrdinals()), AUTOMATIC);
+    }
+  }
+
+  private void addColumns(
+      Address dependent, CatalogRelation relation, List<Integer> columnIds, String type) {
+    columnIds.forEach(
+        columnId ->
+            dependencies.add(
+                new Dependency(dependent, Address.ofColumn(relation, columnId), type)));
   }
 }

@@ -26,7 +26,9 @@ final class IndexSuggestions {
         .addColumn(
             "definition",
             SqlType.TEXT,
-            row -> SchemaFormatter.formatCreateIndex(row.table(), row.index()))
+            row ->
+                SchemaFormatter.formatCreateIndex(
+                    row.table(), row.index(), SchemaFormatter::quoteName))
         .addColumn("query_count", SqlType.BIGINT, Suggestion::executionCount)
         .addColumn("duration_ms", SqlType.BIGINT, row -> Math.round(row.durationMillis()))
         .addColumn("estimated_saving_ms", SqlType.BIGINT, row -> Math.round(row.savedMillis()))

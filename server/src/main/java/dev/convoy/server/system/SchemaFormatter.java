@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats schema objects as SQL. */
 public final class SchemaFormatter {
@@ -49,7 +51,13 @@ public final class SchemaFormatter {
       elements.add(element);
     }
     if (!table.primaryKey().isEmpty()) {
-      elements.add("PRIMARY KEY (" + joinColumnNames(table, table.primaryKey()) + ")");
+      elements.add(
+          (table.primaryKeyName() == null
+                  ? ""
+                  : "CONSTRAINT " + quoteName(table.getPrimaryKeyName()) + " ")
+              + "PRIMARY KEY ("
+              + joinColumnNames(table, table.primaryKey())
+              + ")");
     }
     Map<String, String> options = getOptions(table);
     options.replaceAll((_, value) -> quoteLiteral(value));
@@ -96,21 +104,25 @@ public final class SchemaFormatter {
     return ordinals.stream().map(ordinal -> table.columns().get(ordinal).name()).toList();
   }
 
-  static String formatCreateIndex(TableDescriptor table, IndexDescriptor index) {
-    List<Integer> ordinals = index.tableOrdinals();
-    int keyCount = index.keyColumnCount();
-    return "CREATE INDEX %s ON %s.%s USING btree (%s)"
+  /** Returns the definition of {@code index}, or for null that of the primary key's index. */
+  static String formatCreateIndex(
+      TableDescriptor table, @Nullable IndexDescriptor index, UnaryOperator<String> quoting) {
+    List<String> columns =
+        listColumnNames(table, index == null ? table.primaryKey() : index.tableOrdinals()).stream()
+            .map(quoting)
+            .toList();
+    int keyCount = index == null ? columns.size() : index.keyColumnCount();
+    return "CREATE %sINDEX %s ON %s.%s USING btree (%s)"
             .formatted(
-                quoteName(index.storage().name()),
-                table.schema(),
-                quoteName(table.name()),
-                joinColumnNames(table, ordinals.subList(0, keyCount)))
-        + (keyCount == ordinals.size()
+                index == null ? "UNIQUE " : "",
+                quoting.apply(index == null ? table.getPrimaryKeyName() : index.storage().name()),
+                CatalogSchema.of(table.schema()).getName(),
+                quoting.apply(table.name()),
+                String.join(", ", columns.subList(0, keyCount)))
+        + (keyCount == columns.size()
             ? ""
-            : " INCLUDE ("
-                + joinColumnNames(table, ordinals.subList(keyCount, ordinals.size()))
-                + ")")
-        + (index.predicateSql() == null ? "" : " WHERE " + index.predicateSql());
+            : " INCLUDE (" + String.join(", ", columns.subList(keyCount, columns.size())) + ")")
+        + (index == null || index.predicateSql() == null ? "" : " WHERE " + index.predicateSql());
   }
 
   static String formatCreateView(ViewDescriptor view) {
@@ -137,7 +149,7 @@ public final class SchemaFormatter {
     return options;
   }
 
-  static String joinColumnNames(TableDescriptor table, List<Integer> ordinals) {
+  private static String joinColumnNames(TableDescriptor table, List<Integer> ordinals) {
     return ordinals.stream()
         .map(ordinal -> quoteName(table.columns().get(ordinal).name()))
         .collect(Collectors.joining(", "));

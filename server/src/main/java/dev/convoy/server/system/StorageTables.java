@@ -1,12 +1,11 @@
 package dev.convoy.server.system;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The tables of the schema {@code convoy} that describe indexes and stored sizes. */
 final class StorageTables {
@@ -14,7 +13,7 @@ final class StorageTables {
 
   private record SizeRow(CatalogRelation relation, int shardId, long byteCount) {}
 
-  private record IndexRow(CatalogRelation relation, IndexDescriptor index, long byteCount) {}
+  private record IndexRow(CatalogRelation.Index relation, IndexDescriptor index, long byteCount) {}
 
   private StorageTables() {}
 
@@ -23,25 +22,42 @@ final class StorageTables {
         .addColumn("name", SqlType.TEXT, row -> row.relation().name())
         .addColumn("shard_id", SqlType.INTEGER, SizeRow::shardId)
         .addColumn("stored_bytes", SqlType.BIGINT, SizeRow::byteCount)
-        .addColumn("oid", SqlType.BIGINT, row -> row.relation().oid())
-        .addColumn("table_oid", SqlType.BIGINT, row -> row.relation().tableOid());
+        .addColumn("oid", SqlType.OID, row -> row.relation().oid())
+        .addColumn(
+            "table_oid",
+            SqlType.OID,
+            row ->
+                (row.relation() instanceof CatalogRelation.Index index
+                        ? index.table()
+                        : row.relation())
+                    .oid());
   }
 
   static VirtualTable<?> createIndexTable() {
     return new VirtualTable<>(SCHEMA, "indexes", StorageTables::listIndexes)
         .addColumn("name", SqlType.TEXT, row -> row.relation().name())
-        .addColumn("table_name", SqlType.TEXT, row -> requireNonNull(row.relation().table()).name())
+        .addColumn("table_name", SqlType.TEXT, row -> row.relation().table().name())
         .addColumn("is_ready", SqlType.BOOLEAN, row -> row.index().isReady())
-        .addColumn("row_count", SqlType.BIGINT, row -> Math.round(row.relation().rowCount()))
+        .addContextColumn(
+            "row_count",
+            SqlType.BIGINT,
+            context -> row -> Math.round(RelationTables.estimateRowCount(context, row.relation())))
         .addColumn("stored_bytes", SqlType.BIGINT, IndexRow::byteCount)
         .addColumn("spread_key_count", SqlType.INTEGER, row -> row.index().spreadKeys().size())
-        .addColumn("definition", SqlType.TEXT, row -> row.relation().definition());
+        .addColumn(
+            "definition",
+            SqlType.TEXT,
+            row ->
+                SchemaFormatter.formatCreateIndex(
+                    row.relation().table().getDescriptor(),
+                    row.index(),
+                    SchemaFormatter::quoteName));
   }
 
   private static List<SizeRow> listSizes(SystemContext context) {
     List<ShardSize> shards = context.cluster().measureTableBytes();
     return CatalogRelation.listAll(context).stream()
-        .filter(relation -> relation.kind().equals("r") || relation.index() != null)
+        .filter(relation -> findStorageId(relation).isPresent())
         .flatMap(
             relation ->
                 shards.stream()
@@ -54,8 +70,9 @@ final class StorageTables {
   private static List<IndexRow> listIndexes(SystemContext context) {
     List<ShardSize> shards = context.cluster().measureTableBytes();
     List<IndexRow> rows = new ArrayList<>();
-    for (CatalogRelation relation : CatalogRelation.listAll(context)) {
-      IndexDescriptor index = relation.index();
+    for (CatalogRelation.Index relation :
+        CatalogRelation.listAll(context, CatalogRelation.Index.class)) {
+      IndexDescriptor index = relation.descriptor();
       if (index != null) {
         rows.add(
             new IndexRow(
@@ -68,10 +85,15 @@ final class StorageTables {
   }
 
   private static long getByteCount(CatalogRelation relation, ShardSize shard) {
-    long tableId =
-        relation.index() != null
-            ? relation.index().getIndexId()
-            : requireNonNull(relation.table()).tableId();
-    return shard.byteCounts().getOrDefault(tableId, 0L);
+    return findStorageId(relation).map(shard.byteCounts()::get).orElse(0L);
+  }
+
+  private static Optional<Long> findStorageId(CatalogRelation relation) {
+    return switch (relation) {
+      case CatalogRelation.Table table -> Optional.of(table.getDescriptor().tableId());
+      case CatalogRelation.Index index ->
+          Optional.ofNullable(index.descriptor()).map(IndexDescriptor::getIndexId);
+      case CatalogRelation.View _, CatalogRelation.SystemRelation _ -> Optional.empty();
+    };
   }
 }

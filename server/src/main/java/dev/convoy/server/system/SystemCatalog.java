@@ -24,6 +24,9 @@ public final class SystemCatalog implements Catalog {
               StatementTables.createTables(),
               ConvoyTables.createTables(),
               PostgresTables.createTables(),
+              RelationTables.createTables(),
+              AttributeTables.createTables(),
+              TypeTables.createTables(),
               DependencyTables.createTables(),
               AccessTables.createTables())
           .flatMap(List::stream)

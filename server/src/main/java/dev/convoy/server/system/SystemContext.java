@@ -38,7 +38,11 @@ public record SystemContext(
   }
 
   public StoredViews getStoredViews() {
-    return new StoredViews(getCatalog(), new SystemFunctions(session, settings));
+    return new StoredViews(getCatalog(), getFunctions());
+  }
+
+  SystemFunctions getFunctions() {
+    return new SystemFunctions(session, settings, snapshot);
   }
 
   AccessCatalog getAccessCatalog() {

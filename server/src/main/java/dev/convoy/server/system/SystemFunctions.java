@@ -1,10 +1,14 @@
 package dev.convoy.server.system;
 
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.SqlFunction;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.ObjectNames;
+import dev.convoy.types.format.Strings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,10 +16,25 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that depend on the session or the catalog, each defined by a SQL expression. */
-public record SystemFunctions(SessionActivity session, Settings settings)
+public record SystemFunctions(SessionActivity session, Settings settings, ObjectNames objectNames)
     implements SqlFunctionProvider {
   private static final Map<SystemScripts.FunctionKey, SqlFunction> FUNCTIONS =
       SystemScripts.readFunctions();
+
+  public SystemFunctions(SessionActivity session, Settings settings, Snapshot snapshot) {
+    this(
+        session,
+        settings,
+        new CatalogNames(
+            snapshot,
+            session.getTemporarySchema(),
+            () -> settings.getSearchPath().listSearchedSchemas()));
+  }
+
+  @Override
+  public ObjectNames getObjectNames() {
+    return objectNames;
+  }
 
   @Override
   public Optional<SqlFunction> findFunction(String name, int argumentCount) {
@@ -34,13 +53,13 @@ public record SystemFunctions(SessionActivity session, Settings settings)
       case "version" ->
           formatText("PostgreSQL " + settings.getValue(Setting.SERVER_VERSION) + " (Convoy)");
       case "current_user", "session_user", "current_role", "user" ->
-          formatText(session.getUserName());
-      case "current_database", "current_catalog" -> formatText(SystemContext.DATABASE_NAME);
+          formatName(session.getUserName());
+      case "current_database", "current_catalog" -> formatName(SystemContext.DATABASE_NAME);
       case "current_schema" ->
           settings.getSearchPath().schemas().stream()
               .findFirst()
-              .map(SystemFunctions::formatText)
-              .orElse("NULL::text");
+              .map(SystemFunctions::formatName)
+              .orElse("NULL::name");
       case "convoy_listed_schemas" -> formatArray(settings.getSearchPath().schemas());
       case "convoy_searched_schemas" -> formatArray(settings.getSearchPath().listSearchedSchemas());
       case "convoy_session_key" -> formatText(session.getKey());
@@ -56,6 +75,12 @@ public record SystemFunctions(SessionActivity session, Settings settings)
   private static String formatArray(List<String> texts) {
     return texts.stream()
         .map(SchemaFormatter::quoteLiteral)
-        .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
+        .collect(Collectors.joining(", ", "ARRAY[", "]::name[]"));
+  }
+
+  private static String formatName(String name) {
+    // The cast would truncate a stored name that is longer than an identifier.
+    return formatText(name)
+        + (Strings.constrain(name, SqlType.NAME, true).equals(name) ? "::name" : "");
   }
 }

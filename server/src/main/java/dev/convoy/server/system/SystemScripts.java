@@ -1,8 +1,8 @@
 package dev.convoy.server.system;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.SqlFunction;
+import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlType;
 import java.util.HashMap;
@@ -23,18 +23,6 @@ final class SystemScripts {
       Pattern.compile(
           "^CREATE FUNCTION (\\w+)\\((.*?)\\) RETURN\\s+(.*?);$",
           Pattern.MULTILINE | Pattern.DOTALL);
-  private static final Map<String, SqlType> PARAMETER_TYPES =
-      Map.of(
-          "oid",
-          SqlType.BIGINT,
-          "bigint",
-          SqlType.BIGINT,
-          "integer",
-          SqlType.INTEGER,
-          "text",
-          SqlType.TEXT,
-          "boolean",
-          SqlType.BOOLEAN);
 
   private SystemScripts() {}
 
@@ -64,7 +52,7 @@ final class SystemScripts {
                   Pattern.compile("\\w+")
                       .matcher(match.group(2))
                       .results()
-                      .map(type -> requireNonNull(PARAMETER_TYPES.get(type.group())))
+                      .map(type -> Binder.resolveType(new TypeName(type.group())))
                       .toList();
               functions.put(
                   new FunctionKey(match.group(1), types.size()),
@@ -75,7 +63,7 @@ final class SystemScripts {
 
   private static String formatEmptyQuery(String columnDefinitions) {
     return "SELECT "
-        + columnDefinitions.replaceAll("(\\w+) ([\\w\\[\\]]+)", "NULL::$2 AS $1")
+        + columnDefinitions.replaceAll("(\\w+) ([\\w\"\\[\\]]+)", "NULL::$2 AS $1")
         + " WHERE false";
   }
 }

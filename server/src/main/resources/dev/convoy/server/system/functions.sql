@@ -20,57 +20,50 @@ CREATE FUNCTION pg_reload_conf() RETURN true;
 CREATE FUNCTION pg_is_in_recovery() RETURN false;
 CREATE FUNCTION pg_my_temp_schema() RETURN 13002::oid;
 CREATE FUNCTION pg_is_other_temp_schema(oid) RETURN false;
-CREATE FUNCTION pg_encoding_to_char(integer) RETURN 'UTF8'::text;
-CREATE FUNCTION pg_client_encoding() RETURN 'UTF8'::text;
-CREATE FUNCTION getdatabaseencoding() RETURN 'UTF8'::text;
+CREATE FUNCTION pg_encoding_to_char(integer) RETURN
+  convoy_require(CASE $1 WHEN 6 THEN 'UTF8'::name END, 'FEATURE_NOT_SUPPORTED', 'encoding ' || $1 || ' is not supported');
+CREATE FUNCTION pg_client_encoding() RETURN 'UTF8'::name;
+CREATE FUNCTION getdatabaseencoding() RETURN 'UTF8'::name;
 
--- Object names. An unquoted name is folded to lower case.
-CREATE FUNCTION convoy_fold_name(text) RETURN
-  replace(CASE WHEN strpos($1, '"') > 0 THEN replace($1, '"', '') ELSE lower($1) END, ' . ', '.');
-CREATE FUNCTION to_regclass(text) RETURN
-  (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-   WHERE convoy_fold_name($1) IN (n.nspname || '.' || c.relname, CASE WHEN n.nspname = ANY (convoy_searched_schemas()) THEN c.relname END)
-   ORDER BY array_position(convoy_searched_schemas(), n.nspname) LIMIT 1);
-CREATE FUNCTION regclassin(text) RETURN CASE WHEN $1 ~ '^[0-9]+$' THEN nullif($1, '')::oid
-  ELSE convoy_require(to_regclass($1), 'UNDEFINED_TABLE', 'relation "' || $1 || '" does not exist') END;
-CREATE FUNCTION regclassout(oid) RETURN
-  (SELECT max(CASE WHEN is_visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(relation_name))
-   FROM convoy.relation_names WHERE oid = $1);
-CREATE FUNCTION to_regtype(text) RETURN
-  (SELECT max(oid) FROM pg_catalog.pg_type
-   WHERE replace(convoy_fold_name($1), 'pg_catalog.', '') IN (typname, typsqlname));
-CREATE FUNCTION regtypein(text) RETURN convoy_require(to_regtype($1), 'UNDEFINED_OBJECT', 'type "' || $1 || '" does not exist');
-CREATE FUNCTION regtypeout(oid) RETURN format_type($1, -1);
-CREATE FUNCTION to_regnamespace(text) RETURN (SELECT max(oid) FROM pg_catalog.pg_namespace WHERE nspname = convoy_fold_name($1));
-CREATE FUNCTION regnamespacein(text) RETURN to_regnamespace($1);
-CREATE FUNCTION regnamespaceout(oid) RETURN (SELECT max(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1);
-CREATE FUNCTION regprocin(text) RETURN replace($1, 'pg_catalog.', '');
-CREATE FUNCTION regroleout(oid) RETURN pg_get_userbyid($1);
-CREATE FUNCTION pg_get_userbyid(oid) RETURN (SELECT max(rolname) FROM pg_catalog.pg_roles WHERE oid = $1);
-CREATE FUNCTION pg_table_is_visible(oid) RETURN
-  (SELECT bool_or(is_visible) FROM convoy.relation_names WHERE oid = $1);
-CREATE FUNCTION pg_type_is_visible(oid) RETURN true;
+-- Object names. The text of a regclass or regtype has a schema unless the object is visible.
+CREATE FUNCTION pg_get_userbyid(oid) RETURN
+  coalesce((SELECT any_value(rolname) FROM pg_catalog.pg_roles WHERE oid = $1), 'unknown (OID=' || $1 || ')');
+CREATE FUNCTION convoy_is_visible(text) RETURN CASE WHEN $1 !~ '^[-0-9]' THEN $1 !~ '^[a-z_]+\.' END;
+CREATE FUNCTION pg_table_is_visible(oid) RETURN convoy_is_visible($1::regclass);
+CREATE FUNCTION pg_type_is_visible(oid) RETURN convoy_is_visible($1::regtype);
 CREATE FUNCTION pg_function_is_visible(oid) RETURN true;
 CREATE FUNCTION pg_collation_is_visible(oid) RETURN true;
 
 -- Definitions.
-CREATE FUNCTION format_type(oid, integer) RETURN
-  (SELECT max(CASE WHEN coalesce($2, -1) < 0 THEN typsqlname
-     ELSE replace(typsqlname, '[]', '') || '('
-       || CASE WHEN typname LIKE '%numeric' THEN (($2 - 4) / 65536)::text || ',' || (($2 - 4) % 65536)::text ELSE ($2 - 4)::text END
-       || CASE WHEN typelem = 0 THEN ')' ELSE ')[]' END END)
-   FROM pg_catalog.pg_type WHERE oid = $1);
+CREATE FUNCTION convoy_add_modifier(text, integer) RETURN CASE
+  WHEN $1 ~ '^[0-9]' THEN '???'
+  WHEN $2 < 0 AND $1 IN ('character', 'character[]') THEN replace($1, 'character', 'bpchar')
+  WHEN $2 > 4 AND $1 ~ '^(numeric|character|character varying)(\[])?$' THEN rtrim($1, '[]') || '('
+    || CASE WHEN $1 ~ '^numeric' THEN ($2 - 4) / 65536 || ',' || ($2 - 4) % 65536 ELSE ($2 - 4)::text END
+    || CASE WHEN $1 ~ ']$' THEN ')[]' ELSE ')' END
+  WHEN $2 >= 0 AND $1 ~ '^timestamp with' THEN replace($1, 'timestamp', 'timestamp(' || $2 || ')')
+  ELSE $1 END;
+CREATE FUNCTION format_type(oid, integer) RETURN convoy_add_modifier($1::regtype, $2);
 CREATE FUNCTION pg_get_expr(text, oid) RETURN $1;
 CREATE FUNCTION pg_get_expr(text, oid, boolean) RETURN $1;
-CREATE FUNCTION pg_get_viewdef(text) RETURN pg_get_indexdef(regclassin($1));
-CREATE FUNCTION pg_get_viewdef(text, text) RETURN pg_get_viewdef($1);
-CREATE FUNCTION pg_get_indexdef(oid) RETURN (SELECT max(reldefinition) FROM pg_catalog.pg_class WHERE oid = $1);
-CREATE FUNCTION pg_get_indexdef(oid, bigint, boolean) RETURN CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
+CREATE FUNCTION convoy_get_definition(oid, text) RETURN
+  (SELECT max(reldefinition) FROM pg_catalog.pg_class WHERE oid = $1 AND relkind = $2);
+CREATE FUNCTION pg_get_viewdef(regclass) RETURN convoy_get_definition($1, 'v');
+CREATE FUNCTION pg_get_viewdef(regclass, text) RETURN pg_get_viewdef($1);
+CREATE FUNCTION pg_get_indexdef(oid) RETURN convoy_get_definition($1, 'i');
+CREATE FUNCTION pg_get_indexdef(oid, bigint, boolean) RETURN CASE
+  WHEN $2 = 0 AND $3 AND pg_table_is_visible($1) THEN regexp_replace(pg_get_indexdef($1), '^(CREATE (?:UNIQUE )?INDEX (?:\w+|(?:"[^"]*")+) ON )\w+\.', '\1')
+  WHEN $2 = 0 THEN pg_get_indexdef($1)
   ELSE (SELECT max(quote_ident(attname)) FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = $2) END;
 CREATE FUNCTION pg_get_constraintdef(oid) RETURN
   (SELECT 'PRIMARY KEY (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')'
-   FROM pg_catalog.pg_attribute WHERE attrelid = $1);
+   FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_attribute ON attrelid = conindid WHERE oid = $1);
 CREATE FUNCTION pg_get_constraintdef(oid, boolean) RETURN pg_get_constraintdef($1);
+CREATE FUNCTION pg_get_ruledef(oid, boolean) RETURN
+  (SELECT max('CREATE RULE "_RETURN" AS ON SELECT TO ' || c.oid::regclass || ' DO INSTEAD ' || c.reldefinition)
+   FROM pg_catalog.pg_rewrite r JOIN pg_catalog.pg_class c ON c.oid = r.ev_class WHERE r.oid = $1);
+CREATE FUNCTION pg_get_function_result(oid) RETURN (SELECT max(proresult) FROM pg_catalog.pg_proc WHERE oid = $1);
+CREATE FUNCTION pg_get_function_arguments(oid) RETURN (SELECT max(proarguments) FROM pg_catalog.pg_proc WHERE oid = $1);
 
 -- Objects and properties that Convoy does not have.
 CREATE FUNCTION obj_description(oid) RETURN NULL::text;
@@ -78,21 +71,18 @@ CREATE FUNCTION obj_description(oid, text) RETURN NULL::text;
 CREATE FUNCTION shobj_description(oid, text) RETURN NULL::text;
 CREATE FUNCTION col_description(oid, integer) RETURN NULL::text;
 CREATE FUNCTION pg_get_serial_sequence(text, text) RETURN NULL::text;
-CREATE FUNCTION pg_get_ruledef(oid, boolean) RETURN NULL::text;
 CREATE FUNCTION pg_get_triggerdef(oid, boolean) RETURN NULL::text;
 CREATE FUNCTION pg_get_partkeydef(oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;
-CREATE FUNCTION pg_get_function_result(oid) RETURN NULL::text;
-CREATE FUNCTION pg_get_function_arguments(oid) RETURN NULL::text;
 CREATE FUNCTION pg_relation_is_publishable(oid) RETURN false;
 
--- Sizes count the segments of one replica of each shard. A relation may be given by name or by OID.
-CREATE FUNCTION pg_relation_size(text) RETURN
-  (SELECT coalesce(sum(stored_bytes), 0)::bigint FROM convoy.relation_sizes WHERE oid = regclassin($1));
-CREATE FUNCTION pg_table_size(text) RETURN pg_relation_size($1);
-CREATE FUNCTION pg_indexes_size(text) RETURN
-  (SELECT coalesce(sum(stored_bytes), 0)::bigint FROM convoy.relation_sizes WHERE table_oid = regclassin($1) AND oid <> table_oid);
-CREATE FUNCTION pg_total_relation_size(text) RETURN pg_relation_size($1) + pg_indexes_size($1);
+-- Sizes count the segments of one replica of each shard. They are NULL for an unknown OID.
+CREATE FUNCTION pg_relation_size(regclass) RETURN CASE WHEN pg_table_is_visible($1) IS NOT NULL THEN
+  (SELECT coalesce(sum(stored_bytes), 0)::bigint FROM convoy.relation_sizes WHERE oid = $1) END;
+CREATE FUNCTION pg_table_size(regclass) RETURN pg_relation_size($1);
+CREATE FUNCTION pg_indexes_size(regclass) RETURN CASE WHEN pg_table_is_visible($1) IS NOT NULL THEN
+  (SELECT coalesce(sum(stored_bytes), 0)::bigint FROM convoy.relation_sizes WHERE table_oid = $1 AND oid <> table_oid) END;
+CREATE FUNCTION pg_total_relation_size(regclass) RETURN pg_relation_size($1) + pg_indexes_size($1);
 CREATE FUNCTION pg_database_size(text) RETURN (SELECT coalesce(sum(stored_bytes), 0)::bigint FROM convoy.relation_sizes);
 CREATE FUNCTION pg_size_pretty(bigint) RETURN CASE
   WHEN abs($1) < 10240 THEN $1::text || ' bytes'
@@ -126,7 +116,7 @@ CREATE FUNCTION convoy_has_table_privilege(text, oid, text) RETURN CASE WHEN $1 
   (SELECT bool_or(CASE c.relnamespace WHEN 2200 THEN convoy_has_privilege($1, 'relation', c.relname, $3)
      WHEN 13002 THEN $1 = current_user ELSE convoy_lists_privilege($3, 'SELECT') END)
    FROM pg_catalog.pg_class c WHERE c.oid = $2) END;
-CREATE FUNCTION has_table_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), regclassin($2),
+CREATE FUNCTION has_table_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), $2::regclass,
   convoy_check_privileges($3, 'select|insert|update|delete|truncate|references|trigger'));
 CREATE FUNCTION has_table_privilege(text, text) RETURN has_table_privilege(current_user, $1, $2);
 CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN

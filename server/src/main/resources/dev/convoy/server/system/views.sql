@@ -1,36 +1,23 @@
 -- System views. A table here is always empty: it describes a kind of object that Convoy does not have.
 
-CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid::oid, nspname, 10::oid AS nspowner, NULL::text[] AS nspacl
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'), (13001, 'convoy'), (13002, 'pg_temp'))
-  AS n (oid, nspname);
-
-CREATE VIEW pg_catalog.pg_database AS
-SELECT 1::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS encoding, 'c' AS datlocprovider,
-  false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663::oid AS dattablespace, 'C' AS datcollate,
-  'C' AS datctype, NULL::text AS daticulocale, NULL::text[] AS datacl;
-
 CREATE VIEW pg_catalog.pg_tablespace AS
-SELECT 1663::oid AS oid, 'pg_default' AS spcname, 10::oid AS spcowner, NULL::text[] AS spcacl, NULL::text[] AS spcoptions;
+SELECT 1663::oid AS oid, 'pg_default'::name AS spcname, 10::oid AS spcowner, NULL::text[] AS spcacl, NULL::text[] AS spcoptions;
 
 CREATE VIEW pg_catalog.pg_am AS
-SELECT oid::oid, amname, amtype FROM (VALUES (2, 'columnar', 't'), (403, 'btree', 'i')) AS a (oid, amname, amtype);
+SELECT oid::oid, amname::name, amtype::"char" FROM (VALUES (2, 'columnar', 't'), (403, 'btree', 'i')) AS a (oid, amname, amtype);
 
 CREATE VIEW pg_catalog.pg_collation AS
-SELECT oid::oid, collname, 11::oid AS collnamespace, 10::oid AS collowner, 'c' AS collprovider,
-  true AS collisdeterministic, -1 AS collencoding, 'C' AS collcollate, 'C' AS collctype,
+SELECT oid::oid, collname::name, 11::oid AS collnamespace, 10::oid AS collowner, collprovider::"char",
+  true AS collisdeterministic, -1 AS collencoding, nullif(collname, 'default') AS collcollate, nullif(collname, 'default') AS collctype,
   NULL::text AS colliculocale, NULL::text AS collicurules, NULL::text AS collversion
-FROM (VALUES (100, 'default'), (950, 'C')) AS c (oid, collname);
+FROM (VALUES (100, 'default', 'd'), (950, 'C', 'c'), (951, 'POSIX', 'c')) AS c (oid, collname, collprovider);
 
-CREATE VIEW pg_catalog.pg_attrdef AS
-SELECT attrelid + attnum AS oid, attrelid AS adrelid, attnum AS adnum, attdefault AS adbin
-FROM pg_catalog.pg_attribute WHERE atthasdef;
-
+-- The OID of a primary key is its table's plus OidAllocator.CONSTRAINT_OFFSET.
 CREATE VIEW pg_catalog.pg_constraint AS
-SELECT c.oid, c.relname AS conname, c.relnamespace AS connamespace, 'p' AS contype, false AS condeferrable,
-  false AS condeferred, true AS convalidated, i.indrelid AS conrelid, 0::oid AS contypid, c.oid AS conindid,
-  0::oid AS conparentid, 0::oid AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype,
-  true AS conislocal, 0 AS coninhcount, true AS connoinherit, string_to_array(i.indkey::text, ' ')::int2[] AS conkey, NULL::int2[] AS confkey,
+SELECT (i.indrelid::bigint + 3)::oid AS oid, c.relname AS conname, c.relnamespace AS connamespace, 'p'::"char" AS contype,
+  false AS condeferrable, false AS condeferred, true AS convalidated, i.indrelid AS conrelid, 0::oid AS contypid, c.oid AS conindid,
+  0::oid AS conparentid, 0::oid AS confrelid, ' '::"char" AS confupdtype, ' '::"char" AS confdeltype, ' '::"char" AS confmatchtype,
+  true AS conislocal, 0 AS coninhcount, true AS connoinherit, i.indkey[0:i.indnkeyatts] AS conkey, NULL::int2[] AS confkey,
   NULL::text AS conbin
 FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid WHERE i.indisprimary;
 
@@ -46,8 +33,8 @@ SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, rolsuper AS us
 FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT n.nspname AS schemaname, c.relname AS tablename, pg_get_userbyid(c.relowner) AS tableowner, NULL::text AS tablespace,
-  c.oid IN (SELECT indrelid FROM pg_catalog.pg_index) AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+SELECT n.nspname AS schemaname, c.relname AS tablename, pg_get_userbyid(c.relowner) AS tableowner, NULL::name AS tablespace,
+  c.relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
@@ -55,86 +42,92 @@ SELECT n.nspname AS schemaname, c.relname AS viewname, pg_get_userbyid(c.relowne
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'v';
 
 CREATE VIEW pg_catalog.pg_indexes AS
-SELECT 'public' AS schemaname, t.relname AS tablename, c.relname AS indexname, NULL::text AS tablespace,
+SELECT n.nspname AS schemaname, t.relname AS tablename, c.relname AS indexname, NULL::name AS tablespace,
   c.reldefinition AS indexdef
-FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid JOIN pg_catalog.pg_class t ON t.oid = i.indrelid;
+FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid JOIN pg_catalog.pg_class t ON t.oid = i.indrelid
+  JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
-SELECT oid AS relid, 'public' AS schemaname, relname, reltuples::bigint AS n_live_tup, 0::bigint AS n_dead_tup
-FROM pg_catalog.pg_class WHERE relkind = 'r' AND relnamespace = 2200;
-
-CREATE VIEW pg_catalog.pg_get_keywords AS
-SELECT word, 'R' AS catcode, 'reserved' AS catdesc
-FROM unnest('{analyse,analyze,do,ilike,isnull,limit,notnull,offset,returning}'::text[]) AS word;
+SELECT oid AS relid, relnamespace::regnamespace::name AS schemaname, relname, reltuples::bigint AS n_live_tup, 0::bigint AS n_dead_tup
+FROM pg_catalog.pg_class WHERE relkind = 'r' AND relnamespace <> 11;
 
 CREATE VIEW information_schema.schemata AS
-SELECT current_database() AS catalog_name, nspname AS schema_name, 'convoy' AS schema_owner FROM pg_catalog.pg_namespace
+SELECT current_database() AS catalog_name, nspname AS schema_name, 'convoy'::name AS schema_owner FROM pg_catalog.pg_namespace
 WHERE nspname <> 'pg_temp';
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
-  CASE WHEN c.relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN c.relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
-  CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
+  CASE WHEN c.relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN c.relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
+  CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into, 'NO'::varchar AS is_typed
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind <> 'i' AND c.relisaccessible;
 
 CREATE VIEW information_schema.views AS
-SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
-  definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
-FROM pg_catalog.pg_views;
+SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
+  c.reldefinition::varchar AS view_definition, 'NONE'::varchar AS check_option, 'NO'::varchar AS is_updatable, 'NO'::varchar AS is_insertable_into
+FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'v' AND c.relisaccessible;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name, a.attname AS column_name,
-  a.attnum::integer AS ordinal_position, a.attdefault AS column_default,
-  CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
-  CASE WHEN t.typelem <> 0 THEN 'ARRAY' ELSE t.typsqlname END AS data_type,
+  a.attnum::integer AS ordinal_position, a.attdefault::varchar AS column_default,
+  CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
+  CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE t.typsqlname END::varchar AS data_type,
   CASE WHEN t.typcategory = 'S' AND a.atttypmod >= 0 THEN a.atttypmod - 4 END AS character_maximum_length,
   CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
     WHEN 'numeric' THEN (nullif(a.atttypmod, -1) - 4) / 65536 END AS numeric_precision,
-  CASE WHEN t.typname = 'numeric' THEN 10 WHEN t.typcategory = 'N' THEN 2 END AS numeric_precision_radix,
+  CASE WHEN t.typname = 'numeric' THEN 10 WHEN t.typname ~ '^(int|float)[248]$' THEN 2 END AS numeric_precision_radix,
   CASE WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) % 65536
     WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
   CASE WHEN t.typname = 'date' THEN 0 WHEN t.typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
-  NULL::text AS collation_name, NULL::text AS domain_name, current_database() AS udt_catalog, 'pg_catalog' AS udt_schema,
-  t.typname AS udt_name, 'NO' AS is_identity, NULL::text AS identity_generation, 'NEVER' AS is_generated,
-  NULL::text AS generation_expression, CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
+  CASE a.attcollation WHEN 950 THEN 'C'::name END AS collation_name, NULL::name AS domain_name,
+  current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema,
+  t.typname AS udt_name, 'NO'::varchar AS is_identity, NULL::varchar AS identity_generation, 'NEVER'::varchar AS is_generated,
+  NULL::varchar AS generation_expression, CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
 WHERE c.relkind <> 'i' AND c.relisaccessible;
 
 CREATE VIEW information_schema.table_privileges AS
-SELECT p.owner_name AS grantor, CASE p.grantee_name WHEN 'public' THEN 'PUBLIC' ELSE p.grantee_name END AS grantee,
-  current_database() AS table_catalog, 'public' AS table_schema, p.object_name AS table_name,
-  unnest(p.privileges) AS privilege_type, CASE WHEN p.grantee_name = p.owner_name THEN 'YES' ELSE 'NO' END AS is_grantable,
-  'NO' AS with_hierarchy
-FROM convoy.privileges p
+SELECT p.owner_name::name AS grantor, CASE p.grantee_name WHEN 'public' THEN 'PUBLIC' ELSE p.grantee_name END::name AS grantee,
+  current_database() AS table_catalog, 'public'::name AS table_schema, p.object_name::name AS table_name,
+  privilege::varchar AS privilege_type, CASE WHEN p.grantee_name = p.owner_name THEN 'YES' ELSE 'NO' END::varchar AS is_grantable,
+  CASE privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END::varchar AS with_hierarchy
+FROM (SELECT *, unnest(privileges) AS privilege FROM convoy.privileges) p
 WHERE p.object_kind = 'relation' AND p.grantee_name NOT IN ('pg_read_all_data', 'pg_write_all_data', 'convoy_own_all_tables');
 
 CREATE VIEW information_schema.role_table_grants AS
 SELECT * FROM information_schema.table_privileges;
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT current_database() AS constraint_catalog, schemaname AS constraint_schema, indexname AS constraint_name,
-  current_database() AS table_catalog, schemaname AS table_schema, tablename AS table_name,
-  'PRIMARY KEY' AS constraint_type, 'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
-FROM pg_catalog.pg_indexes WHERE indexdef LIKE 'CREATE UNIQUE %';
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+  coalesce(k.conname, (n.oid || '_' || t.oid || '_' || k.attnum || '_not_null')::name) AS constraint_name,
+  current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name,
+  k.constraint_type, 'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced
+FROM (SELECT conrelid, conname, NULL::int2 AS attnum, 'PRIMARY KEY'::varchar AS constraint_type FROM pg_catalog.pg_constraint
+    UNION ALL SELECT attrelid, NULL, attnum, 'CHECK' FROM pg_catalog.pg_attribute WHERE attnotnull) k
+  JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
+WHERE t.relisaccessible;
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema, k.conname AS constraint_name,
-  current_database() AS table_catalog, 'public' AS table_schema, t.relname AS table_name, a.attname AS column_name,
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema, k.conname AS constraint_name,
+  current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name, a.attname AS column_name,
   a.attnum::integer AS ordinal_position, NULL::integer AS position_in_unique_constraint
 FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class t ON t.oid = k.conrelid
-  JOIN pg_catalog.pg_attribute a ON a.attrelid = k.conindid;
+  JOIN pg_catalog.pg_attribute a ON a.attrelid = k.conindid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
+WHERE t.relisaccessible;
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema, constraint_name
 FROM information_schema.key_column_usage;
 
-CREATE TABLE information_schema.referential_constraints (constraint_catalog text, constraint_schema text,
-  constraint_name text, unique_constraint_catalog text, unique_constraint_schema text, unique_constraint_name text,
-  match_option text, update_rule text, delete_rule text);
+CREATE TABLE information_schema.referential_constraints (constraint_catalog name, constraint_schema name,
+  constraint_name name, unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name name,
+  match_option varchar, update_rule varchar, delete_rule varchar);
 
-CREATE TABLE information_schema.routines (routine_catalog text, routine_schema text, routine_name text, routine_type text,
-  specific_name text, data_type text);
+CREATE VIEW information_schema.routines AS
+SELECT current_database() AS routine_catalog, 'pg_catalog'::name AS routine_schema, p.proname AS routine_name,
+  CASE p.prokind WHEN 'f' THEN 'FUNCTION'::varchar END AS routine_type, (p.proname || '_' || p.oid)::name AS specific_name,
+  CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE t.typsqlname END::varchar AS data_type
+FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_type t ON t.oid = p.prorettype;
 
 CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid integer, description text);
 
@@ -142,43 +135,36 @@ CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, description 
 
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno integer, inhdetachpending boolean);
 
-CREATE TABLE pg_catalog.pg_partitioned_table (partrelid oid, partstrat text, partnatts int2);
+CREATE TABLE pg_catalog.pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2);
 
-CREATE TABLE pg_catalog.pg_policy (oid oid, polname text, polrelid oid, polcmd text, polpermissive boolean,
+CREATE TABLE pg_catalog.pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polpermissive boolean,
   polroles oid[], polqual text, polwithcheck text);
 
-CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname text, stxnamespace oid, stxowner oid,
-  stxstattarget integer, stxkeys int2[], stxkind text[]);
+CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid,
+  stxstattarget integer, stxkeys int2vector, stxkind "char"[]);
 
-CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, pubowner oid, puballtables boolean, pubinsert boolean,
+CREATE TABLE pg_catalog.pg_publication (oid oid, pubname name, pubowner oid, puballtables boolean, pubinsert boolean,
   pubupdate boolean, pubdelete boolean, pubtruncate boolean, pubviaroot boolean);
 
-CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2[]);
+CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector);
 
 CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 
-CREATE TABLE pg_catalog.pg_trigger (oid oid, tgrelid oid, tgparentid oid, tgname text, tgenabled text,
+CREATE TABLE pg_catalog.pg_trigger (oid oid, tgrelid oid, tgparentid oid, tgname name, tgenabled "char",
   tgisinternal boolean, tgconstraint oid);
 
-CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
+CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
 
 CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
 
 CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqtypid oid, seqstart bigint, seqincrement bigint, seqmax bigint,
   seqmin bigint, seqcache bigint, seqcycle boolean);
 
-CREATE VIEW pg_catalog.pg_opclass AS
-SELECT 13003::oid AS oid, 403::oid AS opcmethod, 'default_ops' AS opcname, 11::oid AS opcnamespace, 10::oid AS opcowner,
-  0::oid AS opcfamily, 0::oid AS opcintype, true AS opcdefault, 0::oid AS opckeytype;
-
-CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extowner oid, extnamespace oid, extrelocatable boolean,
+CREATE TABLE pg_catalog.pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extrelocatable boolean,
   extversion text);
 
-CREATE TABLE pg_catalog.pg_matviews (schemaname text, matviewname text, matviewowner text, tablespace text,
+CREATE TABLE pg_catalog.pg_matviews (schemaname name, matviewname name, matviewowner name, tablespace name,
   hasindexes boolean, ispopulated boolean, definition text);
-
-CREATE TABLE pg_catalog.pg_proc (oid oid, proname text, pronamespace oid, proowner oid, prokind text, proretset boolean,
-  prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes text[], proargnames text[]);
 
 CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 

@@ -15,6 +15,7 @@ import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.BatchBuilder;
@@ -160,6 +161,7 @@ class CopyLoaderTest {
             List.of(option("format", format)),
             List.of("id", "note"),
             TABLE.getColumnTypes(),
+            ObjectNames.NONE,
             EvaluationContext.DEFAULT);
     ByteWriter output = new ByteWriter();
     for (int row = 0; row < expected.size(); row++) {
@@ -275,6 +277,7 @@ class CopyLoaderTest {
     CopyLoader loader =
         new CopyLoader(
             new BoundStatement.CopyFrom(TABLE, List.of(0, 1), Map.of(), List.of(options)),
+            ObjectNames.NONE,
             EvaluationContext.DEFAULT,
             new NodeResources(4, memoryBytes, spillDirectory, 0),
             batch ->

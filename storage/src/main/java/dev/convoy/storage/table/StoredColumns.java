@@ -58,7 +58,8 @@ public final class StoredColumns {
         table.getStoredOrdinal(table.shardKey()),
         table.primaryKey().stream().map(table::getStoredOrdinal).toList(),
         table.sortKey().stream().map(table::getStoredOrdinal).toList(),
-        history.getPrefix(count));
+        history.getPrefix(count),
+        table.primaryKeyName());
   }
 
   /**

@@ -190,8 +190,9 @@ final class ConflictChecks {
               EvaluationContext.DEFAULT));
     }
     return "duplicate key value violates unique constraint \""
-        + table.name()
-        + "_pkey\": key ("
+        + table.getPrimaryKeyName()
+        + (table.primaryKeyName() == null ? "" : "\" of relation \"" + table.name())
+        + "\": key ("
         + names
         + ")=("
         + values

@@ -168,12 +168,16 @@ public final class AggregateRegistry {
         yield isFloatingPoint || isInterval ? type : null;
       }
       case "avg" -> isInterval ? type : averageType;
-      case "min", "max" -> type.kind() == TypeKind.VARCHAR ? SqlType.TEXT : type;
+      case "min", "max" ->
+          switch (type.kind()) {
+            case VARCHAR, NAME, BYTE_CHAR -> SqlType.TEXT;
+            default -> type.isOid() ? SqlType.OID : type;
+          };
       case "any_value" -> type;
       case "bool_and", "bool_or", "every" -> type.kind() == TypeKind.BOOLEAN ? type : null;
       case "bit_and", "bit_or", "bit_xor" -> type.isInteger() ? type : null;
       case "array_agg" -> {
-        if (type.kind() == TypeKind.ARRAY) {
+        if (type.elementType() != null) {
           throw SqlException.createUnsupported("array_agg of an array (a multidimensional array)");
         }
         yield SqlType.createArray(type);

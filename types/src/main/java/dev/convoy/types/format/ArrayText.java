@@ -3,6 +3,7 @@ package dev.convoy.types.format;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.StringJoiner;
@@ -10,7 +11,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text form of one-dimensional arrays. */
-final class ArrayText {
+public final class ArrayText {
+  private static final Pattern VECTOR_ELEMENT = Pattern.compile("\\S+");
   private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[\\s{},\"\\\\]");
 
   private ArrayText() {}
@@ -83,8 +85,36 @@ final class ArrayText {
     return elements.toList();
   }
 
-  static String format(SqlType elementType, List<?> elements, EvaluationContext context) {
-    StringJoiner text = new StringJoiner(",", "{", "}");
+  /** Parses an int2vector or oidvector. */
+  static List<@Nullable Object> parseVector(
+      SqlType elementType, String text, EvaluationContext context) {
+    ParsedElements elements = new ParsedElements();
+    VECTOR_ELEMENT
+        .matcher(text)
+        .results()
+        .forEach(match -> elements.add(TextFormat.parse(elementType, match.group(), context)));
+    return elements.toList();
+  }
+
+  /** Returns the first subscript of the arrays of {@code type}. Raises 0A000 if it varies. */
+  public static int getLowerBound(SqlType type) {
+    return switch (type.kind()) {
+      case VECTOR, ZERO_BASED_ARRAY -> 0;
+      case MIXED_BASE_ARRAY ->
+          throw SqlException.createUnsupported(
+              "subscripting or printing an array whose lower bound may be 0 or 1");
+      default -> 1;
+    };
+  }
+
+  static String format(SqlType type, List<?> elements, EvaluationContext context) {
+    SqlType elementType = type.getScalarType();
+    String bounds =
+        elements.isEmpty() || getLowerBound(type) == 1 ? "" : "[0:" + (elements.size() - 1) + "]=";
+    StringJoiner text =
+        type.kind() == TypeKind.VECTOR
+            ? new StringJoiner(" ")
+            : new StringJoiner(",", bounds + "{", "}");
     for (Object element : elements) {
       text.add(element == null ? "NULL" : quote(TextFormat.format(elementType, element, context)));
     }

@@ -1,11 +1,10 @@
 package dev.convoy.types.format;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.time.Timestamps;
@@ -17,6 +16,7 @@ import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -67,7 +67,7 @@ public final class BinaryFormat {
           (vector, row, output) -> output.writeByte((int) TextFormat.getLong(vector, row));
       case SMALLINT ->
           (vector, row, output) -> writeShort((int) TextFormat.getLong(vector, row), output);
-      case INTEGER ->
+      case INTEGER, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           (vector, row, output) -> writeInt((int) TextFormat.getLong(vector, row), output);
       case BIGINT -> (vector, row, output) -> writeLong(TextFormat.getLong(vector, row), output);
       case NUMERIC ->
@@ -80,7 +80,7 @@ public final class BinaryFormat {
       case DOUBLE ->
           (vector, row, output) ->
               writeLong(Double.doubleToLongBits(((DoubleVector) vector).getValues()[row]), output);
-      case TEXT, VARCHAR, CHAR, UNKNOWN -> Strings.createWriter(type);
+      case TEXT, VARCHAR, CHAR, NAME, UNKNOWN -> Strings.createWriter(type);
       case DATE ->
           (vector, row, output) ->
               writeInt(
@@ -109,12 +109,15 @@ public final class BinaryFormat {
             writeLong(value.getMostSignificantBits(), output);
             writeLong(value.getLeastSignificantBits(), output);
           };
-      case ARRAY ->
+      case BYTE_CHAR ->
           (vector, row, output) ->
-              writeArray(
-                  requireNonNull(type.elementType()),
-                  (List<?>) TextFormat.getObject(vector, row),
-                  output);
+              output.writeByte(
+                  ((String) TextFormat.getObject(vector, row)).chars().findFirst().orElse(0));
+      case RECORD ->
+          (vector, row, output) -> writeRecord((List<?>) TextFormat.getObject(vector, row), output);
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
+          (vector, row, output) ->
+              writeArray(type, (List<?>) TextFormat.getObject(vector, row), output);
     };
   }
 
@@ -127,7 +130,7 @@ public final class BinaryFormat {
       case NUMERIC -> Decimals.constrain(readDecimal(input), type);
       case REAL -> (double) input.getFloat();
       case DOUBLE -> input.getDouble();
-      case TEXT, VARCHAR, CHAR, UNKNOWN ->
+      case TEXT, VARCHAR, CHAR, NAME, UNKNOWN ->
           Strings.constrain(
               Strings.decode(readBytes(input, input.remaining()), 0, input.limit()), type, false);
       case DATE ->
@@ -144,7 +147,14 @@ public final class BinaryFormat {
         yield new Interval(input.getInt(), days, microseconds);
       }
       case UUID -> new UUID(input.getLong(), input.getLong());
-      case ARRAY -> readArray(requireNonNull(type.elementType()), input);
+      case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
+          Integer.toUnsignedLong(input.getInt());
+      case BYTE_CHAR -> {
+        int code = Byte.toUnsignedInt(input.get());
+        yield Strings.constrain(code == 0 ? "" : Character.toString(code), type, false);
+      }
+      case RECORD -> throw RecordFormat.createInputError();
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> readArray(type, input);
     };
   }
 
@@ -207,7 +217,8 @@ public final class BinaryFormat {
     }
   }
 
-  private static List<@Nullable Object> readArray(SqlType elementType, ByteBuffer input) {
+  private static List<@Nullable Object> readArray(SqlType type, ByteBuffer input) {
+    SqlType elementType = type.getScalarType();
     int dimensionCount = input.getInt();
     checkField(dimensionCount >= 0, "number of dimensions", dimensionCount, "array");
     if (dimensionCount > MAX_DIMENSION_COUNT) {
@@ -219,10 +230,7 @@ public final class BinaryFormat {
     int nullFlag = input.getInt();
     checkField(nullFlag == 0 || nullFlag == 1, "flags", nullFlag, "array");
     int elementOid = input.getInt();
-    // The types "char" and name have the binary form of text.
-    boolean isTextAlias =
-        elementType.equals(SqlType.TEXT) && (elementOid == 18 || elementOid == 19);
-    if (!isTextAlias && elementOid != PostgresTypes.getOid(elementType)) {
+    if (elementOid != PostgresTypes.getOid(elementType)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "binary data has array element type "
@@ -238,7 +246,7 @@ public final class BinaryFormat {
       return elements.toList();
     }
     int elementCount = input.getInt();
-    if (dimensionCount != 1 || input.getInt() != 1) {
+    if (dimensionCount != 1 || input.getInt() != ArrayText.getLowerBound(type)) {
       throw SqlException.createUnsupported("an array with several dimensions or explicit bounds");
     }
     checkField(elementCount >= 0, "length", elementCount, "array");
@@ -258,18 +266,34 @@ public final class BinaryFormat {
     }
   }
 
-  private static void writeArray(SqlType elementType, List<?> elements, ByteWriter output) {
-    boolean isOid = elementType.equals(SqlType.CATALOG_OID);
+  private static void writeArray(SqlType type, List<?> elements, ByteWriter output) {
+    SqlType elementType = type.getScalarType();
     FlatVector vector = FlatVector.of(elementType, elements);
-    writeInt(elements.isEmpty() ? 0 : 1, output);
+    boolean hasDimension = !elements.isEmpty() || type.kind() == TypeKind.VECTOR;
+    writeInt(hasDimension ? 1 : 0, output);
     writeInt(vector.mayHaveNulls() ? 1 : 0, output);
-    writeInt(isOid ? PostgresTypes.OID_TYPE_OID : PostgresTypes.getOid(elementType), output);
-    if (!elements.isEmpty()) {
+    writeInt(PostgresTypes.getOid(elementType), output);
+    if (hasDimension) {
       writeInt(elements.size(), output);
-      writeInt(1, output);
+      writeInt(ArrayText.getLowerBound(type), output);
     }
-    ValueWriter writer = createWriter(isOid ? SqlType.INTEGER : elementType);
-    for (int i = 0; i < elements.size(); i++) {
+    writeWithLengths(vector, output);
+  }
+
+  private static void writeRecord(List<?> value, ByteWriter output) {
+    List<RecordFormat.Field> fields = RecordFormat.getFields(value);
+    writeInt(fields.size(), output);
+    for (RecordFormat.Field field : fields) {
+      writeInt(PostgresTypes.getOid(field.type()), output);
+      writeWithLengths(
+          FlatVector.of(field.type(), Collections.singletonList(field.value())), output);
+    }
+  }
+
+  /** Writes each value of {@code vector} after its length, which is -1 for NULL. */
+  private static void writeWithLengths(FlatVector vector, ByteWriter output) {
+    ValueWriter writer = createWriter(vector.getType());
+    for (int i = 0; i < vector.getRowCount(); i++) {
       int lengthOffset = output.extend(Integer.BYTES);
       if (!vector.isNull(i)) {
         writer.writeValue(vector, i, output);

@@ -7,11 +7,16 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** The identifiers of types in PostgreSQL's protocol and catalogs. */
 public final class PostgresTypes {
-  private record Entry(TypeKind kind, String name, int oid, int arrayOid, int size) {}
+  private record Entry(SqlType type, String name, int oid, int arrayOid, int size) {
+    Entry(TypeKind kind, String name, int oid, int arrayOid, int size) {
+      this(SqlType.of(kind), name, oid, arrayOid, size);
+    }
+  }
 
   private static final List<Entry> ENTRIES =
       List.of(
@@ -30,48 +35,56 @@ public final class PostgresTypes {
           new Entry(TypeKind.TIMESTAMPTZ, "timestamptz", 1184, 1185, 8),
           new Entry(TypeKind.INTERVAL, "interval", 1186, 1187, 16),
           new Entry(TypeKind.UUID, "uuid", 2950, 2951, 16),
+          new Entry(TypeKind.OID, "oid", 26, 1028, 4),
+          new Entry(TypeKind.REGCLASS, "regclass", 2205, 2210, 4),
+          new Entry(TypeKind.REGTYPE, "regtype", 2206, 2211, 4),
+          new Entry(TypeKind.REGNAMESPACE, "regnamespace", 4089, 4090, 4),
+          new Entry(TypeKind.REGROLE, "regrole", 4096, 4097, 4),
+          new Entry(TypeKind.REGPROC, "regproc", 24, 1008, 4),
+          new Entry(TypeKind.REGPROCEDURE, "regprocedure", 2202, 2207, 4),
+          new Entry(TypeKind.NAME, "name", 19, 1003, 64),
+          new Entry(TypeKind.BYTE_CHAR, "char", 18, 1002, 1),
+          new Entry(SqlType.INT2VECTOR, "int2vector", 22, 1006, -1),
+          new Entry(SqlType.OIDVECTOR, "oidvector", 30, 1013, -1),
+          new Entry(TypeKind.RECORD, "record", 2249, 2287, -1),
           new Entry(TypeKind.UNKNOWN, "unknown", 705, 1009, -2));
-  // Types that exist only in the protocol. Their values are text and bigint.
-  public static final int CATALOG_CHAR_OID = 18;
-  public static final int OID_TYPE_OID = 26;
-  public static final int OID_ARRAY_OID = 1028;
 
   private static final int MODIFIER_OFFSET = 4;
 
   private static final Map<TypeKind, Entry> ENTRIES_BY_KIND =
-      ENTRIES.stream().collect(Collectors.toMap(Entry::kind, entry -> entry, (first, _) -> first));
+      ENTRIES.stream()
+          .collect(
+              Collectors.toMap(entry -> entry.type().kind(), entry -> entry, (first, _) -> first));
 
   private PostgresTypes() {}
 
   public static int getOid(SqlType type) {
-    return type.elementType() != null
-        ? getEntry(type.elementType()).arrayOid()
-        : getEntry(type).oid();
-  }
-
-  /** Returns the OID by which RowDescription describes a column of {@code type}. */
-  public static int getResultOid(SqlType type) {
-    if (SqlType.CATALOG_OID.equals(type.elementType())) {
-      return OID_ARRAY_OID;
+    if (type.kind() == TypeKind.RECORD && type.precision() > 0) {
+      return type.precision();
     }
-    return type.equals(SqlType.CATALOG_CHAR) ? CATALOG_CHAR_OID : getOid(type);
+    return isArray(type) ? getEntry(type.getScalarType()).arrayOid() : getEntry(type).oid();
   }
 
   /** Returns the name in pg_type, such as {@code int4}. */
   public static String getName(SqlType type) {
-    return type.elementType() != null ? "_" + getName(type.elementType()) : getEntry(type).name();
+    return isArray(type) ? "_" + getName(type.getScalarType()) : getEntry(type).name();
+  }
+
+  /** Returns the type that has {@code name} in pg_type, unless it is an array. */
+  public static Optional<SqlType> findType(String name) {
+    return ENTRIES.stream().filter(entry -> entry.name().equals(name)).map(Entry::type).findFirst();
   }
 
   /** Returns the size in bytes; negative for a variable size. */
   public static int getSize(SqlType type) {
-    return type.elementType() != null ? -1 : getEntry(type).size();
+    return isArray(type) ? -1 : getEntry(type).size();
   }
 
   public static int getModifier(SqlType type) {
     if (type.elementType() != null) {
       return getModifier(type.elementType());
     }
-    if (type.precision() < 0) {
+    if (type.precision() < 0 || type.kind() == TypeKind.RECORD) {
       return -1;
     }
     return MODIFIER_OFFSET
@@ -82,21 +95,31 @@ public final class PostgresTypes {
 
   /** Returns the type of {@code oid}; UNKNOWN for 0. Raises 0A000 for an unsupported type. */
   public static SqlType getType(int oid) {
-    if (oid == 0) {
-      return SqlType.UNKNOWN;
-    }
+    return oid == 0
+        ? SqlType.UNKNOWN
+        : findType(oid)
+            .orElseThrow(() -> SqlException.createUnsupported("the type with OID " + oid));
+  }
+
+  static Optional<SqlType> findType(int oid) {
     for (Entry entry : ENTRIES) {
       if (entry.oid() == oid) {
-        return SqlType.of(entry.kind());
+        return Optional.of(entry.type());
       }
-      if (entry.arrayOid() == oid) {
-        return SqlType.createArray(SqlType.of(entry.kind()));
+      if (entry.arrayOid() == oid && entry.type().elementType() == null) {
+        return Optional.of(SqlType.createArray(entry.type()));
       }
     }
-    throw SqlException.createUnsupported("the type with OID " + oid);
+    return Optional.empty();
+  }
+
+  private static boolean isArray(SqlType type) {
+    return type.elementType() != null && type.kind() != TypeKind.VECTOR;
   }
 
   private static Entry getEntry(SqlType type) {
-    return requireNonNull(ENTRIES_BY_KIND.get(type.kind()));
+    return type.kind() == TypeKind.VECTOR
+        ? ENTRIES.stream().filter(entry -> entry.type().equals(type)).findFirst().orElseThrow()
+        : requireNonNull(ENTRIES_BY_KIND.get(type.kind()));
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.types.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import dev.convoy.types.PaddedText;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
@@ -11,10 +12,15 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.TextVector;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.regex.Pattern;
 
 /** Validation, length limits and padding of the string types. Lengths count code points. */
 public final class Strings {
+  private static final int MAX_NAME_BYTES = 63;
+  private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-7]{3}");
+
   private Strings() {}
 
   /** Decodes UTF-8. Raises 22021 for a malformed sequence or a zero byte. */
@@ -51,6 +57,12 @@ public final class Strings {
    * would be cut and {@code canTruncate} is false.
    */
   public static Object constrain(String text, SqlType type, boolean canTruncate) {
+    if (type.kind() == TypeKind.NAME) {
+      return truncateName(text);
+    }
+    if (type.kind() == TypeKind.BYTE_CHAR) {
+      return takeFirstByte(text);
+    }
     String result = text;
     if (type.precision() >= 0 && getLength(text) > type.precision()) {
       if (!canTruncate && getLength(stripPadding(text)) > type.precision()) {
@@ -66,6 +78,32 @@ public final class Strings {
     return type.equals(SqlType.BPCHAR)
         ? new PaddedText(stripped, result.length() - stripped.length())
         : stripped;
+  }
+
+  /** Returns the longest prefix of {@code text} that fits an identifier. */
+  static String truncateName(String text) {
+    return truncateName(text, "");
+  }
+
+  /**
+   * Returns the identifier of the longest prefix of {@code text} that leaves room for the ASCII
+   * {@code suffix}, and that suffix.
+   */
+  public static String truncateName(String text, String suffix) {
+    CharBuffer characters = CharBuffer.wrap(text);
+    // The encoder stops before the first character that does not fit.
+    UTF_8
+        .newEncoder()
+        .encode(characters, ByteBuffer.allocate(MAX_NAME_BYTES - suffix.length()), true);
+    return text.substring(0, characters.position()) + suffix;
+  }
+
+  private static String takeFirstByte(String text) {
+    if (OCTAL_ESCAPE.matcher(text).matches() || (!text.isEmpty() && text.charAt(0) > Ascii.MAX)) {
+      throw SqlException.createUnsupported(
+          "the non-ASCII or escaped \"char\" value \"" + text + "\"");
+    }
+    return text.substring(0, Math.min(1, text.length()));
   }
 
   /** Restores the trailing spaces of a char(n) value. */

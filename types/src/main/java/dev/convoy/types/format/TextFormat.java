@@ -24,7 +24,10 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
-/** The text form of values. Parsers and writers of the common types do not allocate. */
+/**
+ * The text form of values. Parsers and writers of the common types do not allocate. An OID alias is
+ * a number here: {@link ObjectNames} converts its names.
+ */
 public final class TextFormat {
   private static final Pattern UUID_TEXT = Pattern.compile("(\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
@@ -42,11 +45,15 @@ public final class TextFormat {
       case SMALLINT, INTEGER, BIGINT -> NumberText.parseInteger(type, text);
       case NUMERIC -> NumberText.parseDecimal(type, text);
       case REAL, DOUBLE -> NumberText.parseFloat(type, text);
-      case TEXT, VARCHAR, CHAR, UNKNOWN -> Strings.constrain(text, type, false);
+      case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE -> parseOid(text);
+      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN -> Strings.constrain(text, type, false);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, context);
       case INTERVAL -> IntervalParser.parse(text);
       case UUID -> parseUuid(text);
-      case ARRAY -> ArrayText.parse(requireNonNull(type.elementType()), text, context);
+      case RECORD -> throw RecordFormat.createInputError();
+      case VECTOR -> ArrayText.parseVector(type.getScalarType(), text, context);
+      case ARRAY, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
+          ArrayText.parse(requireNonNull(type.elementType()), text, context);
     };
   }
 
@@ -95,7 +102,9 @@ public final class TextFormat {
                       ? (bytes[offset] == 't' ? 1 : 0)
                       : NumberText.NOT_PARSED,
               general);
-      case REAL, INTERVAL, UUID, ARRAY -> general;
+      case REAL, INTERVAL, UUID, NAME, BYTE_CHAR, RECORD -> general;
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> general;
+      case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE -> general;
     };
   }
 
@@ -112,7 +121,9 @@ public final class TextFormat {
           (vector, row, output) ->
               Strings.write(
                   NumberText.formatFloat(type, ((DoubleVector) vector).getValues()[row]), output);
-      case TEXT, VARCHAR, CHAR, UNKNOWN -> Strings.createWriter(type);
+      case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
+          createWriter(SqlType.BIGINT, context);
+      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN -> Strings.createWriter(type);
       case DATE -> (vector, row, output) -> DateTimeWriter.writeDate(getLong(vector, row), output);
       case TIMESTAMP, TIMESTAMPTZ -> {
         ZoneId zone = type.kind() == TypeKind.TIMESTAMPTZ ? context.getZone() : null;
@@ -123,14 +134,13 @@ public final class TextFormat {
           (vector, row, output) -> IntervalText.write((Interval) getObject(vector, row), output);
       case UUID ->
           (vector, row, output) -> Strings.write(getObject(vector, row).toString(), output);
-      case ARRAY ->
+      case RECORD ->
+          (vector, row, output) ->
+              Strings.write(RecordFormat.formatText((List<?>) getObject(vector, row)), output);
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
           (vector, row, output) ->
               Strings.write(
-                  ArrayText.format(
-                      requireNonNull(type.elementType()),
-                      (List<?>) getObject(vector, row),
-                      context),
-                  output);
+                  ArrayText.format(type, (List<?>) getObject(vector, row), context), output);
     };
   }
 
@@ -228,6 +238,18 @@ public final class TextFormat {
       }
     }
     throw createSyntaxError(SqlType.BOOLEAN, text);
+  }
+
+  /** As in PostgreSQL, a negative number stands for the OID with the same 32 bits. */
+  static long parseOid(String text) {
+    long value = NumberText.parseInteger(SqlType.OID, text);
+    long oid = Integer.toUnsignedLong((int) value);
+    if (value != oid && value != (int) value) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "value \"" + text + "\" is out of range for type oid");
+    }
+    return oid;
   }
 
   private static UUID parseUuid(String text) {

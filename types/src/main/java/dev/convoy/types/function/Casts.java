@@ -42,6 +42,7 @@ public final class Casts {
     return source.hasSameRepresentation(target)
         && !canFail(source, target)
         && !stripsSpaces
+        && !TypeCoercion.isCatalogText(target)
         && source.elementType() == null
         && (target.precision() < 0
             || (source.precision() >= 0 && source.scale() == target.scale()));
@@ -68,6 +69,15 @@ public final class Casts {
     }
     if (source.elementType() != null && target.elementType() != null) {
       return canFail(source.elementType(), target.elementType());
+    }
+    if (target.kind() == TypeKind.BYTE_CHAR) {
+      return true;
+    }
+    if (target.isOid()) {
+      return source.kind() == TypeKind.BIGINT || !(source.isOid() || source.isInteger());
+    }
+    if (source.isOid() && target.isInteger()) {
+      return false;
     }
     if (TypeCoercion.isString(target)) {
       return target.precision() >= 0
@@ -115,6 +125,15 @@ public final class Casts {
 
   static Object convertValue(
       Object value, SqlType source, SqlType target, CastMode mode, Arguments call) {
+    if (source.kind() == TypeKind.BYTE_CHAR && target.kind() == TypeKind.INTEGER) {
+      return (long) ((String) value).chars().findFirst().orElse(0);
+    }
+    if (source.isInteger() && target.kind() == TypeKind.BYTE_CHAR) {
+      return convertToByteChar((Long) value);
+    }
+    if (source.isOid() && target.kind() == TypeKind.INTEGER) {
+      return (long) ((Long) value).intValue();
+    }
     if (TypeCoercion.isString(target)) {
       String text =
           source.kind() == TypeKind.CHAR && target.equals(SqlType.BPCHAR)
@@ -142,7 +161,9 @@ public final class Casts {
       case REAL, DOUBLE -> convertToFloat((Number) value, target);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           convertTime((Long) value, source, target, mode, call.getZone());
-      case ARRAY ->
+      case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
+          convertToOid((Long) value, source);
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
           ((List<?>) value)
               .stream()
                   .map(
@@ -156,8 +177,25 @@ public final class Casts {
                                   mode,
                                   call))
                   .toList();
-      case TEXT, VARCHAR, CHAR, UNKNOWN, INTERVAL, UUID -> value;
+      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN, INTERVAL, UUID, RECORD -> value;
     };
+  }
+
+  private static long convertToOid(long value, SqlType source) {
+    long oid = Integer.toUnsignedLong((int) value);
+    if (source.kind() == TypeKind.BIGINT && oid != value) {
+      throw NumberRanges.createOutOfRange(SqlType.OID);
+    }
+    return oid;
+  }
+
+  private static Object convertToByteChar(long code) {
+    if (code != (byte) code) {
+      throw NumberRanges.createOutOfRange(SqlType.BYTE_CHAR);
+    }
+    return code == 0
+        ? ""
+        : Strings.constrain(Character.toString((int) code & 0xFF), SqlType.BYTE_CHAR, true);
   }
 
   static String convertToText(Object value, SqlType source, EvaluationContext context) {
@@ -232,6 +270,7 @@ public final class Casts {
 
   private static @Nullable FastPath createFastPath(SqlType source, SqlType target, Arguments call) {
     if (TypeCoercion.isString(target)
+        && !TypeCoercion.isCatalogText(target)
         && target.precision() < 0
         && isCastAsOutput(target)
         && isCastAsOutput(source)) {

@@ -23,7 +23,7 @@ public final class FunctionRegistry {
     ArrayFunctions.register(TABLE);
     GenericFunctions.register(TABLE);
     CatalogFunctions.register(TABLE);
-    CatalogTextCasts.register(TABLE);
+    ObjectNameFunctions.register(TABLE);
     NodeActions.register(TABLE);
   }
 

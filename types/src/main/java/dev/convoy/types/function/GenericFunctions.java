@@ -19,6 +19,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.NumberTemplate;
+import dev.convoy.types.format.RecordFormat;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.kernel.NumericPaths;
 import dev.convoy.types.vector.LongVector;
@@ -62,13 +63,7 @@ final class GenericFunctions {
                     GenericFunctions::countValues)
                 .acceptNulls());
     table.defineTemplate("nullif", GenericFunctions::createNullIf);
-    table.defineTemplate(
-        "pg_typeof",
-        types ->
-            types.size() != 1
-                ? null
-                : new Overload(TEXT, types, call -> TypeCoercion.formatTypeName(call.getType(0)))
-                    .acceptNulls());
+    table.defineTemplate(RecordFormat.CONSTRUCTOR_NAME, GenericFunctions::createRecord);
     table.defineTemplate(
         "representation",
         types ->
@@ -123,6 +118,23 @@ final class GenericFunctions {
           .define("to_char", TEXT, List.of(type, TEXT), GenericFunctions::formatNumber)
           .markFailing();
     }
+  }
+
+  /** The arguments are each field of the record, followed by its text. */
+  private static @Nullable Overload createRecord(List<SqlType> types) {
+    if (types.size() % 2 != 0) {
+      return null;
+    }
+    List<SqlType> parameterTypes =
+        IntStream.range(0, types.size())
+            .mapToObj(
+                index -> index % 2 == 0 ? TypeCoercion.removeModifiers(types.get(index)) : TEXT)
+            .toList();
+    return new Overload(
+            SqlType.RECORD,
+            parameterTypes,
+            call -> RecordFormat.createValue(parameterTypes, call.copyValues()))
+        .acceptNulls();
   }
 
   /**
@@ -252,10 +264,12 @@ final class GenericFunctions {
     boolean keepsType =
         first.kind() == compared.kind()
             || (first.isInteger() && compared.isInteger())
+            || TypeCoercion.isCatalogText(first)
             || first.equals(REAL)
             || first.equals(DATE)
             || first.equals(TIMESTAMP);
-    SqlType type = keepsType ? first : TypeCoercion.removeModifiers(compared);
+    SqlType type =
+        first.isOid() ? SqlType.OID : keepsType ? first : TypeCoercion.removeModifiers(compared);
     SqlType boxed =
         compared.kind() == TypeKind.CHAR ? compared : TypeCoercion.removeModifiers(compared);
     return new Overload(

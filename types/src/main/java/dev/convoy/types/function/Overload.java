@@ -106,7 +106,7 @@ final class Overload {
       SqlType type = types.get(i);
       boolean keepsType =
           type.kind() == parameter.kind()
-              && type.kind() != TypeKind.ARRAY
+              && type.elementType() == null
               && type.getPhysicalType() == parameter.getPhysicalType();
       argumentTypes.add(
           parameter.kind() == TypeKind.NUMERIC

@@ -20,6 +20,8 @@ public final class TypeCoercion {
     INTERVAL,
     UUID,
     ARRAY,
+    OID,
+    RECORD,
     UNKNOWN
   }
 
@@ -30,10 +32,18 @@ public final class TypeCoercion {
       return true;
     }
     if (source.elementType() != null && target.elementType() != null) {
-      return canCoerce(source.elementType(), target.elementType(), context);
+      return target.kind() == TypeKind.VECTOR
+          ? source.equals(target)
+          : canCoerce(source.elementType(), target.elementType(), context);
     }
     if (source.kind() == target.kind()) {
       return true;
+    }
+    if (source.isOid() || target.isOid() || isCatalogText(source) || isCatalogText(target)) {
+      CoercionContext required = findCatalogCast(source, target);
+      if (required != null) {
+        return context.compareTo(required) >= 0;
+      }
     }
     Category category = getCategory(source);
     if (category == getCategory(target)) {
@@ -49,6 +59,40 @@ public final class TypeCoercion {
         (source.kind() == TypeKind.BOOLEAN && target.kind() == TypeKind.INTEGER)
             || (source.kind() == TypeKind.INTEGER && target.kind() == TypeKind.BOOLEAN);
     return context == CoercionContext.EXPLICIT && (category == Category.STRING || isBooleanCast);
+  }
+
+  /**
+   * Returns the context that a cast from or to a type of the catalogs needs, or null if the rules
+   * for its category apply. Unlike in PostgreSQL, an OID is accepted as a bigint argument, and an
+   * alias such as regclass as a text argument.
+   */
+  private static @Nullable CoercionContext findCatalogCast(SqlType source, SqlType target) {
+    if (target.isOid()) {
+      return source.isInteger()
+              || source.isOid()
+              || (target.kind() == TypeKind.REGCLASS && isString(source))
+          ? CoercionContext.IMPLICIT
+          : null;
+    }
+    if (source.isOid()) {
+      return switch (target.kind()) {
+        case BIGINT -> CoercionContext.IMPLICIT;
+        case TEXT -> source.kind().isOidAlias() ? CoercionContext.IMPLICIT : null;
+        case INTEGER, NUMERIC, DOUBLE -> CoercionContext.ASSIGNMENT;
+        default -> null;
+      };
+    }
+    if (isString(source) && isString(target)) {
+      return target.kind() == TypeKind.TEXT || target.kind() == TypeKind.NAME
+          ? CoercionContext.IMPLICIT
+          : CoercionContext.ASSIGNMENT;
+    }
+    return target.kind() == TypeKind.BYTE_CHAR ? CoercionContext.EXPLICIT : null;
+  }
+
+  /** Returns whether {@code type} is name or "char", which truncate their input. */
+  public static boolean isCatalogText(SqlType type) {
+    return type.kind() == TypeKind.NAME || type.kind() == TypeKind.BYTE_CHAR;
   }
 
   /**
@@ -82,11 +126,24 @@ public final class TypeCoercion {
     if (common.kind() == TypeKind.UNKNOWN) {
       return SqlType.TEXT;
     }
+    if (hasUnknown && common.kind() == TypeKind.ZERO_BASED_ARRAY) {
+      common = common.withArrayKind(TypeKind.MIXED_BASE_ARRAY);
+    }
     return hasUnknown ? removeModifiers(common) : common;
   }
 
   /** Returns the type in which two values are compared, to which both convert. Raises 42883. */
   public static SqlType getComparisonType(SqlType left, SqlType right) {
+    SqlType type = findComparisonType(left, right);
+    if (type.kind() == TypeKind.MIXED_BASE_ARRAY
+        || (type.kind() == TypeKind.ZERO_BASED_ARRAY
+            && List.of(left, right).contains(SqlType.UNKNOWN))) {
+      throw SqlException.createUnsupported("a comparison of arrays with different lower bounds");
+    }
+    return type;
+  }
+
+  private static SqlType findComparisonType(SqlType left, SqlType right) {
     if (left.kind() == TypeKind.UNKNOWN || right.kind() == TypeKind.UNKNOWN) {
       SqlType known = left.kind() == TypeKind.UNKNOWN ? right : left;
       return known.kind() == TypeKind.UNKNOWN || known.kind() == TypeKind.VARCHAR
@@ -97,7 +154,9 @@ public final class TypeCoercion {
       boolean isPadded =
           (left.kind() == TypeKind.CHAR || right.kind() == TypeKind.CHAR)
               && left.kind() != TypeKind.TEXT
-              && right.kind() != TypeKind.TEXT;
+              && right.kind() != TypeKind.TEXT
+              && !isCatalogText(left)
+              && !isCatalogText(right);
       return isPadded ? SqlType.TRIMMED_CHAR : SqlType.TEXT;
     }
     SqlType merged = mergeTypes(left, right);
@@ -105,6 +164,11 @@ public final class TypeCoercion {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION,
           "operator does not exist: " + removeModifiers(left) + " = " + removeModifiers(right));
+    }
+    if (merged.isOid()) {
+      return left.kind() == TypeKind.BIGINT || right.kind() == TypeKind.BIGINT
+          ? SqlType.BIGINT
+          : SqlType.OID;
     }
     if (merged.kind() == TypeKind.REAL && left.kind() != right.kind()) {
       return SqlType.DOUBLE;
@@ -118,19 +182,10 @@ public final class TypeCoercion {
 
   /** Returns {@code type} without precision, scale and length. */
   public static SqlType removeModifiers(SqlType type) {
-    if (SqlType.CATALOG_OID.equals(type.elementType())) {
-      return type;
-    }
-    return type.elementType() != null
-        ? SqlType.createArray(removeModifiers(type.elementType()))
-        : SqlType.of(type.kind());
-  }
-
-  /** Returns the result of {@code pg_typeof}. */
-  public static String formatTypeName(SqlType type) {
-    return type.equals(SqlType.CATALOG_CHAR)
-        ? "\"char\""
-        : removeModifiers(type).toString().replace("bpchar", "character");
+    SqlType scalarType = type.getScalarType();
+    return scalarType.kind() == TypeKind.RECORD
+        ? type
+        : type.withScalarType(SqlType.of(scalarType.kind()));
   }
 
   /** Returns the narrowest numeric type that holds every value of {@code type} with its scale. */
@@ -153,7 +208,7 @@ public final class TypeCoercion {
         : SqlType.createNumeric(Math.max(precision, 1), scale);
   }
 
-  /** Returns whether {@code type} is text, varchar or char. */
+  /** Returns whether {@code type} is text, varchar, char, name or "char". */
   public static boolean isString(SqlType type) {
     return getCategory(type) == Category.STRING;
   }
@@ -186,15 +241,22 @@ public final class TypeCoercion {
     if (left.equals(right)) {
       return left;
     }
+    if (left.isOid() || right.isOid()) {
+      return left.isOid() ? mergeWithOid(left, right) : mergeWithOid(right, left);
+    }
     if (!isSameCategory(left, right)) {
       return null;
     }
     if (left.elementType() != null && right.elementType() != null) {
       SqlType elementType = mergeTypes(left.elementType(), right.elementType());
-      return elementType == null ? null : SqlType.createArray(removeModifiers(elementType));
+      return elementType == null
+          ? null
+          : SqlType.createArray(removeModifiers(elementType))
+              .withArrayKind(mergeArrayKinds(left.kind(), right.kind()));
     }
     if (isString(left)) {
-      return SqlType.of(left.kind());
+      return SqlType.of(
+          canCoerce(right, left, CoercionContext.IMPLICIT) ? left.kind() : right.kind());
     }
     TypeKind kind = left.kind().compareTo(right.kind()) < 0 ? right.kind() : left.kind();
     if (kind == TypeKind.NUMERIC && left.scale() == right.scale()) {
@@ -203,15 +265,35 @@ public final class TypeCoercion {
     return SqlType.of(kind);
   }
 
+  private static @Nullable SqlType mergeWithOid(SqlType oidType, SqlType other) {
+    if (other.isOid() || other.isInteger()) {
+      return oidType;
+    }
+    return oidType.hasObjectNames() && isString(other) ? SqlType.TEXT : null;
+  }
+
+  private static TypeKind mergeArrayKinds(TypeKind left, TypeKind right) {
+    return getConvertedArrayKind(left) == getConvertedArrayKind(right)
+        ? getConvertedArrayKind(left)
+        : TypeKind.MIXED_BASE_ARRAY;
+  }
+
+  /** Returns the kind of an array after a cast of its elements, which keeps its lower bound. */
+  public static TypeKind getConvertedArrayKind(TypeKind kind) {
+    return kind == TypeKind.VECTOR ? TypeKind.ZERO_BASED_ARRAY : kind;
+  }
+
   private static Category getCategory(SqlType type) {
     return switch (type.kind()) {
       case BOOLEAN -> Category.BOOLEAN;
       case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> Category.NUMBER;
-      case TEXT, VARCHAR, CHAR -> Category.STRING;
+      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR -> Category.STRING;
+      case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE -> Category.OID;
+      case RECORD -> Category.RECORD;
       case DATE, TIMESTAMP, TIMESTAMPTZ -> Category.DATETIME;
       case INTERVAL -> Category.INTERVAL;
       case UUID -> Category.UUID;
-      case ARRAY -> Category.ARRAY;
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> Category.ARRAY;
       case UNKNOWN -> Category.UNKNOWN;
     };
   }

@@ -98,7 +98,8 @@ public final class BatchSizes {
 
   public static boolean hasVariableWidth(SqlType type) {
     return type.getPhysicalType() == PhysicalType.TEXT
-        || type.kind() == TypeKind.ARRAY
+        || type.elementType() != null
+        || type.kind() == TypeKind.RECORD
         || type.kind() == TypeKind.CHAR;
   }
 }

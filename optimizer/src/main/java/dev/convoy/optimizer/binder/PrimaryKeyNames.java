@@ -1,0 +1,56 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.format.Strings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names a new primary key. Its index shares the names of the schema's tables, views and indexes.
+ */
+final class PrimaryKeyNames {
+  private PrimaryKeyNames() {}
+
+  /**
+   * Returns {@code table} with {@code givenName} for its key, or else with the first unused of
+   * TABLE_pkey, TABLE_pkey1 and so on. Raises 42P07 if {@code givenName} is in use.
+   */
+  static TableDescriptor assignName(
+      Catalog catalog, TableDescriptor table, @Nullable String givenName) {
+    if (table.primaryKey().isEmpty()) {
+      return table;
+    }
+    if (givenName != null) {
+      if (isInUse(catalog, table, givenName)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_TABLE, "relation \"" + givenName + "\" already exists");
+      }
+      return table.withPrimaryKeyName(givenName);
+    }
+    for (int number = 0; ; number++) {
+      String name =
+          Strings.truncateName(
+              table.name(), TableDescriptor.PRIMARY_KEY_SUFFIX + (number == 0 ? "" : number));
+      if (!isInUse(catalog, table, name)) {
+        return table.withPrimaryKeyName(name);
+      }
+    }
+  }
+
+  private static boolean isInUse(Catalog catalog, TableDescriptor table, String name) {
+    return name.equals(table.name())
+        || catalog.findTable(table.schema(), name).isPresent()
+        || catalog.findView(table.schema(), name).isPresent()
+        || catalog.getTables().stream()
+            .filter(other -> other.schema().equals(table.schema()))
+            .anyMatch(
+                other ->
+                    (!other.name().equals(table.name())
+                            && !other.primaryKey().isEmpty()
+                            && other.getPrimaryKeyName().equals(name))
+                        || catalog.getIndexes(other.tableId()).stream()
+                            .anyMatch(index -> index.storage().name().equals(name)));
+  }
+}

@@ -1,0 +1,158 @@
+package dev.convoy.server.system;
+
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.BYTE_CHAR;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.NAME;
+import static dev.convoy.types.SqlType.OID;
+import static dev.convoy.types.SqlType.SMALLINT;
+import static dev.convoy.types.SqlType.TEXT;
+
+import dev.convoy.optimizer.binder.Binder;
+import dev.convoy.optimizer.binder.StatementDescription;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.server.system.CatalogRelation.Index;
+import dev.convoy.server.system.CatalogRelation.SystemRelation;
+import dev.convoy.server.system.CatalogRelation.Table;
+import dev.convoy.server.system.CatalogRelation.View;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.types.time.EvaluationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * The tables {@code pg_attribute} and {@code pg_attrdef}. The column attdefault is Convoy's own.
+ */
+final class AttributeTables {
+  private static final String SCHEMA = "pg_catalog";
+  private static final Map<CatalogRelation, List<ColumnDescriptor>> SYSTEM_COLUMNS =
+      new ConcurrentHashMap<>();
+
+  record Attribute(CatalogRelation relation, int number, ColumnDescriptor column) {
+    Object getTypeProperty(String columnName) {
+      return TypeTables.getRow(column.type()).getValue(columnName);
+    }
+  }
+
+  record ColumnDefault(long oid, Attribute attribute) {}
+
+  private AttributeTables() {}
+
+  static List<VirtualTable<?>> createTables() {
+    return List.of(
+        createAttributeTable(),
+        new VirtualTable<>(SCHEMA, "pg_attrdef", AttributeTables::listDefaults)
+            .addColumn("oid", OID, ColumnDefault::oid)
+            .addColumn("adrelid", OID, row -> row.attribute().relation().oid())
+            .addColumn("adnum", SMALLINT, row -> row.attribute().number())
+            .addColumn("adbin", TEXT, row -> row.attribute().column().defaultSql()));
+  }
+
+  static List<ColumnDefault> listDefaults(SystemContext context) {
+    OidAllocator oids = new OidAllocator();
+    return listAttributes(context, Table.class).stream()
+        .filter(attribute -> attribute.column().defaultSql() != null)
+        .map(
+            attribute ->
+                new ColumnDefault(
+                    oids.allocateHashed(attribute.relation().oid() + "." + attribute.number()),
+                    attribute))
+        .toList();
+  }
+
+  private static VirtualTable<Attribute> createAttributeTable() {
+    return new VirtualTable<>(
+            SCHEMA, "pg_attribute", context -> listAttributes(context, CatalogRelation.class))
+        .addColumn("attrelid", OID, attribute -> attribute.relation().oid())
+        .addColumn("attname", NAME, attribute -> attribute.column().name())
+        .addColumn("attnum", SMALLINT, Attribute::number)
+        .addColumn("atttypid", OID, attribute -> attribute.getTypeProperty("oid"))
+        .addColumn(
+            "atttypmod", INTEGER, attribute -> PostgresTypes.getModifier(attribute.column().type()))
+        .addColumn("attlen", SMALLINT, attribute -> attribute.getTypeProperty("typlen"))
+        .addColumn(
+            "attndims",
+            INTEGER,
+            attribute ->
+                attribute.relation().kind().equals("r")
+                        && attribute.column().type().elementType() != null
+                    ? 1
+                    : 0)
+        .addColumn("attcollation", OID, attribute -> attribute.getTypeProperty("typcollation"))
+        .addColumn("attnotnull", BOOLEAN, attribute -> !attribute.column().isNullable())
+        .addColumn("atthasdef", BOOLEAN, attribute -> attribute.column().defaultSql() != null)
+        .addColumn("attdefault", TEXT, attribute -> attribute.column().defaultSql())
+        .addConstants("attstattarget", INTEGER, -1)
+        .addConstants("attinhcount", INTEGER, 0)
+        .addConstants("attisdropped atthasmissing", BOOLEAN, false)
+        .addConstants("attislocal", BOOLEAN, true)
+        .addColumn("attstorage", BYTE_CHAR, attribute -> attribute.getTypeProperty("typstorage"))
+        .addConstants("attidentity attgenerated attcompression", BYTE_CHAR, "")
+        .addConstants("attacl attoptions attfdwoptions", SqlType.createArray(TEXT), null);
+  }
+
+  private static List<Attribute> listAttributes(
+      SystemContext context, Class<? extends CatalogRelation> relationType) {
+    List<Attribute> attributes = new ArrayList<>();
+    for (CatalogRelation relation : CatalogRelation.listAll(context, relationType)) {
+      List<ColumnDescriptor> columns = listColumns(context, relation);
+      List<Integer> numbers =
+          relation instanceof Table table
+              ? table.relation().columnIds()
+              : IntStream.rangeClosed(1, columns.size()).boxed().toList();
+      for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
+        attributes.add(new Attribute(relation, numbers.get(ordinal), columns.get(ordinal)));
+      }
+    }
+    return attributes;
+  }
+
+  /** An invalid view has no columns, so that it does not fail the queries about other relations. */
+  private static List<ColumnDescriptor> listColumns(
+      SystemContext context, CatalogRelation relation) {
+    return switch (relation) {
+      case Table table -> table.getDescriptor().columns();
+      case Index index ->
+          index.getOrdinals().stream()
+              .map(index.table().getDescriptor().columns()::get)
+              .map(column -> new ColumnDescriptor(column.name(), column.type(), true, null))
+              .toList();
+      case View(_, RelationDescriptor.View view) ->
+          createColumns(
+              view.columnNames(),
+              context.getStoredViews().findColumnTypes(view.descriptor()).orElse(List.of()));
+      case SystemRelation _ -> {
+        List<ColumnDescriptor> columns = SYSTEM_COLUMNS.get(relation);
+        if (columns == null) {
+          columns = bindColumns(context, relation);
+          SYSTEM_COLUMNS.put(relation, columns);
+        }
+        yield columns;
+      }
+    };
+  }
+
+  private static List<ColumnDescriptor> bindColumns(
+      SystemContext context, CatalogRelation relation) {
+    String sql = "SELECT * FROM " + relation.schema().getName() + "." + relation.name();
+    StatementDescription description =
+        new Binder(context.getCatalog(), EvaluationContext.DEFAULT, context.getFunctions())
+            .describe(
+                (Statement.Bindable) SqlParser.parseStatements(sql).getFirst().statement(),
+                List.of());
+    return createColumns(description.columnNames(), description.columnTypes());
+  }
+
+  private static List<ColumnDescriptor> createColumns(List<String> names, List<SqlType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(index -> new ColumnDescriptor(names.get(index), types.get(index), true, null))
+        .toList();
+  }
+}

@@ -1,0 +1,164 @@
+package dev.convoy.server.system;
+
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.BYTE_CHAR;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.NAME;
+import static dev.convoy.types.SqlType.OID;
+import static dev.convoy.types.SqlType.REAL;
+import static dev.convoy.types.SqlType.SMALLINT;
+import static dev.convoy.types.SqlType.TEXT;
+
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.system.CatalogRelation.Index;
+import dev.convoy.server.system.CatalogRelation.SystemRelation;
+import dev.convoy.server.system.CatalogRelation.Table;
+import dev.convoy.server.system.CatalogRelation.View;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.StringFunctions;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables {@code pg_class} and {@code pg_index}. The columns reldefinition and relisaccessible
+ * are Convoy's own.
+ */
+final class RelationTables {
+  // These OIDs also appear in views.sql.
+  static final int BTREE_OID = 403;
+  private static final Map<String, Integer> ACCESS_METHOD_OIDS =
+      Map.of("r", 2, "i", BTREE_OID, "v", 0);
+
+  private static final String SCHEMA = "pg_catalog";
+  private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
+
+  private RelationTables() {}
+
+  static List<VirtualTable<?>> createTables() {
+    return List.of(createClassTable(), createIndexTable());
+  }
+
+  private static VirtualTable<CatalogRelation> createClassTable() {
+    return new VirtualTable<CatalogRelation>(SCHEMA, "pg_class", CatalogRelation::listAll)
+        .addColumn("oid", OID, CatalogRelation::oid)
+        .addColumn("relname", NAME, CatalogRelation::name)
+        .addColumn("relnamespace", OID, relation -> relation.schema().getOid())
+        .addColumn("relkind", BYTE_CHAR, CatalogRelation::kind)
+        .addColumn("relam", OID, relation -> ACCESS_METHOD_OIDS.get(relation.kind()))
+        .addContextColumn(
+            "reltuples",
+            REAL,
+            context -> relation -> (double) (float) estimateRowCount(context, relation))
+        .addColumn(
+            "relhasindex", BOOLEAN, relation -> relation instanceof Table table && table.hasIndex())
+        .addColumn(
+            "reloptions",
+            TEXT_ARRAY,
+            relation -> relation instanceof Table table ? listOptions(table.getDescriptor()) : null)
+        .addColumn("reldefinition", TEXT, RelationTables::formatDefinition)
+        .addContextColumn("relowner", OID, AccessTables::createOwnerGetter)
+        .addContextColumn("relacl", TEXT_ARRAY, AccessTables::createListGetter)
+        .addContextColumn("relisaccessible", BOOLEAN, AccessTables::createAccessibilityGetter)
+        .addColumn(
+            "reltype",
+            OID,
+            relation ->
+                relation instanceof Index
+                    ? 0
+                    : relation.getDependentOid(OidAllocator.ROW_TYPE_OFFSET))
+        .addConstants("reloftype relfilenode reltablespace reltoastrelid", OID, 0)
+        .addConstants("relpages", INTEGER, 0)
+        .addConstants("relchecks", SMALLINT, 0)
+        .addConstants("relisshared", BOOLEAN, false)
+        .addColumn("relhasrules", BOOLEAN, relation -> relation.kind().equals("v"))
+        .addConstants(
+            "relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition",
+            BOOLEAN,
+            false)
+        .addConstants("relispopulated", BOOLEAN, true)
+        .addColumn(
+            "relpersistence",
+            BYTE_CHAR,
+            relation -> relation.schema() == CatalogSchema.PG_TEMP ? "t" : "p")
+        .addColumn("relreplident", BYTE_CHAR, relation -> relation instanceof Table ? "d" : "n")
+        .addConstants("relpartbound", TEXT, null);
+  }
+
+  /** Returns -1 for a relation that stores no rows. */
+  static double estimateRowCount(SystemContext context, CatalogRelation relation) {
+    return switch (relation) {
+      case Table table ->
+          context.getCatalog().getStatistics(table.getDescriptor().tableId()).rowCount();
+      case Index(_, Table table, IndexDescriptor index) ->
+          index == null
+              ? estimateRowCount(context, table)
+              : context.getCatalog().getStatistics(index.getIndexId()).rowCount();
+      case View _, SystemRelation _ -> -1;
+    };
+  }
+
+  private static @Nullable String formatDefinition(CatalogRelation relation) {
+    return switch (relation) {
+      case Table _ -> null;
+      case View view -> view.relation().descriptor().querySql();
+      case Index index ->
+          SchemaFormatter.formatCreateIndex(
+              index.table().getDescriptor(), index.descriptor(), StringFunctions::quoteIdentifier);
+      case SystemRelation system -> system.definition();
+    };
+  }
+
+  private static List<String> listOptions(TableDescriptor table) {
+    return SchemaFormatter.getOptions(table).entrySet().stream()
+        .map(option -> option.getKey() + "=" + option.getValue())
+        .toList();
+  }
+
+  private static VirtualTable<Index> createIndexTable() {
+    return new VirtualTable<>(
+            SCHEMA, "pg_index", context -> CatalogRelation.listAll(context, Index.class))
+        .addColumn("indexrelid", OID, Index::oid)
+        .addColumn("indrelid", OID, index -> index.table().oid())
+        .addColumn("indnatts", SMALLINT, index -> index.getOrdinals().size())
+        .addColumn("indnkeyatts", SMALLINT, Index::getKeyCount)
+        .addColumn(
+            "indkey", SqlType.INT2VECTOR, index -> index.table().getColumnIds(index.getOrdinals()))
+        .addColumn("indoption", SqlType.INT2VECTOR, index -> mapKeyTypes(index, _ -> 0))
+        .addColumn(
+            "indclass",
+            SqlType.OIDVECTOR,
+            index -> mapKeyTypes(index, TypeTables::getOperatorClassOid))
+        .addColumn(
+            "indcollation",
+            SqlType.OIDVECTOR,
+            index -> mapKeyTypes(index, type -> TypeTables.getRow(type).getValue("typcollation")))
+        .addColumn("indisunique", BOOLEAN, index -> index.descriptor() == null)
+        .addColumn("indisprimary", BOOLEAN, index -> index.descriptor() == null)
+        .addConstants("indimmediate", BOOLEAN, true)
+        .addColumn(
+            "indisvalid",
+            BOOLEAN,
+            index -> index.descriptor() == null || index.descriptor().isReady())
+        .addConstants("indisready indislive", BOOLEAN, true)
+        .addConstants(
+            "indnullsnotdistinct indisexclusion indisclustered indcheckxmin indisreplident",
+            BOOLEAN,
+            false)
+        .addConstants("indexprs", TEXT, null)
+        .addColumn(
+            "indpred",
+            TEXT,
+            index -> index.descriptor() == null ? null : index.descriptor().predicateSql());
+  }
+
+  private static List<Object> mapKeyTypes(Index index, Function<SqlType, Object> mapping) {
+    return index.getOrdinals().stream()
+        .limit(index.getKeyCount())
+        .map(index.table().getDescriptor().getColumnTypes()::get)
+        .map(mapping)
+        .toList();
+  }
+}

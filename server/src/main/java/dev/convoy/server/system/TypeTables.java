@@ -1,0 +1,196 @@
+package dev.convoy.server.system;
+
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.BYTE_CHAR;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.OID;
+import static dev.convoy.types.SqlType.SMALLINT;
+import static dev.convoy.types.SqlType.TEXT;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.convoy.server.system.ResourceRows.Row;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.types.function.StringFunctions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of {@code pg_catalog} about types, functions, operator classes and key words. */
+final class TypeTables {
+  private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
+  private static final ResourceRows TYPES = ResourceRows.readResource("pg_type");
+  private static final ResourceRows FUNCTIONS = ResourceRows.readResource("pg_proc");
+  private static final ResourceRows OPERATOR_CLASSES = ResourceRows.readResource("pg_opclass");
+  private static final Map<Long, Row> TYPES_BY_OID = Maps.uniqueIndex(TYPES.rows(), Row::getOid);
+  private static final long SCHEMA_OID = CatalogSchema.PG_CATALOG.getOid();
+
+  /** A row of pg_type. */
+  record CatalogType(CatalogSchema schema, Row row) {
+    String getName() {
+      return row.getText("typname");
+    }
+  }
+
+  private TypeTables() {}
+
+  static List<VirtualTable<?>> createTables() {
+    return List.of(
+        TYPES
+            .createTable(
+                context ->
+                    listTypes(CatalogRelation.listAll(context)).stream()
+                        .map(CatalogType::row)
+                        .toList())
+            .addColumn(
+                "typnamespace", OID, row -> row.values().getOrDefault("typnamespace", SCHEMA_OID))
+            .addContextColumn("typowner", OID, TypeTables::createOwnerGetter)
+            .addColumn(
+                "typrelid",
+                OID,
+                row -> row.getText("typtype").equals("c") ? row.getValue("typrelid") : 0)
+            .addConstants("typbasetype", OID, 0)
+            .addConstants("typdelim", BYTE_CHAR, ",")
+            .addConstants("typnotnull", BOOLEAN, false)
+            .addConstants("typisdefined", BOOLEAN, true)
+            .addConstants("typtypmod", INTEGER, -1)
+            .addConstants("typndims", INTEGER, 0)
+            .addConstants("typdefault typdefaultbin", TEXT, null)
+            .addConstants("typacl", TEXT_ARRAY, null),
+        FUNCTIONS
+            .createTable()
+            .addColumn("pronargs", SMALLINT, row -> ((List<?>) row.getValue("proargtypes")).size())
+            .addConstants("pronamespace", OID, SCHEMA_OID)
+            .addConstants("proowner", OID, AccessTables.ADMINISTRATOR_OID)
+            .addConstants("prosecdef", BOOLEAN, false)
+            .addConstants("proconfig proacl", TEXT_ARRAY, null),
+        OPERATOR_CLASSES
+            .createTable()
+            .addConstants("opcmethod", OID, RelationTables.BTREE_OID)
+            .addConstants("opcnamespace", OID, SCHEMA_OID)
+            .addConstants("opcowner", OID, AccessTables.ADMINISTRATOR_OID),
+        ResourceRows.readResource("pg_get_keywords")
+            .createTable()
+            .addColumn("catdesc", TEXT, row -> describeCategory(row.getText("catcode"))));
+  }
+
+  static List<Row> listFunctions() {
+    return FUNCTIONS.rows();
+  }
+
+  /** Returns the built-in types, and the row type of each table and view with its array type. */
+  static List<CatalogType> listTypes(List<CatalogRelation> relations) {
+    List<CatalogType> types = new ArrayList<>();
+    TYPES.rows().forEach(row -> types.add(new CatalogType(CatalogSchema.PG_CATALOG, row)));
+    Set<List<Object>> usedNames = new HashSet<>();
+    relations.forEach(relation -> usedNames.add(List.of(relation.schema(), relation.name())));
+    for (CatalogRelation relation : relations) {
+      if (relation instanceof CatalogRelation.Index) {
+        continue;
+      }
+      long oid = relation.getDependentOid(OidAllocator.ROW_TYPE_OFFSET);
+      long arrayOid = relation.getDependentOid(OidAllocator.ARRAY_TYPE_OFFSET);
+      String arrayName = "_" + relation.name();
+      while (!usedNames.add(List.of(relation.schema(), arrayName))) {
+        arrayName = "_" + arrayName;
+      }
+      types.add(
+          deriveType(
+              relation,
+              SqlType.RECORD,
+              Map.of(
+                  "oid",
+                  oid,
+                  "typname",
+                  relation.name(),
+                  "typtype",
+                  "c",
+                  "typcategory",
+                  "C",
+                  "typarray",
+                  arrayOid)));
+      types.add(
+          deriveType(
+              relation,
+              SqlType.createArray(SqlType.RECORD),
+              Map.of(
+                  "oid",
+                  arrayOid,
+                  "typname",
+                  arrayName,
+                  "typtype",
+                  "b",
+                  "typcategory",
+                  "A",
+                  "typelem",
+                  oid)));
+    }
+    return types;
+  }
+
+  /** Returns the row of pg_type for a built-in {@code type}. */
+  static Row getRow(SqlType type) {
+    return requireNonNull(TYPES_BY_OID.get((long) PostgresTypes.getOid(type)));
+  }
+
+  /**
+   * Returns the OID of the operator class with which an index orders the values of {@code type}.
+   */
+  static long getOperatorClassOid(SqlType type) {
+    String name =
+        switch (type.kind()) {
+          case VARCHAR -> "text";
+          case ARRAY -> "array";
+          case VECTOR -> type.equals(SqlType.OIDVECTOR) ? "oidvector" : "array";
+          default -> PostgresTypes.getName(type.isOid() ? OID : type);
+        };
+    return OPERATOR_CLASSES.rows().stream()
+        .filter(row -> row.getText("opcname").equals(name + "_ops"))
+        .findFirst()
+        .orElseThrow()
+        .getOid();
+  }
+
+  private static CatalogType deriveType(
+      CatalogRelation relation, SqlType template, Map<String, Object> values) {
+    String sqlName =
+        StringFunctions.quoteIdentifier(relation.name())
+            + (template.elementType() == null ? "" : "[]");
+    return new CatalogType(
+        relation.schema(),
+        getRow(template)
+            .withValues(values)
+            .withValues(
+                Map.of(
+                    "typnamespace",
+                    relation.schema().getOid(),
+                    "typrelid",
+                    relation.oid(),
+                    "typsqlname",
+                    sqlName)));
+  }
+
+  private static Function<Row, @Nullable Object> createOwnerGetter(SystemContext context) {
+    Map<Object, CatalogRelation> relations =
+        Maps.uniqueIndex(CatalogRelation.listAll(context), CatalogRelation::oid);
+    Function<CatalogRelation, @Nullable Object> owners = AccessTables.createOwnerGetter(context);
+    return row -> {
+      CatalogRelation relation = relations.get(row.values().get("typrelid"));
+      return relation == null ? AccessTables.ADMINISTRATOR_OID : owners.apply(relation);
+    };
+  }
+
+  private static String describeCategory(String code) {
+    return switch (code) {
+      case "R" -> "reserved";
+      case "T" -> "reserved (can be function or type name)";
+      case "C" -> "unreserved (cannot be function or type name)";
+      default -> "unreserved";
+    };
+  }
+}

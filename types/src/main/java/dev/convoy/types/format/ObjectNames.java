@@ -1,0 +1,46 @@
+package dev.convoy.types.format;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.time.EvaluationContext;
+
+/** The names of a catalog's objects, which are the text of the OID aliases such as regclass. */
+@FunctionalInterface
+public interface ObjectNames {
+  ObjectNames NONE =
+      kind -> {
+        throw SqlException.createUnsupported(
+            "the name of a " + SqlType.of(kind) + " in this context");
+      };
+
+  /** Returns the objects that the values of {@code kind}, an OID alias, denote. */
+  ObjectDirectory getDirectory(TypeKind kind);
+
+  /** As {@link TextFormat#createWriter}, but writes an OID alias as a name. */
+  default ValueWriter createWriter(SqlType type, EvaluationContext context) {
+    if (!type.hasObjectNames()) {
+      return TextFormat.createWriter(type, context);
+    }
+    ObjectDirectory directory = getDirectory(type.getScalarType().kind());
+    SqlType textType = type.withScalarType(SqlType.TEXT);
+    return (vector, row, output) ->
+        Strings.write(
+            TextFormat.format(
+                textType, directory.formatNames(TextFormat.getObject(vector, row)), context),
+            output);
+  }
+
+  /** As {@link TextFormat#createParser}, but accepts a name for an OID alias. */
+  default ValueParser createParser(SqlType type, EvaluationContext context) {
+    if (!type.hasObjectNames()) {
+      return TextFormat.createParser(type, context);
+    }
+    ObjectDirectory directory = getDirectory(type.getScalarType().kind());
+    SqlType textType = type.withScalarType(SqlType.TEXT);
+    return (bytes, offset, length, target) ->
+        target.appendValue(
+            directory.parseNames(
+                TextFormat.parse(textType, Strings.decode(bytes, offset, length), context)));
+  }
+}
