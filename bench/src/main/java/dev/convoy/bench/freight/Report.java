@@ -224,7 +224,7 @@ final class Report {
         "%-30s %7d %6d %9.1f %9.1f %9.1f %8.3f %11d",
         label,
         group.size(),
-        group.size() - counters.size(),
+        group.size() - selectSuccesses(group).size(),
         getPercentile(group, 0.5),
         getPercentile(group, 0.99),
         getPercentile(group, 1),

@@ -95,6 +95,21 @@ class FreightBenchmarkTest {
     assertThat(new Report(events).meetsTarget()).isFalse();
   }
 
+  @Test
+  void reportsEachExceededLimitAndNoErrorForAnUnsampledQuery() {
+    Report report =
+        new Report(
+            List.of(
+                new Event.Start("test", DATA, 60, 50),
+                new Event.Timing("q01", 1, 499, StatementCounters.NONE, ""),
+                new Event.Timing("p01", 1, 201, StatementCounters.NONE, ""),
+                new Event.Timing(Event.Timing.CHANGE_KIND, 1, 2001, StatementCounters.NONE, "")));
+    assertThat(report.listExceededLimits(LiveLimits.MACHINE))
+        .containsExactly("portal p99 201 ms exceeds 200 ms", "lag p99 2001 ms exceeds 2000 ms");
+    assertThat(report.listExceededLimits(LiveLimits.CLUSTER)).isEmpty();
+    assertThat(report.formatText()).containsPattern("portal +1 +0 ");
+  }
+
   private static final WriteGenerator WRITES = new WriteGenerator(DATA);
 
   /** Returns the log of {@code count} writes whose seeds and commit versions count from 1. */
