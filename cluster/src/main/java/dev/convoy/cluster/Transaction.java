@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * transaction.
  */
 public interface Transaction extends AutoCloseable {
-  /** The message of the 40001 for a row that has changed since the snapshot. */
-  String CONCURRENT_UPDATE_MESSAGE = "could not serialize access due to concurrent update";
 
   /**
    * Starts a statement: flushes the earlier writes, and returns a snapshot that includes them and

@@ -15,6 +15,7 @@ public final class SqlException extends RuntimeException {
 
   private final SqlState state;
   private int position;
+  private @Nullable ConflictReason conflictReason;
 
   public SqlException(SqlState state, String message) {
     this(state, message, null);
@@ -29,6 +30,22 @@ public final class SqlException extends RuntimeException {
   /** Returns the refusal of a construct that is not implemented. */
   public static SqlException createUnsupported(String construct) {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
+  }
+
+  /** Returns a 40001 with {@code reason}. */
+  public static SqlException createConflict(
+      ConflictReason reason, String message, @Nullable Throwable cause) {
+    SqlException conflict = new SqlException(SqlState.SERIALIZATION_FAILURE, message, cause);
+    conflict.conflictReason = reason;
+    return conflict;
+  }
+
+  /** Returns the 40001 for a row or key that has changed since the snapshot. */
+  public static SqlException createConcurrentUpdate(@Nullable Throwable cause) {
+    return createConflict(
+        ConflictReason.CONCURRENT_UPDATE,
+        "could not serialize access due to concurrent update",
+        cause);
   }
 
   /** Returns the SqlException that {@code failure} is or wraps, else an internal error. */
@@ -52,12 +69,17 @@ public final class SqlException extends RuntimeException {
   public SqlException withPosition(int newPosition) {
     SqlException copy = new SqlException(state, getMessage(), getCause());
     copy.position = newPosition;
+    copy.conflictReason = conflictReason;
     return copy;
   }
 
   /** Returns the position in the SQL text, or 0 if it is unknown. */
   public int getPosition() {
     return position;
+  }
+
+  public @Nullable ConflictReason getConflictReason() {
+    return conflictReason;
   }
 
   public SqlState getState() {

@@ -81,11 +81,11 @@ final class IndexedTableWriter {
     participants.combineWrites(
         () -> {
           table.sendBuffers();
-          if (!hasDeletes && table.whenEncoded().isDone()) {
+          if (!hasDeletes && table.getEncodingFuture().isDone()) {
             indexes.values().forEach(IndexWriter::finish);
           }
         });
-    participants.await(table.whenEncoded());
+    participants.await(table.getEncodingFuture());
     if (hasDeletes) {
       sendIndexDeletes();
     }

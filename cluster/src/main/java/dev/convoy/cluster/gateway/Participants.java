@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
@@ -73,7 +72,7 @@ final class Participants {
       return fingerprints.isEmpty() ? 0 : fingerprints.lastEntry().getValue();
     }
 
-    CompletableFuture<Void> whenIdle() {
+    CompletableFuture<Void> getIdleFuture() {
       return CompletableFuture.allOf(
           lastWritesByTable.values().toArray(CompletableFuture<?>[]::new));
     }
@@ -188,7 +187,9 @@ final class Participants {
   synchronized CompletableFuture<Void> drain() {
     CompletableFuture<Void> idle =
         CompletableFuture.allOf(
-            shards.values().stream().map(Shard::whenIdle).toArray(CompletableFuture<?>[]::new));
+            shards.values().stream()
+                .map(Shard::getIdleFuture)
+                .toArray(CompletableFuture<?>[]::new));
     // The encoding of a table's rows may queue writes to its indexes.
     return idle.isDone() ? idle : idle.thenCompose(_ -> drain());
   }
@@ -279,13 +280,13 @@ final class Participants {
         copyShards().entrySet().stream()
             .map(
                 entry ->
-                    whenIdle(entry.getValue())
+                    getIdleFuture(entry.getValue())
                         .thenCompose(_ -> gateway.getChannel(entry.getKey()).abort(transaction)));
     return CompletableFuture.allOf(aborts.toArray(CompletableFuture<?>[]::new));
   }
 
-  private synchronized CompletableFuture<Void> whenIdle(Shard shard) {
-    return shard.whenIdle();
+  private synchronized CompletableFuture<Void> getIdleFuture(Shard shard) {
+    return shard.getIdleFuture();
   }
 
   private void cancelWrites() {
@@ -415,9 +416,7 @@ final class Participants {
             request.succeed(() -> recordPrepare(shard, write, reply.entry()));
         case CommandResult.Failed(SqlState state, String message) ->
             throw new SqlException(state, message);
-        case CommandResult.Conflict _ ->
-            throw new SqlException(
-                SqlState.SERIALIZATION_FAILURE, Transaction.CONCURRENT_UPDATE_MESSAGE);
+        case CommandResult.Conflict _ -> throw SqlException.createConcurrentUpdate(null);
         case CommandResult.Blocked(TransactionId holder) -> retryLater(holder);
       }
     }

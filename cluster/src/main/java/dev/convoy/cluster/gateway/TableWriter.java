@@ -135,7 +135,7 @@ final class TableWriter {
   }
 
   /** Returns a future that is done once the listener has all rows that were queued so far. */
-  CompletableFuture<Void> whenEncoded() {
+  CompletableFuture<Void> getEncodingFuture() {
     return requireNonNull(encodings.get());
   }
 

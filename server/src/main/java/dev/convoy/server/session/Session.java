@@ -51,6 +51,9 @@ public final class Session implements AutoCloseable {
   private final SessionMemory memory;
   private final SessionObjects objects;
   private final TransactionState transactions;
+  private final StatementContexts contexts;
+  private final InsertBatch batch;
+  private final WriteRetrier retrier;
   private final DataStatementRunner dataRunner;
   private final ControlStatementRunner controlRunner;
   private final PreparedStatementRunner preparedRunner;
@@ -69,7 +72,11 @@ public final class Session implements AutoCloseable {
             objects,
             memory,
             new TemporaryTables(activity.getTemporarySchema()));
-    dataRunner = new DataStatementRunner(node, activity, client, transactions);
+    contexts = new StatementContexts(node, activity, client, transactions);
+    batch = new InsertBatch(node, activity, transactions, contexts);
+    retrier = new WriteRetrier(activity, transactions, contexts, batch);
+    dataRunner =
+        new DataStatementRunner(node, activity, client, transactions, contexts, batch, retrier);
     controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
     preparedRunner = new PreparedStatementRunner(this, objects);
     cursorRunner = new CursorRunner(this, objects, transactions);
@@ -233,7 +240,7 @@ public final class Session implements AutoCloseable {
    * statements then look for schema and privilege changes again.
    */
   public void recordNewInput() {
-    dataRunner.expireBatchCatalog();
+    batch.expireBatchCatalog();
   }
 
   /** Commits the implicit transaction, if there is one. */
@@ -256,8 +263,8 @@ public final class Session implements AutoCloseable {
   }
 
   private void commitImplicitTransaction() {
-    if (dataRunner.isInBatch()) {
-      var _ = callInCommand("", () -> runCommand("INSERT", () -> dataRunner.flushBatch(null)));
+    if (batch.isInBatch()) {
+      var _ = callInCommand("", () -> runCommand("INSERT", () -> batch.flushBatch(null)));
     }
     if (getTransactionStatus() == TransactionStatus.IDLE) {
       OptionalLong version = transactions.commit();
@@ -278,7 +285,7 @@ public final class Session implements AutoCloseable {
 
   public void handleFailure(SqlException failure) {
     activity.failRunningTrace(failure);
-    dataRunner.discardBatch(failure);
+    batch.discardBatch(failure);
     objects.deactivatePortals(true);
     objects.closePortal("");
     transactions.fail();
@@ -347,7 +354,7 @@ public final class Session implements AutoCloseable {
 
   private StatementResult runStatement(Portal portal, StatementTrace trace, Successor successor) {
     if (!(requireNonNull(portal.getQuery().getParsed()).statement() instanceof Statement.Insert)) {
-      dataRunner.flushBatch(trace);
+      batch.flushBatch(trace);
     }
     ParsedStatement parsed = preparedRunner.getExecutableStatement(portal.getQuery());
     List<Constant> parameters = portal.getParameters();
@@ -395,7 +402,7 @@ public final class Session implements AutoCloseable {
               () -> cursorRunner.closeCursor(close.name()));
       case Statement.Unlisten _ -> new StatementResult.Command("UNLISTEN");
       case Statement.AccessControl statement ->
-          dataRunner.runWrite(
+          retrier.runWrite(
               statement,
               trace,
               successor,
@@ -468,11 +475,11 @@ public final class Session implements AutoCloseable {
   <T> T withBinder(Function<Binder, T> action) {
     transactions.checkNotFailed();
     transactions.startStatement(SessionActivity.toMicroseconds(Instant.now()));
-    return withBinder(dataRunner.createEvaluationContext(Instant.now()), action);
+    return withBinder(contexts.createEvaluationContext(Instant.now()), action);
   }
 
   <T> T withBinder(EvaluationContext evaluation, Function<Binder, T> action) {
-    return dataRunner.withBinder(evaluation, action);
+    return contexts.withBinder(evaluation, action);
   }
 
   private void discardState(String target) {

@@ -12,6 +12,7 @@ import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.copy.CopyLoader;
 import dev.convoy.server.copy.NotNullConstraint;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -34,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
 public record RowWriter(StatementContext context) {
-  /** Starts the message of the 40001 for a write whose query has lost a node. */
-  public static final String INTERRUPTED_QUERY_PREFIX = "the statement was interrupted: ";
 
   private static final Set<SqlState> NODE_LOSS_STATES =
       Set.of(SqlState.CONNECTION_FAILURE, SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN);
@@ -232,8 +231,10 @@ public record RowWriter(StatementContext context) {
           || context.session().getCanceller().getReason() != null) {
         throw failure;
       }
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE, INTERRUPTED_QUERY_PREFIX + failure.getMessage(), failure);
+      throw SqlException.createConflict(
+          ConflictReason.NODE_LOSS,
+          "the statement was interrupted: " + failure.getMessage(),
+          failure);
     }
   }
 

@@ -12,6 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of a statement. The receiver closes a source of rows. */
 public sealed interface StatementResult {
+  /** Runs {@code action} and returns this result, whose rows hold memory until they are closed. */
+  default StatementResult closeOnFailure(Runnable action) {
+    try {
+      action.run();
+      return this;
+    } catch (RuntimeException | Error failure) {
+      if (this instanceof Rows rows) {
+        rows.source().close();
+      }
+      throw failure;
+    }
+  }
+
   /** Runs {@code command}, and returns the result with {@code tag}. */
   static StatementResult runCommand(String tag, Runnable command) {
     command.run();

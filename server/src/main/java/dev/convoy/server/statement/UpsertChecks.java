@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -42,8 +41,7 @@ record UpsertChecks(StatementContext context, BoundStatement.Write write) {
       return rowCount;
     } catch (SqlException failure) {
       if (failure.getState() == SqlState.UNIQUE_VIOLATION) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE, Transaction.CONCURRENT_UPDATE_MESSAGE, failure);
+        throw SqlException.createConcurrentUpdate(failure);
       }
       throw failure;
     }

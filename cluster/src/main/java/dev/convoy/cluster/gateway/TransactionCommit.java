@@ -1,0 +1,83 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Ends one transaction: commits it, or tells its shards that it is aborted. */
+final class TransactionCommit {
+  /** How long an abort waits for the row locks to be released; the shards do the rest. */
+  private static final long ABORT_TIMEOUT_MILLIS = 1000;
+
+  private final Gateway gateway;
+  private final TransactionContext context;
+  private final TransactionSchema schema;
+  private final TransactionWrites writes;
+  private final TransactionIndexes indexes;
+  private boolean isCommitSent;
+
+  TransactionCommit(
+      Gateway gateway,
+      TransactionContext context,
+      TransactionSchema schema,
+      TransactionWrites writes,
+      TransactionIndexes indexes) {
+    this.gateway = gateway;
+    this.context = context;
+    this.schema = schema;
+    this.writes = writes;
+    this.indexes = indexes;
+  }
+
+  /** Returns the commit version. A commit that a changed index has failed is sent again. */
+  long commit(List<CommitRequest.RequiredTable> requiredTables) {
+    var _ = indexes.reconcileIndexes(gateway.getLatestSchema());
+    while (true) {
+      try {
+        return sendCommit(context.getParticipants(), requiredTables);
+      } catch (SqlException e) {
+        if (e.getState() != SqlState.SERIALIZATION_FAILURE
+            || !indexes.reconcileIndexes(gateway.readSchema())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private long sendCommit(
+      Participants participants, List<CommitRequest.RequiredTable> requiredTables) {
+    CommitRequest request =
+        new CommitRequest(
+            participants.getTransaction(),
+            participants.listPrepared(),
+            writes.listChanges(),
+            Stream.concat(
+                    indexes.maintainedIndexes().listPreconditions().stream(),
+                    schema.listCommitChanges().stream())
+                .toList(),
+            requiredTables);
+    isCommitSent = true;
+    try {
+      return gateway.commit(request);
+    } catch (SqlException e) {
+      isCommitSent = e.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
+      throw e;
+    }
+  }
+
+  /** Does nothing if the transaction has committed, or may have. */
+  void abortUnlessCommitted() {
+    Participants participants = context.findParticipants().orElse(null);
+    if (participants != null && !isCommitSent) {
+      gateway.recordAbort(participants.getTransaction());
+      participants
+          .abort()
+          .orTimeout(ABORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .handle((_, _) -> true)
+          .join();
+    }
+  }
+}

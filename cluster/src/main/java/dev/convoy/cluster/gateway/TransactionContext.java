@@ -1,0 +1,132 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.LostColumns;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of a transaction share: the current statement, its snapshot, and the shards. */
+final class TransactionContext {
+  private final Gateway gateway;
+  private final IsolationLevel isolationLevel;
+  private final long initialMetadataEra;
+  private @Nullable MetadataSnapshot metadata;
+
+  /** The {@link LostColumns#getBoundary boundary} in the snapshot of the first write. */
+  private long lossBoundary;
+
+  private MetadataReader.@Nullable PinnedMetadata repeatableMetadata;
+  private volatile @Nullable Participants participants;
+  private volatile Duration lockTimeout = Duration.ZERO;
+  private int statementNumber = 1;
+  private boolean isClosed;
+
+  TransactionContext(Gateway gateway, IsolationLevel isolationLevel) {
+    this.gateway = gateway;
+    this.isolationLevel = isolationLevel;
+    initialMetadataEra = gateway.getMetadataEra();
+  }
+
+  /** Starts a statement at the snapshot of the isolation level. The caller closes the pin. */
+  MetadataReader.PinnedMetadata startStatement() {
+    if (isolationLevel == IsolationLevel.READ_COMMITTED) {
+      return startStatementAtLatestVersion();
+    }
+    MetadataReader reader = gateway.getMetadataReader();
+    if (repeatableMetadata == null) {
+      repeatableMetadata = reader.readPinned();
+    }
+    return startStatementAt(reader.pin(repeatableMetadata.view()));
+  }
+
+  /** As {@link #startStatement} under READ COMMITTED, whatever the isolation level. */
+  MetadataReader.PinnedMetadata startStatementAtLatestVersion() {
+    return startStatementAt(gateway.getMetadataReader().readPinned());
+  }
+
+  private MetadataReader.PinnedMetadata startStatementAt(MetadataReader.PinnedMetadata pinned) {
+    advanceStatementNumber();
+    metadata = pinned.view();
+    return pinned;
+  }
+
+  int getStatementNumber() {
+    return statementNumber;
+  }
+
+  void advanceStatementNumber() {
+    statementNumber++;
+  }
+
+  /** Returns whether all statements share one snapshot, which has been taken. */
+  boolean isRepeatableRead() {
+    return repeatableMetadata != null;
+  }
+
+  /** Returns the snapshot of the current statement. */
+  MetadataSnapshot getMetadata() {
+    if (metadata == null) {
+      metadata = Futures.await(gateway.readMetadata());
+    }
+    return metadata;
+  }
+
+  /** Returns the schema of the current statement, without the transaction's own changes. */
+  CatalogContents getCommittedSchema() {
+    return getMetadata().catalog().schema();
+  }
+
+  /** Gives the transaction an id, unless it has one. */
+  synchronized Participants getParticipants() {
+    requireOpen();
+    if (participants == null) {
+      // Prepares carry the gateway's view, which must have the commits that precede this one.
+      lossBoundary = LostColumns.getBoundary(getCommittedSchema());
+      participants =
+          new Participants(gateway, gateway.getLease().beginTransaction(), () -> lockTimeout);
+    }
+    return participants;
+  }
+
+  /** Returns nothing until the transaction has an id. */
+  Optional<Participants> findParticipants() {
+    return Optional.ofNullable(participants);
+  }
+
+  void setLockTimeout(Duration timeout) {
+    lockTimeout = timeout;
+  }
+
+  /** A loss ends all epochs, but a write on an earlier snapshot can get the next one. */
+  void requireNoAcceptedLoss() {
+    if (gateway.getMetadataEra() != initialMetadataEra
+        && LostColumns.getBoundary(gateway.readSchema()) != lossBoundary) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the transaction was aborted, because an operator has accepted a loss of metadata since its snapshot");
+    }
+  }
+
+  void requireOpen() {
+    if (isClosed) {
+      throw new SqlException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "the transaction has ended");
+    }
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+    if (repeatableMetadata != null) {
+      repeatableMetadata.pin().close();
+    }
+  }
+}

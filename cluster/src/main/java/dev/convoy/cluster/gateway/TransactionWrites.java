@@ -1,0 +1,195 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.vector.Batch;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one transaction inserts and deletes. */
+final class TransactionWrites {
+  private final Gateway gateway;
+  private final TransactionContext context;
+  private final TransactionSchema schema;
+  private final MaintainedIndexes maintainedIndexes;
+  private final WriteMemory.Account memory;
+  private final Executor encoder;
+  private final Consumer<TableDescriptor> writeListener;
+  private final AtomicInteger lastWriteNumber = new AtomicInteger();
+
+  /** The writers of the current statement, by table id. */
+  private final Map<Long, IndexedTableWriter> writers = new ConcurrentHashMap<>();
+
+  private final Map<Long, CommitRequest.TableChange> tableChanges = new TreeMap<>();
+
+  private final Set<Long> reservedTableIds = new HashSet<>();
+
+  /** {@code writeListener} gets each committed table that a statement writes. */
+  TransactionWrites(
+      Gateway gateway,
+      TransactionContext context,
+      TransactionSchema schema,
+      MaintainedIndexes maintainedIndexes,
+      WriteMemory.Account memory,
+      Executor encoder,
+      Consumer<TableDescriptor> writeListener) {
+    this.gateway = gateway;
+    this.context = context;
+    this.schema = schema;
+    this.maintainedIndexes = maintainedIndexes;
+    this.memory = memory;
+    this.encoder = encoder;
+    this.writeListener = writeListener;
+  }
+
+  void insertRows(TableDescriptor table, Batch rows) {
+    if (rows.getRowCount() > 0) {
+      getWriter(table).insertRows(rows, table.shardKey(), true);
+    }
+  }
+
+  void reinsertRows(TableDescriptor table, Batch rows) {
+    if (rows.getRowCount() > 0) {
+      getWriter(table).insertRows(rows, table.shardKey(), false);
+    }
+  }
+
+  void deleteRows(TableDescriptor table, Batch keys) {
+    if (keys.getRowCount() > 0) {
+      // A transaction that may hold locks in the table does not wait, or it could cause a deadlock.
+      if (!tableChanges.containsKey(table.tableId())
+          && !writers.containsKey(table.tableId())
+          && !reservedTableIds.contains(table.tableId())) {
+        gateway
+            .getReservations()
+            .awaitRelease(
+                context.getCommittedSchema(),
+                table.tableId(),
+                () -> keys.getVector(1),
+                context.getParticipants());
+      }
+      getWriter(table).deleteRows(keys);
+    }
+  }
+
+  void checkRows(TableDescriptor table, Batch keys) {
+    if (keys.getRowCount() > 0) {
+      getWriter(table).checkRows(keys);
+    }
+  }
+
+  /** Returns this transaction's id, for which other writers of the table then wait. */
+  TransactionId ignoreReservations(long tableId) {
+    reservedTableIds.add(tableId);
+    return context.getParticipants().getTransaction();
+  }
+
+  void recordChange(CommitRequest.TableChange change) {
+    tableChanges.merge(change.tableId(), change, CommitRequest.TableChange::add);
+  }
+
+  List<Integer> listPreparedShardIds() {
+    return context.getParticipants().listPrepared().stream()
+        .map(CommitRequest.Participant::shardId)
+        .toList();
+  }
+
+  WriteContext createWriteContext() {
+    return new WriteContext(
+        gateway,
+        context.getParticipants(),
+        memory,
+        lastWriteNumber,
+        context.getStatementNumber(),
+        context.getMetadata(),
+        this::spreadKeys,
+        encoder);
+  }
+
+  private IndexedTableWriter getWriter(TableDescriptor table) {
+    context.requireOpen();
+    return writers.computeIfAbsent(
+        table.tableId(),
+        tableId -> {
+          List<IndexState> indexes = schema.getSchema().listIndexes(tableId);
+          maintainedIndexes.recordWrite(tableId, indexes);
+          context.getCommittedSchema().findTable(tableId).ifPresent(writeListener);
+          return new IndexedTableWriter(
+              createWriteContext(), table, indexes, maintainedIndexes::containsIndex);
+        });
+  }
+
+  private IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys) {
+    if (context.getCommittedSchema().findIndex(index.getIndexId()).isPresent()) {
+      return gateway.spreadKeys(index, keys);
+    }
+    // This transaction has created the index. The writers of several indexes may call at once.
+    synchronized (schema) {
+      schema.changeSchema(
+          new SchemaChange.SpreadKeys(index.getIndexId(), index.spreadKeys().size(), keys));
+      return schema.getSchema().findIndex(index.getIndexId()).orElseThrow().descriptor();
+    }
+  }
+
+  /** Waits until all writes are prepared. */
+  void flush() {
+    context.requireOpen();
+    Participants participants = context.findParticipants().orElse(null);
+    if (participants != null) {
+      participants.checkFailure();
+      writers.values().forEach(writer -> writer.finish().forEach(this::recordChange));
+      writers.clear();
+      participants.await(participants.drain());
+      memory.releaseShare();
+    }
+  }
+
+  /** Returns whether a flushed write has changed {@code tableId}. */
+  boolean hasChanges(long tableId) {
+    return tableChanges.containsKey(tableId);
+  }
+
+  /** Returns the flushed writes, in the order of their table ids. */
+  List<CommitRequest.TableChange> listChanges() {
+    return List.copyOf(tableChanges.values());
+  }
+
+  Set<Long> getChangedTableIds() {
+    return Set.copyOf(tableChanges.keySet());
+  }
+
+  void removeChanges(long tableId) {
+    tableChanges.remove(tableId);
+  }
+
+  /** Discards the writes from {@code firstStatement} on, which leaves {@code earlierChanges}. */
+  void rollBack(int firstStatement, List<CommitRequest.TableChange> earlierChanges) {
+    writers.clear();
+    memory.releaseShare();
+    context
+        .findParticipants()
+        .ifPresent(
+            participants -> participants.rollBack(firstStatement, context.getStatementNumber()));
+    tableChanges.clear();
+    earlierChanges.forEach(this::recordChange);
+    maintainedIndexes.retainTables(tableChanges.keySet());
+    memory.releaseShare();
+  }
+
+  void close() {
+    writers.clear();
+    memory.close();
+  }
+}

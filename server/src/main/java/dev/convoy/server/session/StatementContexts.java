@@ -1,0 +1,109 @@
+package dev.convoy.server.session;
+
+import com.google.common.primitives.Ints;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.optimizer.binder.Binder;
+import dev.convoy.server.activity.Phase;
+import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.security.Authorizer;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.statement.ClientChannel;
+import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.statement.StatementContext;
+import dev.convoy.server.system.SystemCatalog;
+import dev.convoy.server.system.SystemFunctions;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.time.EvaluationContext;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Function;
+
+/**
+ * Takes the snapshots of a session's statements. The caller first flushes the {@link InsertBatch}.
+ */
+record StatementContexts(
+    NodeServices node,
+    SessionActivity activity,
+    ClientChannel client,
+    TransactionState transactions) {
+  /** Takes the statement's snapshot, which the caller closes. */
+  StatementContext openContext(StatementTrace trace) {
+    int snapshotId = getRetainedSnapshotId();
+    if (snapshotId != 0) {
+      // Starts the statement in the transaction, from which the authorizer reads the newest roles.
+      transactions.getTransaction().acquireSnapshot().close();
+    }
+    Snapshot snapshot =
+        snapshotId == 0
+            ? trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot)
+            : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId);
+    trace.setSnapshotVersion(snapshot.getVersion());
+    try {
+      Authorizer authorizer =
+          Authorizer.create(transactions.getTransaction(), snapshot, activity.getLoginRole());
+      if (snapshotId != 0 && !authorizer.isSuperuser()) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied: only a superuser may read a retained snapshot");
+      }
+      return createContext(snapshot, authorizer, trace);
+    } catch (RuntimeException failure) {
+      snapshot.close();
+      throw failure;
+    }
+  }
+
+  <T> T withBinder(EvaluationContext evaluation, Function<Binder, T> action) {
+    int snapshotId = getRetainedSnapshotId();
+    try (Snapshot snapshot =
+        snapshotId == 0
+            ? transactions.acquireCatalogSnapshot()
+            : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId)) {
+      return action.apply(
+          new Binder(
+              new SystemCatalog(snapshot.getCatalog(), activity.getTemporarySchema()),
+              transactions.getSettings().getSearchPath(),
+              evaluation,
+              new SystemFunctions(activity, transactions.getSettings(), snapshot)));
+    }
+  }
+
+  StatementContext createContext(Snapshot snapshot, Authorizer authorizer, StatementTrace trace) {
+    transactions
+        .getTransaction()
+        .setLockTimeout(
+            Duration.ofMillis(transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT)));
+    return new StatementContext(
+        node,
+        transactions.getTransaction(),
+        snapshot,
+        authorizer,
+        activity,
+        trace,
+        transactions.getSettings(),
+        createEvaluationContext(trace.getStartTime()),
+        client);
+  }
+
+  EvaluationContext createEvaluationContext(Instant statementStart) {
+    return new EvaluationContext(
+        transactions.getSettings().getValue(Setting.TIME_ZONE),
+        transactions.getStartMicroseconds(),
+        SessionActivity.toMicroseconds(statementStart));
+  }
+
+  void checkNotReadOnly() {
+    if (transactions.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)
+        || transactions.getSettings().getCount(Setting.SNAPSHOT_ID) != 0) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
+    }
+  }
+
+  /** Returns 0 unless the session reads a retained snapshot. */
+  private int getRetainedSnapshotId() {
+    return Ints.saturatedCast(transactions.getSettings().getCount(Setting.SNAPSHOT_ID));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.convoy.server.session;
+
+import dev.convoy.cluster.Transaction;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.activity.Phase;
+import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.statement.StatementContext;
+import dev.convoy.server.statement.StatementResult;
+import dev.convoy.types.ConflictReason;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/** Runs the attempts of a write: after a conflict, it rolls the statement back and repeats it. */
+record WriteRetrier(
+    SessionActivity activity,
+    TransactionState transactions,
+    StatementContexts contexts,
+    InsertBatch batch) {
+  private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
+  private static final int MIN_CONFLICT_RETRY_COUNT = 4;
+
+  /**
+   * Runs a write until its constraints are checked, or until it is committed if nothing follows it.
+   */
+  StatementResult runWrite(
+      Statement statement,
+      StatementTrace trace,
+      Successor successor,
+      Function<StatementContext, StatementResult> write) {
+    boolean isAutocommit = successor == Successor.SYNC && transactions.isImplicitAndUnused();
+    boolean canRetry =
+        !(statement instanceof Statement.CopyFrom)
+            && (isAutocommit || !transactions.isRepeatableRead());
+    if (!(statement instanceof Statement.Analyze)) {
+      contexts.checkNotReadOnly();
+    }
+    batch.flushBatch(trace);
+    Transaction.Savepoint savepoint =
+        canRetry && !isAutocommit ? transactions.getTransaction().createSavepoint() : null;
+    TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
+    for (int retryCount = 0; ; retryCount++) {
+      StatementContext context = contexts.openContext(trace);
+      long previousLockWaitNanos = context.transaction().getLockWaitNanos();
+      try (var _ = context.snapshot()) {
+        StatementResult result = write.apply(context);
+        return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
+      } catch (SqlException failure) {
+        if (!canRetry
+            || failure.getState() != SqlState.SERIALIZATION_FAILURE
+            || (!isAutocommit && context.transaction().isDeadlockVictim())
+            || hasRetryTimeExpired(trace, failure, retryCount)) {
+          throw failure;
+        }
+      } finally {
+        trace.addNanos(
+            Phase.LOCK_WAIT, context.transaction().getLockWaitNanos() - previousLockWaitNanos);
+      }
+      if (savepoint == null) {
+        transactions.discardWrites();
+      } else {
+        context.transaction().rollbackToSavepoint(savepoint);
+        transactions.getTemporaryTables().setState(temporaryState);
+      }
+      long backoffLimit = Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10));
+      LockSupport.parkNanos(
+          TimeUnit.MICROSECONDS.toNanos(ThreadLocalRandom.current().nextLong(backoffLimit)));
+      trace.startRetry(retryCount + 1);
+      activity.getCanceller().checkCancellation();
+    }
+  }
+
+  private void finishWrite(StatementContext context, StatementResult result, boolean isAutocommit) {
+    activity.getCanceller().checkCancellation();
+    transactions.markWrites();
+    context.transaction().flush();
+    if (!isAutocommit) {
+      activity.getCanceller().finishWrites();
+      return;
+    }
+    StatementTrace trace = context.trace();
+    trace.measurePhase(Phase.COMMIT, transactions::commitWrites).ifPresent(trace::setCommitVersion);
+    if (result instanceof StatementResult.Rows) {
+      // A committed statement must not fail while it sends the rows of RETURNING.
+      activity.getCanceller().finishCommand();
+    }
+  }
+
+  /**
+   * Even a slow statement is repeated a few times after the loss of a node and, without
+   * lock_timeout, after a concurrent update.
+   */
+  private boolean hasRetryTimeExpired(StatementTrace trace, SqlException failure, int retryCount) {
+    if (failure.getConflictReason() == ConflictReason.NODE_LOSS) {
+      return retryCount >= MIN_CONFLICT_RETRY_COUNT;
+    }
+    long milliseconds = transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT);
+    if (milliseconds > 0) {
+      return trace.getDurationNanos() > TimeUnit.MILLISECONDS.toNanos(milliseconds);
+    }
+    return trace.getDurationNanos() > DEFAULT_RETRY_TIMEOUT.toNanos()
+        && (retryCount >= MIN_CONFLICT_RETRY_COUNT
+            || failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE);
+  }
+}
