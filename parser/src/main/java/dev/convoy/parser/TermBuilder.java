@@ -52,7 +52,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
   }
 
   private static Term negateIfPresent(@Nullable TerminalNode not, Term term) {
-    return not == null ? term : new Term.Negation(term);
+    return not == null ? term : new Term.Negation(term, !(term instanceof Term.Quantified));
   }
 
   private static Term createCall(String name, Term... arguments) {
@@ -141,7 +141,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
   public Term visitDistinctTest(PostgresParser.DistinctTestContext context) {
     Term notDistinct =
         new Term.NotDistinct(buildTerm(context.expression(0)), buildTerm(context.expression(1)));
-    return context.NOT() != null ? notDistinct : new Term.Negation(notDistinct);
+    return context.NOT() != null ? notDistinct : new Term.Negation(notDistinct, true);
   }
 
   @Override
@@ -158,7 +158,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
 
   @Override
   public Term visitNegation(PostgresParser.NegationContext context) {
-    return new Term.Negation(buildTerm(context.expression()));
+    return new Term.Negation(buildTerm(context.expression()), false);
   }
 
   @Override

@@ -102,12 +102,6 @@ final class BindingContext {
   /** The right operands' columns for each result column of INTERSECT and EXCEPT. */
   final Map<Column, List<Column>> matchedColumns = new HashMap<>();
 
-  /** The numeric value of each compared constant that got another type, by identity. */
-  final IdentityHashMap<Expression, Constant> exactConstants = new IdentityHashMap<>();
-
-  /** The constants that were split off an array or an IN list, by identity. */
-  final Set<Expression> splitArrayElements = Collections.newSetFromMap(new IdentityHashMap<>());
-
   /** The results of explicit casts to a type with modifiers, by identity. */
   final Set<Expression> castResults = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -134,8 +128,7 @@ final class BindingContext {
     this.parameters = parameters;
     this.timeLiterals = new TimeLiterals(evaluation);
     this.factory =
-        new ExpressionFactory(
-            evaluation, functions.getObjectNames(), timeLiterals::recordValue, exactConstants::put);
+        new ExpressionFactory(evaluation, functions.getObjectNames(), timeLiterals::recordValue);
   }
 
   void recordReference(Column column, Block owner) {

@@ -57,6 +57,8 @@ final class Block {
     grouping = new Grouping(context);
     windows = new WindowCalls(context);
     setCalls = new SetCalls(context);
-    groupingSetCalls = new SetCalls(context);
-  }
+    groupingSetCalls = new SetCalls(context); }
+
+  /** Returns whether the expression that is being bound is evaluated above the aggregation. */
+  boolean readsGroups() { return clause.allowsAggregates() && !isInAggregate; }
 }

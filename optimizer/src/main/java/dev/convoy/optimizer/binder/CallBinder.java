@@ -165,13 +165,8 @@ final class CallBinder {
           "aggregate function calls cannot contain set-returning function calls");
     }
     FunctionSignature signature = SetFunctions.resolve(name, getTypes(arguments));
-    return (block.clause == Clause.GROUP_BY ? block.groupingSetCalls : block.setCalls)
-        .addCall(
-            name,
-            expressions.replaceArgumentCasts(
-                coerceArguments(context, arguments, signature.argumentTypes())),
-            signature.resultType());
-  }
+    List<Expression> converted = coerceArguments(context, arguments, signature.argumentTypes());
+ return block.clause == Clause.GROUP_BY ? block.groupingSetCalls.addCall(name, converted, signature.resultType()) : block.setCalls.addCall(name, block.grouping.keys.replaceArgumentCasts(converted), signature.resultType());}
 
   static List<SqlType> getTypes(List<Expression> values) {
     return values.stream().map(Expression::type).toList();
@@ -286,7 +281,7 @@ final class CallBinder {
             .map(
                 term ->
                     Objects.<Expression>requireNonNullElseGet(
-                        scope.block().grouping.findKeyBySyntax(term),
+                        scope.block().grouping.keys.findKeyBySyntax(term),
                         () -> expressions.bindTerm(term)))
             .toList();
     Block owner = findAggregateOwner(firstReferenceIndex, arguments);

@@ -216,18 +216,13 @@ final class ComparisonBinder {
       operands.add(
           new Coalesce(
               List.of(
-                  compareOrderedField(
+                  context.factory.createComparison(
                       ComparisonOperator.NOT_EQUAL, left.get(index), right.get(index)),
                   Constant.TRUE)));
-      operands.add(compareOrderedField(strictOperator, left.get(index), right.get(index)));
+      operands.add(context.factory.createComparison(strictOperator, left.get(index), right.get(index)));
     }
-    operands.add(compareOrderedField(operator, left.getLast(), right.getLast()));
+    operands.add(context.factory.createComparison(operator, left.getLast(), right.getLast()));
     return new Case(List.copyOf(operands));
-  }
-
-  private Expression compareOrderedField(
-      ComparisonOperator operator, Expression left, Expression right) {
-    return expressions.replaceOperandCasts(context.factory.createComparison(operator, left, right));
   }
 
   Expression bindNullTest(Term.NullTest test) {
@@ -288,19 +283,9 @@ final class ComparisonBinder {
               .toList();
       return matches.size() == 1 ? matches.getFirst() : new Or(matches);
     }
-
-    Expression test =
-        context.factory.createInList(
+    return context.factory.createInList(
             operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
-    List<Constant> constants =
-        test.getOperands().stream()
-            .flatMap(part -> part instanceof InList list ? list.values().stream() : Stream.empty())
-            .toList();
-    if (constants.size() > 1) {
-      context.splitArrayElements.addAll(constants);
     }
-    return test;
-  }
 
   /**
    * Binds an IN list. As in PostgreSQL, two or more entries that read no column of this block are
@@ -360,11 +345,9 @@ final class ComparisonBinder {
     // x op ALL s is NOT (x negated_op ANY s).
     String negatedSymbol = quantified.isAll() ? NEGATED_SYMBOLS.get(quantified.symbol()) : null;
     Expression test =
-        expressions.replaceOperandCasts(
-            context.parameters.inferTypes(
-                compareRows(
-                    Objects.requireNonNullElse(negatedSymbol, quantified.symbol()), left, right)));
-    Column mark =
+        context.parameters.inferTypes(compareRows(Objects.requireNonNullElse(negatedSymbol, quantified.symbol()), left, right));
+ if (scope.block().readsGroups()) { test = scope.block().grouping.keys.replaceParts(test, quantified); }
+Column mark =
         context.deferredValues.addMarkSubquery(
             plan, quantified.isAll() && negatedSymbol == null ? new Not(test) : test);
     return quantified.isAll() ? new Not(mark) : mark;
@@ -375,12 +358,7 @@ final class ComparisonBinder {
     Expression array = expressions.bindTerm(quantified.right());
     ComparisonOperator operator = OPERATORS.get(quantified.symbol());
     if (operator != null) {
-      Expression test = context.factory.createQuantified(operator, quantified.isAll(), left, array);
-      if ((test instanceof Not(Expression operand) ? operand : test) instanceof Comparison single) {
-        context.splitArrayElements.add(single.right());
-      }
-      return test;
-    }
+      return context.factory.createQuantified(operator, quantified.isAll(), left, array);}
     boolean isNegated = quantified.symbol().startsWith("!");
     String prefix =
         switch (quantified.symbol().substring(isNegated ? 1 : 0)) {

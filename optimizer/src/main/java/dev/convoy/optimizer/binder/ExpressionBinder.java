@@ -50,43 +50,13 @@ final class ExpressionBinder {
   Expression bindTerm(Term term) {
     Cancellation.checkCancellation();
     Block block = scope.block();
-    if (!block.clause.allowsAggregates() || block.isInAggregate) {
+    if (!block.readsGroups()) {
       return context.parameters.inferTypes(translateTerm(term));
     }
-    Column key = block.grouping.findUnfoldedKey(term);
-    if (key != null) {
-      return key;
-    }
-    Expression value = context.parameters.inferTypes(translateTerm(term));
-    ImplicitKeys keys = findImplicitKeys();
-    return keys == null ? block.grouping.replaceKey(value) : keys.replaceKeys(value);
-  }
+    return block.grouping.keys.bindTerm(term, () -> context.parameters.inferTypes(translateTerm(term)));
+}
 
-  private Expression replaceImplicitKeys(Expression part) {
-    ImplicitKeys keys = findImplicitKeys();
-    return keys == null ? part : keys.replaceKeys(part);
-  }
-
-  /** Replaces the grouping keys among the casts in {@code comparison}, which is part of a term. */
-  Expression replaceOperandCasts(Expression comparison) {
-    ImplicitKeys keys = findImplicitKeys();
-    return keys == null ? comparison : keys.replaceOperandCasts(comparison);
-  }
-
-  /** Replaces the grouping keys among the casts of a window or set-returning call. */
-  List<Expression> replaceArgumentCasts(List<Expression> arguments) {
-    ImplicitKeys keys = findImplicitKeys();
-    return keys == null ? arguments : arguments.stream().map(keys::replaceArgumentCast).toList();
-  }
-
-  private @Nullable ImplicitKeys findImplicitKeys() {
-    Block block = scope.block();
-    return block.clause.allowsAggregates() && !block.isInAggregate
-        ? block.grouping.getImplicitKeys()
-        : null;
-  }
-
-  List<Expression> bindTerms(List<Term> terms) {
+List<Expression> bindTerms(List<Term> terms) {
     List<Expression> expressions = new ArrayList<>(terms.size());
     for (Term term : terms) {
       expressions.add(bindTerm(term));
@@ -103,9 +73,7 @@ final class ExpressionBinder {
 
   /** Binds a partition or sort key, which matches a grouping key even if it is constant. */
   Expression bindWindowKey(Term term) {
-    Column key = findImplicitKeys() == null ? null : scope.block().grouping.findKeyBySyntax(term);
-    return key == null ? bindTerm(term) : key;
-  }
+    return scope.block().grouping.keys.replaceSortKey(term, bindTerm(term));}
 
   List<Ordering> bindOrderings(List<SortItem> items) {
     return items.stream()
@@ -140,14 +108,14 @@ final class ExpressionBinder {
             operands.stream().map(operand -> bindCondition(isAnd ? "AND" : "OR", operand)).toList();
         yield isAnd ? new And(conditions) : new Or(conditions);
       }
-      case Term.Negation(Term operand) -> new Not(bindCondition("NOT", operand));
+      case Term.Negation(Term operand, _) -> new Not(bindCondition("NOT", operand));
       case Term.NullTest test -> comparisons.bindNullTest(test);
       case Term.BooleanTest(Term operand, Boolean expected) -> {
         Expression condition = bindCondition("IS", operand);
         yield expected == null
             ? new IsNull(condition)
             : new Coalesce(
-                List.of(expected ? condition : new Not(condition), KeyForms.BOOLEAN_TEST_DEFAULT));
+                List.of(expected ? condition : new Not(condition), Constant.FALSE));
       }
       case Term.NotDistinct test -> comparisons.bindNotDistinct(test);
       case Term.Between between -> comparisons.bindBetween(between);
@@ -263,7 +231,7 @@ final class ExpressionBinder {
 
   private Expression bindCast(Term operand, TypeName typeName) {
     if (TimestampRounding.isRounded(typeName)) {
-      Expression time = replaceImplicitKeys(bindCast(operand, new TypeName(typeName.name())));
+      Expression time = bindTerm(new Term.TypeCast(operand, new TypeName(typeName.name())));
       return new CallBinder(scope, this)
           .expandFunction(
               typeName.name(),

@@ -219,8 +219,7 @@ final class FromBinder {
     context.scans.add(scan);
     scope
         .block()
-        .grouping
-        .addTable(
+        .grouping.keys.addTable(
             scan.columns(), table.get().primaryKey().stream().map(scan.columns()::get).toList());
     List<String> columnNames = getColumnNames(table.get());
     List<String> orderNames =
@@ -404,7 +403,7 @@ final class FromBinder {
             context, planner.createJoin(type, Expressions.createConjunction(equalities)));
     List<Column> mergedColumns = builder.computeColumns(mergedValues);
     for (int index = 0; index < mergedColumns.size(); index++) {
-      scope.block().grouping.addMergedColumn(mergedColumns.get(index), mergedValues.get(index));
+      scope.block().grouping.keys.addMergedColumn(mergedColumns.get(index), mergedValues.get(index));
     }
     Namespace merged = Namespace.createTable(join.usingAlias(), names, mergedColumns);
     Namespace both = left.concatenate(right).concatenate(merged);

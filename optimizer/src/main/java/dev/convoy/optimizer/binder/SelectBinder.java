@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.SortItem;
@@ -108,7 +109,8 @@ final class SelectBinder {
       block.clause = Clause.GROUP_BY;
       List<Set<Column>> sets =
           GroupingSets.expandItems(select.groupBy(), term -> items.bindGroupingKey(term, builder));
-      block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
+      if (sets.size() > 1) { block.grouping.keys.rejectRespelledKeys(); }
+ block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
     }
     Expression having = scope.enterClause(Clause.HAVING).bindCondition("HAVING", select.having());
     block.readsSideEffect |= context.sideEffectCount > sideEffectCount;
@@ -140,10 +142,7 @@ final class SelectBinder {
       block.groupingSetCalls.addToPlan(builder, null);
       block.grouping.addToPlan(
           builder,
-          Stream.of(values, List.of(having), block.windows.getInputs(), block.setCalls.getInputs())
-              .flatMap(List::stream)
-              .toList());
-      builder.addFilter(having);
+          ImmutableLists.concatenate(values, List.of(having)), ImmutableLists.concatenate(block.windows.getInputs(), block.setCalls.getInputs()));builder.addFilter(having);
     }
     boolean keepsFirstRow = allowsRow && offset.equals(NO_LIMIT);
     if (usage == QueryBinder.Usage.EXISTENCE_TEST && keepsFirstRow && block.setCalls.isEmpty()) {

@@ -121,47 +121,44 @@ final class SelectList {
 
   /** Binds a GROUP BY key. A bare name means an input column if there is one, else an item. */
   Column bindGroupingKey(Term term, PlanBuilder input) {
-
-    boolean isInputColumn =
-        term instanceof Term.Name(List<String> parts)
-            && Namespace.findColumn(scope.namespace().fields(), parts.getFirst()) != null;
-    int index = isInputColumn ? -1 : findItem("GROUP BY", term);
+ GroupingKeys keys = scope.block().grouping.keys;
+    int index = findOwnColumn(term) != null ? -1 : findItem("GROUP BY", term);
+    Column key =
+        index < 0
+            ? keys.addKey(term, scope.context().resolveUnknown(new ExpressionBinder(scope).bindTerm(term)), input)
+            : keys.addKey(terms.get(index), scope.context().resolveUnknown(bindValue(index)), input);
     if (index < 0) {
-      index = findRepeatedItem(term);
-      recordRepetition(index, term);
+      index = findRepeatedItem(term, key);
+      if (index < 0) {
+        return key;
+      }
+      if (keyItemIndexes.containsValue(index)) {
+        return (Column) bindValue(index);
+      }
     }
-    if (index < 0) {
-      return addKey(
-          term, scope.context().resolveUnknown(new ExpressionBinder(scope).bindTerm(term)), input);
-    }
-    Expression value = scope.context().resolveUnknown(bindValue(index));
-    Column key = addKey(terms.get(index), value, input);
     if (keyItemIndexes.getOrDefault(key, index) != index) {
       // Two items with one value are two keys, since a grouping set may contain only one of them.
-      key = scope.block().grouping.addKeyCopy(key);
+      key = keys.addKeyCopy(key);
     }
     keyItemIndexes.put(key, index);
     values.set(index, key);
     return key;
   }
 
-  /**
-   * Returns the index of the first item that is the same expression or column as {@code term}, or
-   * -1.
-   */
-  private int findRepeatedItem(Term term) {
-    Column column = findOwnColumn(term);
-    return IntStream.range(0, names.size())
-        .filter(
-            index ->
-                column == null
-                    ? term.equals(terms.get(index))
-                    : column.equals(
-                        terms.get(index) == null
-                            ? values.get(index)
-                            : findOwnColumn(terms.get(index))))
-        .findFirst()
-        .orElse(-1);
+  /** Returns the index of the first item that repeats {@code term}, which is {@code key}, or -1. */
+  private int findRepeatedItem(Term term, Column key) {
+    for (int index = 0; index < names.size(); index++) {
+      Term item = terms.get(index);
+      Expression value = values.get(index);
+      if (value == null && item != null && SyntaxTrees.hasSameSpelling(term.removeCollation(), item.removeCollation())) {
+        value = term.equals(item) ? key : new ExpressionBinder(scope).bindTerm(item);
+      }
+      if (value != null && scope.block().grouping.keys.isSameValue(value, key)) {
+        recordRepetition(term.equals(item) ? index : -1, term);
+        return index;
+      }
+    }
+    return -1;
   }
 
   private void recordRepetition(int index, Term term) {
@@ -184,21 +181,6 @@ final class SelectList {
         parts.getLast());
   }
 
-  private Column addKey(@Nullable Term term, Expression value, PlanBuilder input) {
-    // The value of a call such as current_date cannot be told from a literal.
-    boolean isMatchedBySyntax =
-        (value instanceof Constant && isComputed(term))
-            || scope.context().deferredValues.containsDeferredValue(value)
-            || scope.block().groupingSetCalls.isReadBy(List.of(value));
-    return scope.block().grouping.addKey(isMatchedBySyntax ? term : null, value, input);
-  }
-
-  private static boolean isComputed(@Nullable Term term) {
-    return term instanceof Term.TypeCast cast
-        ? isComputed(cast.operand())
-        : term instanceof Term.FunctionCall || term instanceof Term.Operator;
-  }
-
   /**
    * Returns the index of the item that a key of {@code clause} names or repeats. Any other key
    * becomes a hidden item.
@@ -210,8 +192,7 @@ final class SelectList {
       recordRepetition(index, term);
     }
     if (index < 0) {
-      Expression value = new ExpressionBinder(scope).bindTerm(term);
-      index = values.indexOf(value);
+      Expression value = scope.block().grouping.keys.replaceSortKey(term, new ExpressionBinder(scope).bindTerm(term)); index = values.indexOf(value);
       if (index < 0) {
         terms.add(term);
         values.add(value);
@@ -247,7 +228,7 @@ final class SelectList {
         String name = parts.getFirst();
         int first = names.indexOf(name);
         for (int index = first + 1; first >= 0 && index < names.size(); index++) {
-          if (names.get(index).equals(name) && !bindValue(index).equals(bindValue(first))) {
+          if (names.get(index).equals(name) && !scope.block().grouping.keys.isSameValue(bindValue(index), bindValue(first))) {
             throw new SqlException(
                 SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous");
           }

@@ -81,29 +81,9 @@ final class TimeLiterals {
    */
   void recordRepetition(Term original, Term copy) {
     if (isRecording) {
-      Iterator<Term.StringLiteral> copies = streamLiterals(copy).iterator();
-      streamLiterals(original)
+      Iterator<Term.StringLiteral> copies = SyntaxTrees.streamNodes(copy, Term.StringLiteral.class).iterator();
+      SyntaxTrees.streamNodes(original, Term.StringLiteral.class)
           .forEachOrdered(literal -> repetitions.add(new Repetition(literal, copies.next())));
-    }
-  }
-
-  /** Returns the literals of a syntax tree, which consists of records and lists. */
-  private static Stream<Term.StringLiteral> streamLiterals(@Nullable Object node) {
-    return switch (node) {
-      case Term.StringLiteral literal -> Stream.of(literal);
-      case List<?> items -> items.stream().flatMap(TimeLiterals::streamLiterals);
-      case Record record ->
-          Arrays.stream(record.getClass().getRecordComponents())
-              .flatMap(component -> streamLiterals(readComponent(record, component)));
-      case null, default -> Stream.empty();
-    };
-  }
-
-  private static @Nullable Object readComponent(Record record, RecordComponent component) {
-    try {
-      return component.getAccessor().invoke(record);
-    } catch (ReflectiveOperationException failure) {
-      throw new LinkageError("cannot read " + component, failure);
     }
   }
 

@@ -95,7 +95,7 @@ final class WindowBinder {
             Grouping.guardArguments(
                 context,
                 filter,
-                expressions.replaceArgumentCasts(
+                block.grouping.keys.replaceArgumentCasts(
                     CallBinder.coerceArguments(context, arguments, signature.argumentTypes()))),
             filter,
             resolveDefinition(over, block.namedWindows.size()));

@@ -64,8 +64,8 @@ public sealed interface Term {
   /** A chain of AND, or of OR. */
   record Logical(boolean isAnd, List<Term> operands) implements Term {}
 
-  /** NOT. */
-  record Negation(Term operand) implements Term {}
+  /** NOT. With {@code isInfix}, it is part of an operator such as NOT IN or IS DISTINCT FROM. */
+ record Negation(Term operand, boolean isInfix) implements Term {}
 
   /** IS [NOT] NULL. */
   record NullTest(Term operand, boolean isNegated) implements Term {}

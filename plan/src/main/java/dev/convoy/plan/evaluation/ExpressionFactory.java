@@ -41,26 +41,20 @@ public final class ExpressionFactory {
   private final EvaluationContext context;
   private final ObjectNameCasts nameCasts;
   private final BiConsumer<Constant, Constant> literalListener;
-  private final BiConsumer<Constant, Constant> adaptationListener;
+  
 
   public ExpressionFactory(EvaluationContext context) {
-    this(context, ObjectNames.NONE, (_, _) -> {}, (_, _) -> {});
+    this(context, ObjectNames.NONE, (_, _) -> {});
   }
 
   /**
-   * {@code literalListener} receives each untyped literal that gets a type, and its value. {@code
-   * adaptationListener} receives each compared constant that gets the other operand's type, and its
-   * exact numeric.
-   */
+   * {@code literalListener} receives each untyped literal that gets a type, and its value. */
   public ExpressionFactory(
-      EvaluationContext context,
-      ObjectNames objectNames,
-      BiConsumer<Constant, Constant> literalListener,
-      BiConsumer<Constant, Constant> adaptationListener) {
+      EvaluationContext context, ObjectNames objectNames, BiConsumer<Constant, Constant> literalListener) {
     this.context = context;
     this.nameCasts = new ObjectNameCasts(this, objectNames);
     this.literalListener = literalListener;
-    this.adaptationListener = adaptationListener;
+    
   }
 
   /** Calls a function or operator. Raises 42883 or 42725. */
@@ -245,7 +239,6 @@ public final class ExpressionFactory {
         && convert(exact, other.type(), false) instanceof Constant adapted
         && convert(adapted, compared, false) instanceof Constant restored
         && BoxedValues.compare(restored.value(), ConstantEvaluator.evaluate(exact, context)) == 0) {
-      adaptationListener.accept(adapted, (Constant) exact);
       return adapted;
     }
     return narrowNumeric(exact);
