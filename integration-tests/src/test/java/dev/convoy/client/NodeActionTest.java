@@ -13,23 +13,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 final class NodeActionTest {
   @ParameterizedTest
-  @ValueSource(strings = {"pg_cancel_backend(id)", "(SELECT pg_terminate_backend(id))"})
-  void refusesExistsUnlessAllCallsHaveOneArgument(String call) throws SQLException {
-    String query = "SELECT EXISTS (SELECT FROM generate_series(-2, -1) id WHERE %s)::text";
-    try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy")) {
-      client.assertFails("0A000", query.formatted(call));
-      assertThat(client.queryValue(query.formatted("id = -1 AND NOT " + call))).isEqualTo("true");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"LIMIT 1", "WHERE id = (SELECT -1)"})
-  void refusesRestrictionThatWouldFollowTheCall(String restriction) throws SQLException {
+  @ValueSource(
+      strings = {
+        "SELECT EXISTS (SELECT FROM %2$s WHERE %1$s)",
+        "SELECT EXISTS (SELECT FROM %2$s WHERE (SELECT %1$s))",
+        "SELECT EXISTS (SELECT count(%s) FROM %s)",
+        "SELECT EXISTS (SELECT %s FROM %s GROUP BY id)",
+        "SELECT id FROM %2$s, %1$s",
+        "SELECT pg_typeof(%s) FROM %s",
+        "SELECT id FROM %2$s WHERE (SELECT %1$s)",
+        "SELECT %s FROM %s LIMIT 1 OFFSET 1",
+        "SELECT id FROM (SELECT id, %s FROM %s) calls WHERE id = (SELECT -1)"
+      })
+  void refusesCallsWhoseNumberDependsOnThePlan(String template) throws SQLException {
     try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy")) {
       client.assertFails(
-          "0A000",
-          "SELECT id FROM (SELECT id, pg_terminate_backend(id) FROM generate_series(-2, -1) id) calls "
-              + restriction);
+          "0A000", template.formatted("pg_terminate_backend(id)", "generate_series(-2, -1) id"));
     }
   }
 
@@ -39,7 +38,7 @@ final class NodeActionTest {
         "WITH calls AS (SELECT %s FROM %s) SELECT * FROM calls",
         "SELECT %s FROM %s UNION ALL SELECT false",
         "SELECT id FROM %2$s WHERE %1$s",
-        "SELECT id FROM %2$s WHERE (SELECT %1$s)",
+        "SELECT id FROM (SELECT id, %s FROM %s) calls",
         "SELECT id FROM %2$s JOIN generate_series(-2, -1) other ON other = id AND %1$s",
         "SELECT id FROM (SELECT id FROM %2$s WHERE %1$s) calls",
         "SELECT id FROM %2$s GROUP BY id HAVING %1$s"
@@ -61,6 +60,8 @@ final class NodeActionTest {
         "SELECT count(%s) FILTER (WHERE is_chosen) OVER () FROM %s",
         "SELECT CASE WHEN is_chosen THEN %s END FROM %s",
         "SELECT is_chosen AND %s FROM %s",
+        "SELECT %s FROM %s WHERE is_chosen OFFSET 1",
+        "SELECT FROM (SELECT count(%s) FROM %s WHERE is_chosen) calls",
         "SELECT id FROM %2$s WHERE id = (SELECT min(id) FROM %2$s WHERE is_chosen) AND %1$s",
         "SELECT id FROM %2$s WHERE %1$s AND id IN (SELECT id FROM %2$s WHERE is_chosen)",
         "SELECT id FROM %2$s JOIN (SELECT 1) one ON id = (SELECT min(id) FROM %2$s WHERE is_chosen) AND %1$s",

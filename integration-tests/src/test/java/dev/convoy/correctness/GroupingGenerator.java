@@ -3,8 +3,9 @@ package dev.convoy.correctness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+
 /** Generates grouped queries whose expressions repeat, respell or resemble their keys. */
 final class GroupingGenerator {
   static final String TABLE_SQL =
@@ -80,13 +81,23 @@ final class GroupingGenerator {
 
   private static final List<String> WRAPPERS =
       List.of(
-          "coalesce((%s)::text, 'total')", "(%s) IS NULL", "grouping(%s)", "count(%s)",
-          "CASE WHEN grouping(%1$s) = 0 THEN (%1$s)::text END", "rank() OVER (ORDER BY %s)",
-          "count(*) OVER (PARTITION BY %s)", "count(%s) OVER ()");
+          "coalesce((%s)::text, 'total')",
+          "(%s) IS NULL",
+          "grouping(%s)",
+          "count(%s)",
+          "CASE WHEN grouping(%1$s) = 0 THEN (%1$s)::text END",
+          "rank() OVER (ORDER BY %s)",
+          "count(*) OVER (PARTITION BY %s)",
+          "count(%s) OVER ()");
   private static final List<String> CLAUSES =
       List.of(
-          "%s, %s, %s", "ROLLUP (%s, %s, %s)", "CUBE (%s, %s, %s)", "%s, ROLLUP (%s, %s)",
-          "GROUPING SETS (%s, %s, %s)", "GROUPING SETS ((%s, %s), %s, ())", "DISTINCT ROLLUP (%s, %s), ROLLUP (%s)");
+          "%s, %s, %s",
+          "ROLLUP (%s, %s, %s)",
+          "CUBE (%s, %s, %s)",
+          "%s, ROLLUP (%s, %s)",
+          "GROUPING SETS (%s, %s, %s)",
+          "GROUPING SETS ((%s, %s), %s, ())",
+          "DISTINCT ROLLUP (%s, %s), ROLLUP (%s)");
 
   private final Random random;
 
@@ -124,7 +135,9 @@ final class GroupingGenerator {
       items.add(random.nextInt(3) == 0 ? values.get() : pickItem(WRAPPERS).formatted(values.get()));
     }
     String body =
-        String.join(", ", items) + " FROM g GROUP BY " + pickItem(CLAUSES).formatted(references.toArray())
+        String.join(", ", items)
+            + " FROM g GROUP BY "
+            + pickItem(CLAUSES).formatted(references.toArray())
             + (random.nextInt(5) == 0 ? " HAVING (" + values.get() + ") IS NOT NULL" : "");
     return random.nextInt(10) == 0
         ? "SELECT count(*) FROM (SELECT DISTINCT ON (%s) %s) q".formatted(values.get(), body)

@@ -215,7 +215,7 @@ public final class Binder {
             || (top instanceof Limit limit && limit.order().equals(relation.order()));
     Relation sorted =
         isSorted ? relation : relation.withPlan(new Sort(relation.plan(), relation.order()));
-    PlanNode plan = sorted.createUnorderedPlan(context);
+    PlanNode plan = SideEffects.enforceCalls(context, sorted.createUnorderedPlan(context));
     return new BoundQuery(
         plan, relation.names(), DeclaredModifiers.getDeclaredTypes(context, plan), context.ids);
   }

@@ -10,7 +10,6 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Scan;
@@ -105,7 +104,7 @@ final class BindingContext {
   /** The results of explicit casts to a type with modifiers, by identity. */
   final Set<Expression> castResults = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** How many items of nested queries have had a side effect so far. */
+  /** How many calls with a side effect have been bound. */
   int sideEffectCount;
 
   ReadListener readListener = (_, _, _) -> {};

@@ -30,9 +30,6 @@ final class Block {
    */
   boolean isInAggregate;
 
-  /** Whether a subquery in FROM has an item with a side effect. */
-  boolean readsSideEffect;
-
   /** Whether the FROM clause can extend a row with NULLs. */
   boolean hasOuterJoin;
 
@@ -57,8 +54,11 @@ final class Block {
     grouping = new Grouping(context);
     windows = new WindowCalls(context);
     setCalls = new SetCalls(context);
-    groupingSetCalls = new SetCalls(context); }
+    groupingSetCalls = new SetCalls(context);
+  }
 
   /** Returns whether the expression that is being bound is evaluated above the aggregation. */
-  boolean readsGroups() { return clause.allowsAggregates() && !isInAggregate; }
+  boolean readsGroups() {
+    return clause.allowsAggregates() && !isInAggregate;
+  }
 }

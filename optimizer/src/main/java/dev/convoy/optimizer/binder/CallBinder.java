@@ -8,6 +8,7 @@ import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -58,7 +59,9 @@ final class CallBinder {
       block.isInAggregate = true;
       Expression result = name.equals("grouping") ? bindGroupingCall(call) : bindAggregate(call);
       block.isInAggregate = wasInAggregate;
-      return result;
+      return name.startsWith("percentile_")
+          ? addFractionCheck(result, call.arguments().getFirst())
+          : result;
     }
     if (WindowBinder.isWindowFunction(name)) {
       throw call.isWithinGroup()
@@ -79,6 +82,21 @@ final class CallBinder {
               + " is not an aggregate function");
     }
     return ZeroBasedArrays.convertResult(context, name, arguments, result);
+  }
+
+  /**
+   * The aggregate receives its fraction with each row, so it cannot check that of an empty group.
+   */
+  private Expression addFractionCheck(Expression percentile, Term fraction) {
+    // PostgreSQL checks an array of fractions only if there is a value.
+    if (percentile.type().elementType() != null) {
+      return percentile;
+    }
+    Expression check =
+        context.factory.createCall(
+            "require_fraction",
+            List.of(context.coerce(expressions.bindTerm(fraction), SqlType.DOUBLE)));
+    return check instanceof Constant ? percentile : PlanBuilder.createGuarded(check, percentile);
   }
 
   Expression bindScalarCall(String name, List<Expression> arguments) {
@@ -124,7 +142,12 @@ final class CallBinder {
         && !FunctionRegistry.containsFunction(name)) {
       throw SqlException.createUnsupported("the JSON function " + name);
     }
-    return context.factory.createCall(name.equals("position") ? "strpos" : name, arguments);
+    Expression result =
+        context.factory.createCall(name.equals("position") ? "strpos" : name, arguments);
+    if (Expressions.isSideEffectCall(result)) {
+      context.sideEffectCount++;
+    }
+    return result;
   }
 
   private static boolean disablesJit(List<Expression> arguments) {
@@ -166,7 +189,11 @@ final class CallBinder {
     }
     FunctionSignature signature = SetFunctions.resolve(name, getTypes(arguments));
     List<Expression> converted = coerceArguments(context, arguments, signature.argumentTypes());
- return block.clause == Clause.GROUP_BY ? block.groupingSetCalls.addCall(name, converted, signature.resultType()) : block.setCalls.addCall(name, block.grouping.keys.replaceArgumentCasts(converted), signature.resultType());}
+    return block.clause == Clause.GROUP_BY
+        ? block.groupingSetCalls.addCall(name, converted, signature.resultType())
+        : block.setCalls.addCall(
+            name, block.grouping.keys.replaceArgumentCasts(converted), signature.resultType());
+  }
 
   static List<SqlType> getTypes(List<Expression> values) {
     return values.stream().map(Expression::type).toList();

@@ -60,7 +60,6 @@ final class CommonTables {
     private final Query.CommonTable table;
     private @Nullable RecursiveTable recursiveTable;
     private @Nullable Definition definition;
-    private int sideEffectCount;
 
     private Entry(Query.CommonTable table) {
       this.table = table;
@@ -68,7 +67,6 @@ final class CommonTables {
 
     Relation createReference(Scope reader) {
       if (definition != null || recursiveTable == null) {
-        reader.context().sideEffectCount += sideEffectCount;
         return bindOnce(scope).createReference(reader.context().ids);
       }
       if (!recursiveTable.equals(openTables.peek())) {
@@ -80,7 +78,6 @@ final class CommonTables {
     private Definition bindOnce(Scope visible) {
       if (definition == null) {
         BindingContext context = visible.context();
-        int previousCount = context.sideEffectCount;
         Relation relation =
             bindQuery(visible)
                 .renameColumns(table.name(), table.columnNames())
@@ -88,7 +85,6 @@ final class CommonTables {
         definition =
             new Definition(
                 context.ids.allocateId(), relation, Boolean.TRUE.equals(table.isMaterialized()));
-        sideEffectCount = Math.min(1, context.sideEffectCount - previousCount);
         definitions.add(definition);
         context.properties.registerSpool(definition.spoolId(), relation.plan());
       }

@@ -6,12 +6,10 @@ import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
@@ -219,7 +217,8 @@ final class ComparisonBinder {
                   context.factory.createComparison(
                       ComparisonOperator.NOT_EQUAL, left.get(index), right.get(index)),
                   Constant.TRUE)));
-      operands.add(context.factory.createComparison(strictOperator, left.get(index), right.get(index)));
+      operands.add(
+          context.factory.createComparison(strictOperator, left.get(index), right.get(index)));
     }
     operands.add(context.factory.createComparison(operator, left.getLast(), right.getLast()));
     return new Case(List.copyOf(operands));
@@ -284,8 +283,8 @@ final class ComparisonBinder {
       return matches.size() == 1 ? matches.getFirst() : new Or(matches);
     }
     return context.factory.createInList(
-            operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
-    }
+        operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
+  }
 
   /**
    * Binds an IN list. As in PostgreSQL, two or more entries that read no column of this block are
@@ -345,9 +344,13 @@ final class ComparisonBinder {
     // x op ALL s is NOT (x negated_op ANY s).
     String negatedSymbol = quantified.isAll() ? NEGATED_SYMBOLS.get(quantified.symbol()) : null;
     Expression test =
-        context.parameters.inferTypes(compareRows(Objects.requireNonNullElse(negatedSymbol, quantified.symbol()), left, right));
- if (scope.block().readsGroups()) { test = scope.block().grouping.keys.replaceParts(test, quantified); }
-Column mark =
+        context.parameters.inferTypes(
+            compareRows(
+                Objects.requireNonNullElse(negatedSymbol, quantified.symbol()), left, right));
+    if (scope.block().readsGroups()) {
+      test = scope.block().grouping.keys.replaceParts(test, quantified);
+    }
+    Column mark =
         context.deferredValues.addMarkSubquery(
             plan, quantified.isAll() && negatedSymbol == null ? new Not(test) : test);
     return quantified.isAll() ? new Not(mark) : mark;
@@ -358,7 +361,8 @@ Column mark =
     Expression array = expressions.bindTerm(quantified.right());
     ComparisonOperator operator = OPERATORS.get(quantified.symbol());
     if (operator != null) {
-      return context.factory.createQuantified(operator, quantified.isAll(), left, array);}
+      return context.factory.createQuantified(operator, quantified.isAll(), left, array);
+    }
     boolean isNegated = quantified.symbol().startsWith("!");
     String prefix =
         switch (quantified.symbol().substring(isNegated ? 1 : 0)) {

@@ -53,10 +53,11 @@ final class ExpressionBinder {
     if (!block.readsGroups()) {
       return context.parameters.inferTypes(translateTerm(term));
     }
-    return block.grouping.keys.bindTerm(term, () -> context.parameters.inferTypes(translateTerm(term)));
-}
+    return block.grouping.keys.bindTerm(
+        term, () -> context.parameters.inferTypes(translateTerm(term)));
+  }
 
-List<Expression> bindTerms(List<Term> terms) {
+  List<Expression> bindTerms(List<Term> terms) {
     List<Expression> expressions = new ArrayList<>(terms.size());
     for (Term term : terms) {
       expressions.add(bindTerm(term));
@@ -73,7 +74,8 @@ List<Expression> bindTerms(List<Term> terms) {
 
   /** Binds a partition or sort key, which matches a grouping key even if it is constant. */
   Expression bindWindowKey(Term term) {
-    return scope.block().grouping.keys.replaceSortKey(term, bindTerm(term));}
+    return scope.block().grouping.keys.replaceSortKey(term, bindTerm(term));
+  }
 
   List<Ordering> bindOrderings(List<SortItem> items) {
     return items.stream()
@@ -114,8 +116,7 @@ List<Expression> bindTerms(List<Term> terms) {
         Expression condition = bindCondition("IS", operand);
         yield expected == null
             ? new IsNull(condition)
-            : new Coalesce(
-                List.of(expected ? condition : new Not(condition), Constant.FALSE));
+            : new Coalesce(List.of(expected ? condition : new Not(condition), Constant.FALSE));
       }
       case Term.NotDistinct test -> comparisons.bindNotDistinct(test);
       case Term.Between between -> comparisons.bindBetween(between);

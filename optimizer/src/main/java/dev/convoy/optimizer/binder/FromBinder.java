@@ -219,7 +219,9 @@ final class FromBinder {
     context.scans.add(scan);
     scope
         .block()
-        .grouping.keys.addTable(
+        .grouping
+        .keys
+        .addTable(
             scan.columns(), table.get().primaryKey().stream().map(scan.columns()::get).toList());
     List<String> columnNames = getColumnNames(table.get());
     List<String> orderNames =
@@ -340,15 +342,10 @@ final class FromBinder {
   }
 
   private Expression bindJoinCondition(Namespace namespace, @Nullable Term term) {
-    Expression condition =
-        scope
-            .withNamespace(namespace)
-            .enterClause(Clause.JOIN_CONDITION)
-            .bindCondition("JOIN/ON", term);
-    if (Expressions.hasSideEffect(condition)) {
-      context.sideEffectCount++;
-    }
-    return condition;
+    return scope
+        .withNamespace(namespace)
+        .enterClause(Clause.JOIN_CONDITION)
+        .bindCondition("JOIN/ON", term);
   }
 
   private static List<String> getCommonNames(Namespace left, Namespace right) {
@@ -403,7 +400,11 @@ final class FromBinder {
             context, planner.createJoin(type, Expressions.createConjunction(equalities)));
     List<Column> mergedColumns = builder.computeColumns(mergedValues);
     for (int index = 0; index < mergedColumns.size(); index++) {
-      scope.block().grouping.keys.addMergedColumn(mergedColumns.get(index), mergedValues.get(index));
+      scope
+          .block()
+          .grouping
+          .keys
+          .addMergedColumn(mergedColumns.get(index), mergedValues.get(index));
     }
     Namespace merged = Namespace.createTable(join.usingAlias(), names, mergedColumns);
     Namespace both = left.concatenate(right).concatenate(merged);

@@ -1,9 +1,7 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.ImmutableLists;
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -13,13 +11,12 @@ import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +26,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The aggregation of one block. */
 final class Grouping {
@@ -44,14 +40,14 @@ final class Grouping {
   private final BindingContext context;
 
   final GroupingKeys keys;
-private final Map<Column, Invocation> aggregates = new LinkedHashMap<>();
+  private final Map<Column, Invocation> aggregates = new LinkedHashMap<>();
   private final Map<Column, List<Column>> groupingCalls = new LinkedHashMap<>();
-  
+
   private boolean hasGroupingClause;
-  
 
   Grouping(BindingContext context) {
-    this.context = context; this.keys = new GroupingKeys(context);
+    this.context = context;
+    this.keys = new GroupingKeys(context);
   }
 
   boolean isAggregated() {
@@ -92,7 +88,8 @@ private final Map<Column, Invocation> aggregates = new LinkedHashMap<>();
     List<Column> argumentKeys = new ArrayList<>();
     for (Expression argument : arguments) {
       if (arguments.size() >= Integer.SIZE
-          || !(Objects.requireNonNullElse(keys.findKey(argument), argument) instanceof Column key) || !keys.getColumns().contains(key)) {
+          || !(Objects.requireNonNullElse(keys.findKey(argument), argument) instanceof Column key)
+          || !keys.getColumns().contains(key)) {
         throw new SqlException(
             SqlState.GROUPING_ERROR,
             "arguments to GROUPING must be at most 31 grouping expressions of the associated query level");
@@ -139,17 +136,22 @@ private final Map<Column, Invocation> aggregates = new LinkedHashMap<>();
    * @param callInputs the inputs of window and set-returning calls
    */
   void addToPlan(PlanBuilder builder, List<Expression> values, List<Expression> callInputs) {
-Map<Column, Expression> derivedColumns = keys.findDerivedColumns();
+    Map<Column, Expression> derivedColumns = keys.findDerivedColumns();
     List<Expression> operands = new ArrayList<>(callInputs);
     aggregates.values().forEach(call -> operands.addAll(getDirectArguments(call)));
     AmbiguousKeys ambiguousKeys = new AmbiguousKeys(context, keys, values, operands);
-    Set<Column> readColumns = context.deferredValues.getBaseColumns(ImmutableLists.concatenate(values, operands));
+    Set<Column> readColumns =
+        context.deferredValues.getBaseColumns(ImmutableLists.concatenate(values, operands));
     for (Column column : readColumns) {
-      if (builder.containsColumn(column) && !derivedColumns.containsKey(column) && !keys.tryAddDependentColumn(column)) {
+      if (builder.containsColumn(column)
+          && !derivedColumns.containsKey(column)
+          && !keys.tryAddDependentColumn(column)) {
         ambiguousKeys.rejectRespelledKey(column);
         throw new SqlException(
             SqlState.GROUPING_ERROR,
-            "column \"" + column.name() + "\" must appear in the GROUP BY clause or be used in an aggregate function");
+            "column \""
+                + column.name()
+                + "\" must appear in the GROUP BY clause or be used in an aggregate function");
       }
     }
     ambiguousKeys.rejectRecomputedKeys();
@@ -227,7 +229,9 @@ Map<Column, Expression> derivedColumns = keys.findDerivedColumns();
     }
     SharedInput sharedInput = new SharedInput(context, input, List.copyOf(readColumns));
     List<Column> outputs =
-        Stream.of(keys.getColumns(), aggregates.keySet(), groupingCalls.keySet()).flatMap(Set::stream).toList();
+        Stream.of(keys.getColumns(), aggregates.keySet(), groupingCalls.keySet())
+            .flatMap(Set::stream)
+            .toList();
     List<PlanNode> branches = new ArrayList<>();
     for (Set<Column> set : keys.getSets()) {
       List<Expression> values = new ArrayList<>();

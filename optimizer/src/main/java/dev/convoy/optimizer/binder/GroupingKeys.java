@@ -1,14 +1,16 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.expression.Comparison;
+import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.And;
-import java.util.ArrayList;
 import dev.convoy.plan.expression.Cast;
-import java.util.Collections;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Or;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -16,12 +18,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.convoy.plan.expression.Or;
 import java.util.Set;
 import java.util.function.Supplier;
-import dev.convoy.parser.syntax.Term;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The grouping keys of one block, and their occurrences in the expressions above the aggregation.
  * As in PostgreSQL 18, an expression reads the keys that its largest parts equal. {@link
@@ -42,7 +43,9 @@ final class GroupingKeys {
   private final Map<Column, Term> terms = new HashMap<>();
   private final Map<Term, Column> keysByTerm = new HashMap<>();
 
-  /** The columns of JOIN USING that are a cast or a COALESCE of the joined columns, by their values. */
+  /**
+   * The columns of JOIN USING that are a cast or a COALESCE of the joined columns, by their values.
+   */
   private final Map<Expression, Column> mergedColumns = new LinkedHashMap<>();
 
   private final Map<Column, Column> copiedKeys = new LinkedHashMap<>();
@@ -56,7 +59,6 @@ final class GroupingKeys {
 
   private List<Set<Column>> sets = List.of(Set.of());
   private boolean hasRespelledKey;
-  
 
   GroupingKeys(BindingContext context) {
     this.context = context;
@@ -77,9 +79,11 @@ final class GroupingKeys {
   /** Returns whether the computed {@code key}, or a key over one of its columns, is nullable. */
   boolean isSetDependent(Column key) {
     Set<Column> inputs = getInputColumns(key);
-    return sets.size() > 1 && columns.stream()
-        .filter(other -> other.equals(key) || !Collections.disjoint(inputs, getInputColumns(other)))
-        .anyMatch(other -> sets.stream().anyMatch(set -> !set.contains(other)));
+    return sets.size() > 1
+        && columns.stream()
+            .filter(
+                other -> other.equals(key) || !Collections.disjoint(inputs, getInputColumns(other)))
+            .anyMatch(other -> sets.stream().anyMatch(set -> !set.contains(other)));
   }
 
   /** Returns whether {@code key} has the same value for all rows. */
@@ -89,7 +93,8 @@ final class GroupingKeys {
 
   private Set<Column> getInputColumns(Column key) {
     Column original = copiedKeys.getOrDefault(key, key);
-    return context.deferredValues.getBaseColumns(List.of(definitions.getOrDefault(original, original)));
+    return context.deferredValues.getBaseColumns(
+        List.of(definitions.getOrDefault(original, original)));
   }
 
   /**
@@ -106,17 +111,21 @@ final class GroupingKeys {
     }
   }
 
-  
-  /** Returns the column of the key {@code original}. {@code term} is null for a column of {@code *}. */
+  /**
+   * Returns the column of the key {@code original}. {@code term} is null for a column of {@code *}.
+   */
   Column addKey(@Nullable Term term, Expression original, PlanBuilder input) {
     Expression value = Objects.requireNonNullElse(mergedColumns.get(original), original);
-    if (value instanceof Column column && (input.containsColumn(column) || columns.contains(column))) {
+    if (value instanceof Column column
+        && (input.containsColumn(column) || columns.contains(column))) {
       columns.add(column);
       return column;
     }
     Column key = term == null ? null : findKeyBySyntax(term);
     if (key == null) {
-      key = keysByForm.computeIfAbsent(createForm(value), _ -> context.ids.createColumn("key", value.type()));
+      key =
+          keysByForm.computeIfAbsent(
+              createForm(value), _ -> context.ids.createColumn("key", value.type()));
       definitions.putIfAbsent(key, value);
       columns.add(key);
       if (term != null) {
@@ -142,7 +151,9 @@ final class GroupingKeys {
     sets = newSets;
   }
 
-  /** Raises 0A000 if two keys became one, although PostgreSQL's grouping sets may tell them apart. */
+  /**
+   * Raises 0A000 if two keys became one, although PostgreSQL's grouping sets may tell them apart.
+   */
   void rejectRespelledKeys() {
     if (hasRespelledKey) {
       throw AmbiguousKeys.createFailure("two spellings of one key");
@@ -162,8 +173,8 @@ final class GroupingKeys {
   }
 
   /**
-   * Returns the expression of {@code term} over the keys. {@code translation} binds the term itself,
-   * and its subterms through this method.
+   * Returns the expression of {@code term} over the keys. {@code translation} binds the term
+   * itself, and its subterms through this method.
    */
   Expression bindTerm(Term term, Supplier<Expression> translation) {
     if (definitions.isEmpty()) {
@@ -179,7 +190,8 @@ final class GroupingKeys {
     }
     Expression value = translation.get();
     key = findKey(value);
-    Expression result = key != null && isReadBy(key, term) ? restoreType(key, value) : replaceParts(value, term);
+    Expression result =
+        key != null && isReadBy(key, term) ? restoreType(key, value) : replaceParts(value, term);
     matchedValues.add(result);
     return result;
   }
@@ -189,12 +201,20 @@ final class GroupingKeys {
    * constant is none, so that {@code sum(hours) * 60} has a total under ROLLUP of an item 60.
    */
   private boolean isReadBy(Column key, Term term) {
-    if (!isSetDependent(key)) { return !(definitions.get(key) instanceof Constant); }
- if (isConstant(key)) { return false; }
-return  !terms.containsKey(key) || (!impliedTerms.contains(term) && SyntaxTrees.hasSameSpelling(terms.get(key), term));
+    if (!isSetDependent(key)) {
+      return !(definitions.get(key) instanceof Constant);
+    }
+    if (isConstant(key)) {
+      return false;
+    }
+    return !terms.containsKey(key)
+        || (!impliedTerms.contains(term) && SyntaxTrees.hasSameSpelling(terms.get(key), term));
   }
 
-  /** Returns the key that a whole sort or partition key repeats, even a constant one, else {@code value}. */
+  /**
+   * Returns the key that a whole sort or partition key repeats, even a constant one, else {@code
+   * value}.
+   */
   Expression replaceSortKey(Term term, Expression value) {
     Column key = definitions.isEmpty() ? null : findKey(context.resolveUnknown(value));
     return key != null && SyntaxTrees.hasSameSpelling(terms.get(key), term) ? key : value;
@@ -202,7 +222,8 @@ return  !terms.containsKey(key) || (!impliedTerms.contains(term) && SyntaxTrees.
 
   /** Returns whether the text of the key {@code outer} has that of the key {@code inner}. */
   boolean containsSpelling(Column outer, Column inner) {
-    return SyntaxTrees.streamNodes(terms.get(outer), Term.class).anyMatch(part -> SyntaxTrees.hasSameSpelling(part, terms.get(inner)));
+    return SyntaxTrees.streamNodes(terms.get(outer), Term.class)
+        .anyMatch(part -> SyntaxTrees.hasSameSpelling(part, terms.get(inner)));
   }
 
   /** Returns the key that {@code value} equals, else {@code value}. Its operands may be keys. */
@@ -212,12 +233,14 @@ return  !terms.containsKey(key) || (!impliedTerms.contains(term) && SyntaxTrees.
   }
 
   /**
-   * Replaces the keys among the parts of {@code value} that are no subterms of {@code term}: implicit
-   * casts, and the comparisons of BETWEEN, IN and rows.
+   * Replaces the keys among the parts of {@code value} that are no subterms of {@code term}:
+   * implicit casts, and the comparisons of BETWEEN, IN and rows.
    */
   Expression replaceParts(Expression value, Term term) {
     // A simple CASE casts the value of its operand, not the operand.
- if (definitions.isEmpty() || matchedValues.contains(value) || (term instanceof Term.CaseWhen && value instanceof Comparison)) {
+    if (definitions.isEmpty()
+        || matchedValues.contains(value)
+        || (term instanceof Term.CaseWhen && value instanceof Comparison)) {
       return value;
     }
     List<Expression> operands = new ArrayList<>();
@@ -233,15 +256,26 @@ return  !terms.containsKey(key) || (!impliedTerms.contains(term) && SyntaxTrees.
 
   /** Replaces the keys among the implicit casts of a window or set-returning call. */
   List<Expression> replaceArgumentCasts(List<Expression> arguments) {
-    return arguments.stream().map(argument -> findCastKey(argument) == null ? argument : replaceKey(argument)).toList();
+    return arguments.stream()
+        .map(argument -> findCastKey(argument) == null ? argument : replaceKey(argument))
+        .toList();
   }
 
   private @Nullable Column findCastKey(Expression operand) {
-    return operand instanceof Cast cast && !cast.isExplicit() && cast.type().kind() != cast.operand().type().kind() ? findKey(cast) : null;
+    return operand instanceof Cast cast
+            && !cast.isExplicit()
+            && cast.type().kind() != cast.operand().type().kind()
+        ? findKey(cast)
+        : null;
   }
 
   private @Nullable Column findConditionKey(Expression condition, Term term) {
-    Column key = condition instanceof Constant || matchedValues.contains(condition) || impliedTerms.contains(term) ? null : findKey(condition);
+    Column key =
+        condition instanceof Constant
+                || matchedValues.contains(condition)
+                || impliedTerms.contains(term)
+            ? null
+            : findKey(condition);
     return key != null && listNumbers(term).containsAll(listNumbers(terms.get(key))) ? key : null;
   }
 
@@ -281,12 +315,14 @@ return  !terms.containsKey(key) || (!impliedTerms.contains(term) && SyntaxTrees.
   }
 
   /**
-   * Makes {@code column} a key of all sets if they have the primary key of its table. Returns whether
-   * it is a key now.
+   * Makes {@code column} a key of all sets if they have the primary key of its table. Returns
+   * whether it is a key now.
    */
   boolean tryAddDependentColumn(Column column) {
     List<Column> primaryKey = primaryKeys.getOrDefault(column, List.of());
-    if (!primaryKey.isEmpty() && sets.stream().allMatch(set -> set.containsAll(primaryKey)) && columns.add(column)) {
+    if (!primaryKey.isEmpty()
+        && sets.stream().allMatch(set -> set.containsAll(primaryKey))
+        && columns.add(column)) {
       sets = sets.stream().map(set -> GroupingSets.uniteKeys(set, Set.of(column))).toList();
     }
     return columns.contains(column);
@@ -305,7 +341,6 @@ return  !terms.containsKey(key) || (!impliedTerms.contains(term) && SyntaxTrees.
     return derived;
   }
 
-  
   /** Adds the keys that are no columns of {@code input} to it. */
   void defineColumns(PlanBuilder input) {
     definitions.forEach((key, value) -> input.defineColumn(key, input.prepareExpression(value)));

@@ -68,9 +68,8 @@ final class JoinPlanner {
 
   private PlanNode createInnerJoin(Expression condition, boolean isLateral) {
     Map<Boolean, List<Expression>> conjuncts =
-        new SideEffectConditions(context)
-            .listGuardedConjuncts(condition).stream()
-                .collect(Collectors.partitioningBy(context.deferredValues::containsDeferredValue));
+        SideEffects.listGuardedConjuncts(condition).stream()
+            .collect(Collectors.partitioningBy(context.deferredValues::containsDeferredValue));
     PlanBuilder builder =
         new PlanBuilder(
             context,

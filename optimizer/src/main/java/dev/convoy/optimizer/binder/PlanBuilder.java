@@ -135,9 +135,8 @@ final class PlanBuilder {
    */
   void addFilter(Expression predicate) {
     Map<Boolean, List<Expression>> conjuncts =
-        new SideEffectConditions(context)
-            .listGuardedConjuncts(predicate).stream()
-                .collect(Collectors.partitioningBy(this::isIncomplete));
+        SideEffects.listGuardedConjuncts(predicate).stream()
+            .collect(Collectors.partitioningBy(this::isIncomplete));
     List<Expression> complete = requireNonNull(conjuncts.get(false));
     if (!complete.isEmpty()) {
       plan = new Filter(getPlan(), Expressions.createConjunction(complete));

@@ -59,13 +59,9 @@ final class QueryBinder {
                         SelectBinder.bindSelect(scope, select, query, usage);
                     case Query.ValueRows values ->
                         SelectBinder.orderRelation(scope, bindValues(scope, values), query);
-                    case Query.SetOperation operation -> {
-                      int sideEffectCount = scope.context().sideEffectCount;
-                      Relation body = bindOperation.apply(commonTables.getScope(), operation);
-                      scope.block().readsSideEffect =
-                          scope.context().sideEffectCount > sideEffectCount;
-                      yield SelectBinder.orderRelation(scope, body, query);
-                    }
+                    case Query.SetOperation operation ->
+                        SelectBinder.orderRelation(
+                            scope, bindOperation.apply(commonTables.getScope(), operation), query);
                   };
               return relation.withPlan(commonTables.addDefinitions(relation.plan()));
             });

@@ -1,12 +1,10 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.ImmutableLists;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -16,6 +14,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -60,9 +59,7 @@ final class SelectBinder {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
-    int sideEffectCount = scope.context().sideEffectCount;
     FromBinder.Source source = new FromBinder(scope).bindItems(null, select.from());
-    scope.block().readsSideEffect = scope.context().sideEffectCount > sideEffectCount;
     scope.block().inputOrder =
         source.order().isEmpty() ? scope.block().catalogOrder : source.order();
     scope.block().namedWindows = select.windows();
@@ -91,29 +88,18 @@ final class SelectBinder {
     if (context.parameters.isOrderedInference()) {
       return inferParameterTypes(select, query, isPrinted);
     }
-    int sideEffectCount = context.sideEffectCount;
     Expression where = scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where());
-    if (block.readsSideEffect && context.deferredValues.containsDeferredValue(where)) {
-      throw createSideEffectFailure("a subquery in WHERE");
-    }
     builder.addFilter(where);
-    boolean hasVaryingCalls =
-        usage == QueryBinder.Usage.EXISTENCE_TEST
-            && (block.readsSideEffect
-                || Expressions.hasSideEffect(where)
-                || context.sideEffectCount > sideEffectCount)
-            && !context.properties.isUnique(builder.getPlan(), Set.of())
-            && (block.readsSideEffect
-                || new SideEffectConditions(context).hasVaryingArguments(where, builder));
     if (!select.groupBy().isEmpty() || select.having() != null) {
       block.clause = Clause.GROUP_BY;
       List<Set<Column>> sets =
           GroupingSets.expandItems(select.groupBy(), term -> items.bindGroupingKey(term, builder));
-      if (sets.size() > 1) { block.grouping.keys.rejectRespelledKeys(); }
- block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
+      if (sets.size() > 1) {
+        block.grouping.keys.rejectRespelledKeys();
+      }
+      block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
     }
     Expression having = scope.enterClause(Clause.HAVING).bindCondition("HAVING", select.having());
-    block.readsSideEffect |= context.sideEffectCount > sideEffectCount;
     block.clause = Clause.SELECT;
     int itemCount = items.bindValues(isPrinted).size();
     List<Integer> orderIndexes =
@@ -123,28 +109,19 @@ final class SelectBinder {
     List<Expression> values = new ArrayList<>(items.getAllValues());
     Expression count = bindRowCount("LIMIT", query.limit());
     Expression offset = bindRowCount("OFFSET", query.offset());
-    if (Expressions.hasSideEffect(where) || Expressions.hasSideEffect(having)) {
-      context.sideEffectCount++;
-      block.readsSideEffect = true;
-    }
-    boolean allowsRow =
-        count instanceof Constant(_, Object limit) && (limit == null || (Long) limit > 0);
-    if (block.readsSideEffect
-        && !count.equals(NO_LIMIT)
-        && !(allowsRow && block.grouping.isAggregated() && select.groupBy().isEmpty())) {
-      throw createSideEffectFailure("LIMIT");
-    }
-    if (hasVaryingCalls && !block.grouping.hasAggregates()) {
-      throw createSideEffectFailure("EXISTS");
-    }
 
     if (block.grouping.isAggregated()) {
       block.groupingSetCalls.addToPlan(builder, null);
       block.grouping.addToPlan(
           builder,
-          ImmutableLists.concatenate(values, List.of(having)), ImmutableLists.concatenate(block.windows.getInputs(), block.setCalls.getInputs()));builder.addFilter(having);
+          ImmutableLists.concatenate(values, List.of(having)),
+          ImmutableLists.concatenate(block.windows.getInputs(), block.setCalls.getInputs()));
+      builder.addFilter(having);
     }
-    boolean keepsFirstRow = allowsRow && offset.equals(NO_LIMIT);
+    boolean keepsFirstRow =
+        count instanceof Constant(_, Object limit)
+            && (limit == null || (Long) limit > 0)
+            && offset.equals(NO_LIMIT);
     if (usage == QueryBinder.Usage.EXISTENCE_TEST && keepsFirstRow && block.setCalls.isEmpty()) {
       return new Relation(builder.getPlan(), List.of(), List.of(), List.of());
     }
@@ -169,6 +146,21 @@ final class SelectBinder {
         order.add(new SortKey(column, item.isDescending(), item.isNullsFirst()));
       }
     }
+    if (!block.setCalls.isEmpty() && values.stream().anyMatch(Expressions::hasSideEffect)) {
+      throw SideEffects.createFailure("beside a set-returning function");
+    }
+    // PostgreSQL also makes the calls of the rows that DISTINCT ON and OFFSET skip.
+    boolean skipsRows = !distinctOnIndexes.isEmpty() || !offset.equals(NO_LIMIT);
+    for (int index = 0; skipsRows && index < itemCount; index++) {
+      if (Expressions.hasSideEffect(values.get(index))
+          || (context.sideEffectCount > 0
+              && context.deferredValues.containsVolatileValue(values.get(index)))) {
+        if (!distinctOnIndexes.isEmpty() && !order.isEmpty()) {
+          throw SideEffects.createFailure("beside DISTINCT ON with ORDER BY");
+        }
+        var _ = computeValue(values, index);
+      }
+    }
     if (!distinctOnIndexes.isEmpty()) {
       addDistinctOn(
           distinctOnIndexes.stream().map(index -> computeValue(values, index)).distinct().toList(),
@@ -188,11 +180,6 @@ final class SelectBinder {
       block.setCalls.addToPlan(builder, null);
     }
     addLimit(List.copyOf(order), count, offset, query.withTies());
-    for (int index = 0; usage == QueryBinder.Usage.COMPUTED && index < itemCount; index++) {
-      if (Expressions.hasSideEffect(values.get(index))) {
-        forceEvaluation(computeValue(values, index));
-      }
-    }
     // The remaining items are evaluated above the limit, so that their subqueries run only for the
     // rows returned.
     List<Expression> results =
@@ -237,22 +224,6 @@ final class SelectBinder {
     Column column = builder.computeColumn(values.get(index));
     values.set(index, column);
     return column;
-  }
-
-  /**
-   * PostgreSQL applies {@code restriction} before the call, which here would be made for all rows.
-   */
-  private static SqlException createSideEffectFailure(String restriction) {
-    return SqlException.createUnsupported(restriction + " above a function with a side effect");
-  }
-
-  /** Adds a filter that is always true and reads {@code item}, so that it is not pruned. */
-  private void forceEvaluation(Column item) {
-    context.sideEffectCount++;
-    Expression text = context.factory.createCall("concat", List.of(item));
-    builder.addFilter(
-        context.factory.createComparison(
-            ComparisonOperator.GREATER_OR_EQUAL, text, new Constant(SqlType.TEXT, "")));
   }
 
   private void addDistinctOn(List<Column> keys, List<SortKey> order) {

@@ -8,7 +8,6 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -121,12 +120,16 @@ final class SelectList {
 
   /** Binds a GROUP BY key. A bare name means an input column if there is one, else an item. */
   Column bindGroupingKey(Term term, PlanBuilder input) {
- GroupingKeys keys = scope.block().grouping.keys;
+    GroupingKeys keys = scope.block().grouping.keys;
     int index = findOwnColumn(term) != null ? -1 : findItem("GROUP BY", term);
     Column key =
         index < 0
-            ? keys.addKey(term, scope.context().resolveUnknown(new ExpressionBinder(scope).bindTerm(term)), input)
-            : keys.addKey(terms.get(index), scope.context().resolveUnknown(bindValue(index)), input);
+            ? keys.addKey(
+                term,
+                scope.context().resolveUnknown(new ExpressionBinder(scope).bindTerm(term)),
+                input)
+            : keys.addKey(
+                terms.get(index), scope.context().resolveUnknown(bindValue(index)), input);
     if (index < 0) {
       index = findRepeatedItem(term, key);
       if (index < 0) {
@@ -150,7 +153,9 @@ final class SelectList {
     for (int index = 0; index < names.size(); index++) {
       Term item = terms.get(index);
       Expression value = values.get(index);
-      if (value == null && item != null && SyntaxTrees.hasSameSpelling(term.removeCollation(), item.removeCollation())) {
+      if (value == null
+          && item != null
+          && SyntaxTrees.hasSameSpelling(term.removeCollation(), item.removeCollation())) {
         value = term.equals(item) ? key : new ExpressionBinder(scope).bindTerm(item);
       }
       if (value != null && scope.block().grouping.keys.isSameValue(value, key)) {
@@ -192,7 +197,13 @@ final class SelectList {
       recordRepetition(index, term);
     }
     if (index < 0) {
-      Expression value = scope.block().grouping.keys.replaceSortKey(term, new ExpressionBinder(scope).bindTerm(term)); index = values.indexOf(value);
+      Expression value =
+          scope
+              .block()
+              .grouping
+              .keys
+              .replaceSortKey(term, new ExpressionBinder(scope).bindTerm(term));
+      index = values.indexOf(value);
       if (index < 0) {
         terms.add(term);
         values.add(value);
@@ -228,7 +239,8 @@ final class SelectList {
         String name = parts.getFirst();
         int first = names.indexOf(name);
         for (int index = first + 1; first >= 0 && index < names.size(); index++) {
-          if (names.get(index).equals(name) && !scope.block().grouping.keys.isSameValue(bindValue(index), bindValue(first))) {
+          if (names.get(index).equals(name)
+              && !scope.block().grouping.keys.isSameValue(bindValue(index), bindValue(first))) {
             throw new SqlException(
                 SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous");
           }

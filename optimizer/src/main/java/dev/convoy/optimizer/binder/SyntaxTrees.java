@@ -1,13 +1,14 @@
 package dev.convoy.optimizer.binder;
 
-import java.util.stream.IntStream;
+import dev.convoy.parser.syntax.Term;
+import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.lang.reflect.RecordComponent;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.convoy.parser.syntax.Term;
+import org.jspecify.annotations.Nullable;
+
 /** Walks and compares syntax trees, which consist of records, lists and maps. */
 final class SyntaxTrees {
   private static final ClassValue<List<RecordComponent>> COMPONENTS =
@@ -48,8 +49,10 @@ final class SyntaxTrees {
   private static @Nullable Object removeDecoration(@Nullable Object node) {
     return switch (node) {
       case Term.Name name -> name.parts().getLast();
-      case Term.TypeCast(Term operand, _) when !(operand instanceof Term.NumberLiteral) -> removeDecoration(operand);
-      case Term.FunctionCall call when call.name().equals("date") && call.arguments().size() == 1 -> removeDecoration(call.arguments().getFirst());
+      case Term.TypeCast(Term operand, _) when !(operand instanceof Term.NumberLiteral) ->
+          removeDecoration(operand);
+      case Term.FunctionCall call when call.name().equals("date") && call.arguments().size() == 1 ->
+          removeDecoration(call.arguments().getFirst());
       case null, default -> node;
     };
   }
@@ -57,20 +60,21 @@ final class SyntaxTrees {
   private static List<?> listChildren(@Nullable Object node) {
     return switch (node) {
       case Term.StringLiteral _ -> List.of();
- case List<?> items -> items;
+      case List<?> items -> items;
       case Map<?, ?> entries -> List.copyOf(entries.values());
       case Record record ->
-          COMPONENTS.get(record.getClass()).stream().map(component -> readComponent(record, component)).toList();
+          COMPONENTS.get(record.getClass()).stream()
+              .map(component -> readComponent(record, component))
+              .toList();
       case null, default -> List.of();
     };
   }
 
-private static @Nullable Object readComponent(Record record, RecordComponent component) {
+  private static @Nullable Object readComponent(Record record, RecordComponent component) {
     try {
       return component.getAccessor().invoke(record);
     } catch (ReflectiveOperationException failure) {
       throw new LinkageError("cannot read " + component, failure);
     }
   }
-
-  }
+}

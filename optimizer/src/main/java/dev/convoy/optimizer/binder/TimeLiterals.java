@@ -7,9 +7,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -17,8 +15,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes the date and time literals of SQL that is stored as text: a view or a column default. A
@@ -81,7 +77,8 @@ final class TimeLiterals {
    */
   void recordRepetition(Term original, Term copy) {
     if (isRecording) {
-      Iterator<Term.StringLiteral> copies = SyntaxTrees.streamNodes(copy, Term.StringLiteral.class).iterator();
+      Iterator<Term.StringLiteral> copies =
+          SyntaxTrees.streamNodes(copy, Term.StringLiteral.class).iterator();
       SyntaxTrees.streamNodes(original, Term.StringLiteral.class)
           .forEachOrdered(literal -> repetitions.add(new Repetition(literal, copies.next())));
     }

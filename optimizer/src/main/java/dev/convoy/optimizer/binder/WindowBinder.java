@@ -78,6 +78,9 @@ final class WindowBinder {
     }
     block.clause = Clause.WINDOW;
     List<Expression> arguments = expressions.bindTerms(call.arguments());
+    if (isWindowFunction(call.name()) && arguments.stream().anyMatch(Expressions::hasSideEffect)) {
+      throw SideEffects.createFailure("in the window function " + call.name());
+    }
     Signature signature = resolveSignature(call.name(), arguments);
     Expression filter = expressions.bindCondition("FILTER", call.filter());
     if (context.parameters.isOrderedInference()) {

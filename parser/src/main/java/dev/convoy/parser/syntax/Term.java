@@ -65,7 +65,7 @@ public sealed interface Term {
   record Logical(boolean isAnd, List<Term> operands) implements Term {}
 
   /** NOT. With {@code isInfix}, it is part of an operator such as NOT IN or IS DISTINCT FROM. */
- record Negation(Term operand, boolean isInfix) implements Term {}
+  record Negation(Term operand, boolean isInfix) implements Term {}
 
   /** IS [NOT] NULL. */
   record NullTest(Term operand, boolean isNegated) implements Term {}

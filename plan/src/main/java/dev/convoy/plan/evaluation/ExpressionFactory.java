@@ -41,20 +41,19 @@ public final class ExpressionFactory {
   private final EvaluationContext context;
   private final ObjectNameCasts nameCasts;
   private final BiConsumer<Constant, Constant> literalListener;
-  
 
   public ExpressionFactory(EvaluationContext context) {
     this(context, ObjectNames.NONE, (_, _) -> {});
   }
 
-  /**
-   * {@code literalListener} receives each untyped literal that gets a type, and its value. */
+  /** {@code literalListener} receives each untyped literal that gets a type, and its value. */
   public ExpressionFactory(
-      EvaluationContext context, ObjectNames objectNames, BiConsumer<Constant, Constant> literalListener) {
+      EvaluationContext context,
+      ObjectNames objectNames,
+      BiConsumer<Constant, Constant> literalListener) {
     this.context = context;
     this.nameCasts = new ObjectNameCasts(this, objectNames);
     this.literalListener = literalListener;
-    
   }
 
   /** Calls a function or operator. Raises 42883 or 42725. */

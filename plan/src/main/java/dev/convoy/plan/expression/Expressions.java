@@ -87,10 +87,12 @@ public final class Expressions {
   }
 
   public static boolean hasSideEffect(Expression expression) {
-    return containsMatch(
-        expression,
-        node ->
-            node instanceof Call call && call.function().name().equals(NodeActions.FUNCTION_NAME));
+    return containsMatch(expression, Expressions::isSideEffectCall);
+  }
+
+  /** Returns whether {@code node} itself, whatever its operands, changes any state. */
+  public static boolean isSideEffectCall(Expression node) {
+    return node instanceof Call call && call.function().name().equals(NodeActions.FUNCTION_NAME);
   }
 
   /**

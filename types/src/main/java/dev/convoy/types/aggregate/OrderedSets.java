@@ -66,11 +66,23 @@ public final class OrderedSets {
     if (!(fractions instanceof List<?> list)) {
       return computePercentile(name, (Double) fractions, values, count);
     }
+    if (count == 0) {
+      return null;
+    }
     List<@Nullable Object> percentiles = new ArrayList<>();
     for (Object fraction : list) {
       percentiles.add(computePercentile(name, (Double) fraction, values, count));
     }
-    return count == 0 ? null : percentiles;
+    return percentiles;
+  }
+
+  /** Raises 22003 unless {@code fraction} is NULL or from 0 to 1. */
+  public static void checkFraction(@Nullable Double fraction) {
+    if (fraction != null && !(fraction >= 0 && fraction <= 1)) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "percentile value " + fraction + " is not between 0 and 1");
+    }
   }
 
   private static @Nullable Object findMode(SortedValues values) {
@@ -95,11 +107,7 @@ public final class OrderedSets {
 
   private static @Nullable Object computePercentile(
       String name, @Nullable Double fraction, LongFunction<Object> values, long count) {
-    if (fraction != null && !(fraction >= 0 && fraction <= 1)) {
-      throw new SqlException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "percentile value " + fraction + " is not between 0 and 1");
-    }
+    checkFraction(fraction);
     if (fraction == null || count == 0) {
       return null;
     }

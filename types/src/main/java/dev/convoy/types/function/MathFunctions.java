@@ -11,6 +11,7 @@ import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.aggregate.OrderedSets;
 import dev.convoy.types.kernel.DoublePaths;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.LongPaths;
@@ -48,6 +49,16 @@ final class MathFunctions {
   private MathFunctions() {}
 
   static void register(FunctionTable table) {
+    table
+        .define(
+            "require_fraction",
+            SqlType.BOOLEAN,
+            List.of(DOUBLE),
+            call -> {
+              OrderedSets.checkFraction(call.getDouble(0));
+              return true;
+            })
+        .markFailing();
     registerRounding(table);
     registerPowers(table);
     registerTrigonometry(table);
