@@ -51,12 +51,24 @@ async def check_arrays(connection):
     assert await connection.fetchval("SELECT count(*) FROM parcels WHERE id = ANY($1::integer[])", [1, 2, -1]) == 2
 
 
+async def check_catalog_types(connection):
+    """The driver reads the fields of a table's row type from pg_attribute."""
+    await connection.execute("CREATE TABLE docks AS SELECT 1 AS id, 'north' AS label")
+    assert await connection.fetchval("SELECT ROW(id, label, NULL::date) FROM docks") == (1, "north", None)
+    assert dict(await connection.fetchval("SELECT docks FROM docks")) == {"id": 1, "label": "north"}
+    oid = await connection.fetchval("SELECT oid FROM pg_class WHERE relname = $1", "docks")
+    row = await connection.fetchrow("SELECT oid::regclass, relkind FROM pg_class WHERE oid = $1 AND oid = $2::regclass", oid, "docks")
+    assert tuple(row) == ("docks", b"r")
+    await connection.execute("DROP TABLE docks")
+
+
 async def main():
     async with asyncpg.create_pool(min_size=1, max_size=1) as pool:
         async with pool.acquire() as connection:
             process_id = await connection.fetchval("SELECT pg_backend_pid()")
             await check_binary_copy(connection)
             await check_arrays(connection)
+            await check_catalog_types(connection)
             await connection.execute("SET statement_timeout = '1h'")
         assert await pool.fetchval("SELECT pg_backend_pid()") == process_id
         assert await pool.fetchval("SHOW statement_timeout") == "0"

@@ -43,4 +43,14 @@ with psycopg.connect() as connection:
         pass
     with cursor.copy("COPY (SELECT label FROM psycopg_items WHERE id = 500) TO STDOUT") as copy:
         assert list(copy.rows()) == [("tab\tand\nnewline",)]
+
+    connection.execute("CREATE TABLE psycopg_sources (source regclass, types regtype[])")
+    with cursor.copy("COPY psycopg_sources FROM STDIN") as copy:
+        copy.write("PG_CLASS\t{int4}\n")
+    with cursor.copy("COPY psycopg_sources TO STDOUT") as copy:
+        assert list(copy.rows()) == [("pg_class", "{integer}")]
+    with connection.cursor(name="sources") as sources:
+        sources.execute("SELECT source FROM psycopg_sources WHERE source = %s::regclass", ["pg_class"])
+        assert sources.fetchall() == [("pg_class",)]
+    assert connection.execute("SELECT source FROM psycopg_sources", binary=True).fetchone() == ((1259).to_bytes(4, "big"),)
     connection.rollback()

@@ -93,6 +93,17 @@ class BackupFidelityTest {
   }
 
   @Test
+  void restoresKeyNamesAndReferencesToRelations() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE loads (id integer PRIMARY KEY); ALTER TABLE loads RENAME TO old_loads; CREATE TABLE loads (id integer PRIMARY KEY);
+        CREATE VIEW all_loads AS TABLE loads; CREATE TABLE log (source regclass CONSTRAINT "Log key" PRIMARY KEY, types regtype[], kind "char");
+        INSERT INTO log VALUES ('old_loads', '{int4,loads}', 'r'), ('all_loads', NULL, 'v'), ('loads_pkey1', '{}', '')""");
+    assertRestoredEqual(
+        "SELECT source::text, types, kind, conname, conrelid::regclass FROM log, pg_constraint ORDER BY 1, 4");
+  }
+
+  @Test
   void restoresALeadingByteOrderMark() throws Exception {
     client.execute("CREATE TABLE depots AS SELECT '\uFEFFHAM' AS code, 4 AS dock_count");
     assertRestoredEqual("TABLE depots");

@@ -97,7 +97,7 @@ class PrivilegeTest {
     assertThat(anna.queryValue(query)).isEqualTo("t|f|1");
     assertThat(
             anna.queryValue(
-                "SELECT relacl FROM pg_class WHERE relkind = 'r' AND has_table_privilege(oid, 'SELECT')"))
+                "SELECT relacl FROM pg_class WHERE relkind = 'r' AND relnamespace = 2200 AND has_table_privilege(oid, 'SELECT')"))
         .isEqualTo("{convoy=arwdDxt/convoy,analysts=r/convoy}");
     assertThat(
             anna.queryRows(

@@ -107,6 +107,9 @@ final class BindingContext {
   /** How many calls with a side effect have been bound. */
   int sideEffectCount;
 
+  /** How many regclass literals have named a user's relation so far. */
+  int relationLiteralCount;
+
   ReadListener readListener = (_, _, _) -> {};
 
   SearchPath searchPath = SearchPath.DEFAULT;
@@ -127,7 +130,7 @@ final class BindingContext {
     this.parameters = parameters;
     this.timeLiterals = new TimeLiterals(evaluation);
     this.factory =
-        new ExpressionFactory(evaluation, functions.getObjectNames(), timeLiterals::recordValue);
+        new ExpressionFactory(evaluation, new RelationLiterals(this), timeLiterals::recordValue);
   }
 
   void recordReference(Column column, Block owner) {
@@ -170,7 +173,7 @@ final class BindingContext {
         .orElse(false);
   }
 
-  private Optional<String> findSchema(QualifiedName name) {
+  Optional<String> findSchema(QualifiedName name) {
     return enclosingView == null
         ? searchPath.findSchema(catalog, name)
         : SearchPath.findStoredSchema(catalog, name);

@@ -1,20 +1,18 @@
 package dev.convoy.optimizer.binder;
 
-import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ObjectDirectory;
+import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.format.RecordFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,10 +115,8 @@ final class CompositeValues {
     }
     ObjectDirectory types = context.functions.getObjectNames().getDirectory(TypeKind.REGTYPE);
     return context
-        .findTable(name)
-        .map(TableDescriptor::schema)
-        .or(() -> context.findView(name).map(ViewDescriptor::schema))
-        .map(schema -> types.findOid(quoteIdentifier(schema) + "." + quoteIdentifier(name.name())))
+        .findSchema(name)
+        .map(schema -> types.findOid(ObjectKeys.formatName(schema, name.name())))
         .map(oid -> SqlType.createRowType(oid.intValue()))
         .orElse(SqlType.RECORD);
   }
@@ -128,7 +124,10 @@ final class CompositeValues {
   private Expression createRecord(List<Expression> fields) {
     List<Expression> arguments = new ArrayList<>();
     for (Expression field : fields) {
-      Expression value = context.deferredValues.shareValue(context.resolveUnknown(field));
+      Expression value =
+          field instanceof Constant
+              ? field
+              : context.deferredValues.shareValue(context.resolveUnknown(field));
       arguments.add(value);
       // Unlike a cast, concat prints a boolean as t or f.
       arguments.add(context.factory.createCall("concat", List.of(value)));

@@ -94,6 +94,7 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
     if (column.defaultSql() == null) {
       return new Constant(column.type(), null);
     }
+    int literalCount = context.relationLiteralCount;
     Expression value =
         Scope.createRoot(context)
             .enterClause(Clause.VALUES)
@@ -101,7 +102,12 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
     if (context.deferredValues.containsDeferredValue(value)) {
       throw SqlException.createUnsupported("a subquery in a DEFAULT expression");
     }
-    return assignValue(context, column, value);
+    Expression assigned = assignValue(context, column, value);
+    if (context.relationLiteralCount > literalCount) {
+      // The stored text would not follow a rename.
+      throw SqlException.createUnsupported("a regclass literal in a DEFAULT expression");
+    }
+    return assigned;
   }
 
   /**

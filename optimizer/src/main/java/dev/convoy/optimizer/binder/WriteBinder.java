@@ -433,7 +433,13 @@ final class WriteBinder {
 
   Namespace createNamespace(String name, List<Column> row) {
     Namespace namespace = Namespace.createTable(name, FromBinder.getColumnNames(table), row);
-    context.relationNames.put(namespace.fields(), new QualifiedName(table.schema(), table.name()));
+    context.relationNames.put(
+        namespace.fields(),
+        new QualifiedName(
+            table.schema().equals(BindingContext.USER_SCHEMA)
+                ? table.schema()
+                : QualifiedName.TEMPORARY_SCHEMA,
+            table.name()));
     if (name.equals(table.name())) {
       context.tableSchemas.put(namespace.fields(), table.schema());
     }

@@ -42,7 +42,7 @@ record ObjectNameCasts(ExpressionFactory factory, ObjectNames names) {
         factory.coerce(operand, target.withScalarType(SqlType.TEXT), CoercionContext.EXPLICIT);
     TypeKind kind = target.getScalarType().kind();
     return isLiteral && text instanceof Constant(_, Object value)
-        ? new Constant(target, value == null ? null : names.getDirectory(kind).parseNames(value))
+        ? new Constant(target, value == null ? null : names.parseLiteral(kind, value))
         : createConversion(Conversion.INPUT, kind, text);
   }
 

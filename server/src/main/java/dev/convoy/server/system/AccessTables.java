@@ -165,12 +165,16 @@ final class AccessTables {
   }
 
   private static String formatItem(Grant grant) {
-    return (grant.granteeName().equals(Role.PUBLIC_NAME) ? "" : grant.granteeName())
+    return (grant.granteeName().equals(Role.PUBLIC_NAME) ? "" : quoteRoleName(grant.granteeName()))
         + grant.privileges().stream()
             .sorted()
             .map(Privilege::getLetter)
             .collect(Collectors.joining("", "=", "/"))
-        + grant.ownerName();
+        + quoteRoleName(grant.ownerName());
+  }
+
+  private static String quoteRoleName(String name) {
+    return name.matches("\\w+") ? name : SchemaFormatter.quoteName(name);
   }
 
   private static @Nullable List<String> listSettings(Role role) {

@@ -29,6 +29,10 @@ import java.util.function.Supplier;
 
 /** The names of the objects of one snapshot. A directory is computed when it is first used. */
 final class CatalogNames implements ObjectNames {
+  /** The types that pg_type lacks. Catalog queries compare the type of a column with them. */
+  private static final ResourceRows UNIMPLEMENTED_TYPES =
+      ResourceRows.readResource("unimplemented_types");
+
   private final Snapshot snapshot;
   private final String temporarySchema;
   private final Supplier<List<String>> searchedSchemas;
@@ -81,7 +85,10 @@ final class CatalogNames implements ObjectNames {
 
   /** An array type has two entries, for its own name and for its element's with brackets. */
   private List<Entry> listTypeEntries(List<CatalogRelation> relations) {
-    List<CatalogType> types = TypeTables.listTypes(relations);
+    List<CatalogType> types = new ArrayList<>(TypeTables.listTypes(relations));
+    UNIMPLEMENTED_TYPES
+        .rows()
+        .forEach(row -> types.add(new CatalogType(CatalogSchema.PG_CATALOG, row)));
     Map<Long, Entry> entriesByOid =
         Maps.uniqueIndex(
             createEntries(

@@ -101,6 +101,7 @@ final class DependencyTables {
     if (relation instanceof View view) {
       Address rule = Address.ofDependent("pg_rewrite", view, OidAllocator.CONSTRAINT_OFFSET);
       dependencies.add(new Dependency(rule, address, INTERNAL));
+      dependencies.add(new Dependency(rule, address, NORMAL));
       for (RelationDescriptor.Dependency edge : listEdges(view.relation())) {
         UserRelation source = relationsById.get(edge.relationId());
         if (source != null) {

@@ -22,7 +22,7 @@ final class OidAllocator {
   static final int PRIMARY_INDEX_OFFSET = 4;
 
   private static final int BLOCK_SIZE = 8;
-  private static final long FIRST_SYSTEM_OID = 10_000;
+  private static final long FIRST_SYSTEM_OID = 11_000;
   private static final long FIRST_USER_OID = 16_384;
   private static final long FIRST_HASHED_OID = 1L << 30;
 

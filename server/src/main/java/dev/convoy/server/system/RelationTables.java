@@ -9,8 +9,11 @@ import static dev.convoy.types.SqlType.REAL;
 import static dev.convoy.types.SqlType.SMALLINT;
 import static dev.convoy.types.SqlType.TEXT;
 
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.server.system.CatalogRelation.Index;
 import dev.convoy.server.system.CatalogRelation.SystemRelation;
 import dev.convoy.server.system.CatalogRelation.Table;
@@ -19,6 +22,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.function.StringFunctions;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,7 @@ final class RelationTables {
   private static final Map<String, Integer> ACCESS_METHOD_OIDS =
       Map.of("r", 2, "i", BTREE_OID, "v", 0);
 
+  private static final int PAGE_BYTES = 8192;
   private static final String SCHEMA = "pg_catalog";
   private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
 
@@ -69,8 +74,11 @@ final class RelationTables {
                 relation instanceof Index
                     ? 0
                     : relation.getDependentOid(OidAllocator.ROW_TYPE_OFFSET))
-        .addConstants("reloftype relfilenode reltablespace reltoastrelid", OID, 0)
-        .addConstants("relpages", INTEGER, 0)
+        .addConstants("reloftype", OID, 0)
+        .addColumn("relfilenode", OID, relation -> relation.kind().equals("v") ? 0 : relation.oid())
+        .addConstants("reltablespace reltoastrelid", OID, 0)
+        .addContextColumn(
+            "relpages", INTEGER, context -> relation -> estimatePageCount(context, relation))
         .addConstants("relchecks", SMALLINT, 0)
         .addConstants("relisshared", BOOLEAN, false)
         .addColumn("relhasrules", BOOLEAN, relation -> relation.kind().equals("v"))
@@ -87,17 +95,39 @@ final class RelationTables {
         .addConstants("relpartbound", TEXT, null);
   }
 
-  /** Returns -1 for a relation that stores no rows. */
+  /** Returns -1 if there is no estimate. */
   static double estimateRowCount(SystemContext context, CatalogRelation relation) {
-    return switch (relation) {
-      case Table table ->
-          context.getCatalog().getStatistics(table.getDescriptor().tableId()).rowCount();
-      case Index(_, Table table, IndexDescriptor index) ->
-          index == null
-              ? estimateRowCount(context, table)
-              : context.getCatalog().getStatistics(index.getIndexId()).rowCount();
-      case View _, SystemRelation _ -> -1;
-    };
+    return findStatistics(context.getCatalog(), relation)
+        .map(TableStatistics::rowCount)
+        .orElse(-1.0);
+  }
+
+  /** Returns about how many of PostgreSQL's pages the uncompressed values would fill. */
+  private static int estimatePageCount(SystemContext context, CatalogRelation relation) {
+    double byteCount =
+        findStatistics(context.getCatalog(), relation)
+            .map(
+                statistics ->
+                    statistics.rowCount()
+                        * statistics.columns().stream()
+                            .mapToDouble(ColumnStatistics::averageByteCount)
+                            .sum())
+            .orElse(0.0);
+    return (int) Math.ceil(byteCount / PAGE_BYTES);
+  }
+
+  /** The index of a primary key is the table itself. */
+  private static Optional<TableStatistics> findStatistics(
+      Catalog catalog, CatalogRelation relation) {
+    TableStatistics statistics =
+        switch (relation) {
+          case Table table -> catalog.getStatistics(table.getDescriptor().tableId());
+          case Index(_, Table table, IndexDescriptor index) ->
+              catalog.getStatistics(
+                  index == null ? table.getDescriptor().tableId() : index.getIndexId());
+          case View _, SystemRelation _ -> TableStatistics.UNKNOWN;
+        };
+    return statistics.equals(TableStatistics.UNKNOWN) ? Optional.empty() : Optional.of(statistics);
   }
 
   private static @Nullable String formatDefinition(CatalogRelation relation) {

@@ -41,7 +41,10 @@ final class StorageTables {
         .addContextColumn(
             "row_count",
             SqlType.BIGINT,
-            context -> row -> Math.round(RelationTables.estimateRowCount(context, row.relation())))
+            context ->
+                row ->
+                    Math.max(
+                        0, Math.round(RelationTables.estimateRowCount(context, row.relation()))))
         .addColumn("stored_bytes", SqlType.BIGINT, IndexRow::byteCount)
         .addColumn("spread_key_count", SqlType.INTEGER, row -> row.index().spreadKeys().size())
         .addColumn(

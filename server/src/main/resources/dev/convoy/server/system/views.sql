@@ -48,7 +48,8 @@ FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid JO
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
-SELECT oid AS relid, relnamespace::regnamespace::name AS schemaname, relname, reltuples::bigint AS n_live_tup, 0::bigint AS n_dead_tup
+SELECT oid AS relid, relnamespace::regnamespace::name AS schemaname, relname, greatest(reltuples, 0)::bigint AS n_live_tup,
+  0::bigint AS n_dead_tup
 FROM pg_catalog.pg_class WHERE relkind = 'r' AND relnamespace <> 11;
 
 CREATE VIEW information_schema.schemata AS
@@ -87,15 +88,24 @@ FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
 WHERE c.relkind <> 'i' AND c.relisaccessible;
 
 CREATE VIEW information_schema.table_privileges AS
-SELECT p.owner_name::name AS grantor, CASE p.grantee_name WHEN 'public' THEN 'PUBLIC' ELSE p.grantee_name END::name AS grantee,
-  current_database() AS table_catalog, 'public'::name AS table_schema, p.object_name::name AS table_name,
-  privilege::varchar AS privilege_type, CASE WHEN p.grantee_name = p.owner_name THEN 'YES' ELSE 'NO' END::varchar AS is_grantable,
+SELECT grantor::name, CASE grantee WHEN 'public' THEN 'PUBLIC' ELSE grantee END::name AS grantee,
+  current_database() AS table_catalog, table_schema::name, table_name::name,
+  privilege::varchar AS privilege_type, CASE WHEN grantee = grantor THEN 'YES' ELSE 'NO' END::varchar AS is_grantable,
   CASE privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END::varchar AS with_hierarchy
-FROM (SELECT *, unnest(privileges) AS privilege FROM convoy.privileges) p
-WHERE p.object_kind = 'relation' AND p.grantee_name NOT IN ('pg_read_all_data', 'pg_write_all_data', 'convoy_own_all_tables');
+FROM (SELECT owner_name AS grantor, grantee_name AS grantee, 'public' AS table_schema, object_name AS table_name,
+      unnest(privileges) AS privilege
+    FROM convoy.privileges
+    WHERE object_kind = 'relation' AND grantee_name NOT IN ('pg_read_all_data', 'pg_write_all_data', 'convoy_own_all_tables')
+    UNION ALL SELECT current_user, current_user, 'pg_temp', relname,
+      unnest('{INSERT,SELECT,UPDATE,DELETE,TRUNCATE,REFERENCES,TRIGGER}'::text[])
+    FROM pg_catalog.pg_class WHERE relnamespace = 13002 AND relkind = 'r'
+    UNION ALL SELECT 'convoy', 'public', relnamespace::regnamespace::text, relname, 'SELECT'
+    FROM pg_catalog.pg_class WHERE relnamespace NOT IN (2200, 13002)) p
+WHERE grantee = 'public' OR convoy_is_superuser(current_user)
+  OR EXISTS (SELECT FROM convoy.role_memberships WHERE member_name = current_user AND role_name IN (grantor, grantee));
 
 CREATE VIEW information_schema.role_table_grants AS
-SELECT * FROM information_schema.table_privileges;
+SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC' OR convoy_has_role(current_user, grantor, 'USAGE');
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
@@ -167,10 +177,3 @@ CREATE TABLE pg_catalog.pg_matviews (schemaname name, matviewname name, matviewo
   hasindexes boolean, ispopulated boolean, definition text);
 
 CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
-
--- A relation is visible if its name alone denotes it under the session's search_path.
-CREATE VIEW convoy.relation_names AS
-SELECT oid, nspname AS schema_name, relname AS relation_name,
-  coalesce(path_index = min(path_index) OVER (PARTITION BY relname), false) AS is_visible
-FROM (SELECT c.oid, n.nspname, c.relname, array_position(convoy_searched_schemas(), n.nspname) AS path_index
-  FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace) relations;

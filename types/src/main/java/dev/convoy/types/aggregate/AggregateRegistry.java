@@ -147,6 +147,9 @@ public final class AggregateRegistry {
           };
     }
     SqlType resultType = getUnaryResultType(name, type);
+    if (resultType == null && type.isOid()) {
+      return resolvePlain(name, List.of(SqlType.BIGINT), orderTypes);
+    }
     return resultType == null
         ? null
         : new AggregateSignature(name, List.of(type), orderTypes, resultType);

@@ -134,7 +134,8 @@ public final class ObjectDirectory {
     };
   }
 
-  private static Object mapElements(Object value, UnaryOperator<Object> conversion) {
+  /** Converts {@code value}, or if it is an array each element that is not NULL. */
+  public static Object mapElements(Object value, UnaryOperator<Object> conversion) {
     return value instanceof List<?> elements
         ? elements.stream()
             .map(element -> element == null ? null : conversion.apply(element))

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gives the spellings of an object's name one form, its <em>key</em>: the identifiers without
@@ -51,6 +52,9 @@ public final class ObjectKeys {
           Map.entry("character", "bpchar"),
           Map.entry("char varying", "varchar"),
           Map.entry("character varying", "varchar"),
+          Map.entry("bit varying", "varbit"),
+          Map.entry("time without time zone", "time"),
+          Map.entry("time with time zone", "timetz"),
           Map.entry("timestamp without time zone", "timestamp"),
           Map.entry("timestamp with time zone", "timestamptz"));
 
@@ -84,17 +88,32 @@ public final class ObjectKeys {
     };
   }
 
+  /** Returns the one or two identifiers of a name. Raises 42602. */
+  public static List<String> splitName(String text) {
+    return splitName(text, SqlState.INVALID_NAME);
+  }
+
+  /** The inverse of {@link #splitName(String)}. */
+  public static String formatName(String schema, String name) {
+    return Stream.of(schema, name)
+        .map(part -> '"' + part.replace("\"", "\"\"") + '"')
+        .collect(Collectors.joining("."));
+  }
+
   private static String parseName(
       String text, UnaryOperator<String> truncation, SqlState errorState) {
+    return createKey(splitName(text, errorState).stream().map(truncation).toList());
+  }
+
+  private static List<String> splitName(String text, SqlState errorState) {
     List<String> identifiers = new ArrayList<>();
     Matcher matcher = IDENTIFIER.matcher(text);
     int end = -1;
     while (matcher.find()) {
       identifiers.add(
-          truncation.apply(
-              matcher.group(1) != null
-                  ? matcher.group(1).replace("\"\"", "\"")
-                  : Ascii.toLowerCase(matcher.group(2))));
+          matcher.group(1) != null
+              ? matcher.group(1).replace("\"\"", "\"")
+              : Ascii.toLowerCase(matcher.group(2)));
       end = matcher.end();
     }
     if (end != text.length()) {
@@ -103,7 +122,7 @@ public final class ObjectKeys {
     if (identifiers.size() > 2) {
       throw SqlException.createUnsupported("the database name in \"" + text + "\"");
     }
-    return createKey(identifiers);
+    return identifiers;
   }
 
   private static String parseType(String text, UnaryOperator<String> truncation) {

@@ -17,6 +17,11 @@ public interface ObjectNames {
   /** Returns the objects that the values of {@code kind}, an OID alias, denote. */
   ObjectDirectory getDirectory(TypeKind kind);
 
+  /** Returns the value of a literal of {@code kind}, whose {@code names} are one name or a list. */
+  default Object parseLiteral(TypeKind kind, Object names) {
+    return getDirectory(kind).parseNames(names);
+  }
+
   /** As {@link TextFormat#createWriter}, but writes an OID alias as a name. */
   default ValueWriter createWriter(SqlType type, EvaluationContext context) {
     if (!type.hasObjectNames()) {

@@ -77,7 +77,7 @@ public final class Casts {
       return source.kind() == TypeKind.BIGINT || !(source.isOid() || source.isInteger());
     }
     if (source.isOid() && target.isInteger()) {
-      return false;
+      return target.kind() == TypeKind.SMALLINT;
     }
     if (TypeCoercion.isString(target)) {
       return target.precision() >= 0
@@ -162,7 +162,7 @@ public final class Casts {
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           convertTime((Long) value, source, target, mode, call.getZone());
       case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
-          convertToOid((Long) value, source);
+          convertToOid(convertToInteger(value, SqlType.BIGINT), source);
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
           ((List<?>) value)
               .stream()
@@ -183,7 +183,7 @@ public final class Casts {
 
   private static long convertToOid(long value, SqlType source) {
     long oid = Integer.toUnsignedLong((int) value);
-    if (source.kind() == TypeKind.BIGINT && oid != value) {
+    if (canFail(source, SqlType.OID) && oid != value) {
       throw NumberRanges.createOutOfRange(SqlType.OID);
     }
     return oid;

@@ -98,6 +98,12 @@ final class FunctionTable {
         return overload;
       }
     }
+    if (types.contains(SqlType.OID)) {
+      // An OID is a bigint for the functions of numbers.
+      return findOverload(
+          name,
+          types.stream().map(type -> type.equals(SqlType.OID) ? SqlType.BIGINT : type).toList());
+    }
     List<Overload> candidates =
         filter(overloads.getOrDefault(name, List.of()), overload -> overload.accepts(types));
     if (!containsFunction(name) && UNSUPPORTED_NAMES.contains(name)) {

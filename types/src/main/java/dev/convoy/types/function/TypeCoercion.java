@@ -72,13 +72,13 @@ public final class TypeCoercion {
               || source.isOid()
               || (target.kind() == TypeKind.REGCLASS && isString(source))
           ? CoercionContext.IMPLICIT
-          : null;
+          : getCategory(source) == Category.NUMBER ? CoercionContext.ASSIGNMENT : null;
     }
     if (source.isOid()) {
       return switch (target.kind()) {
         case BIGINT -> CoercionContext.IMPLICIT;
         case TEXT -> source.kind().isOidAlias() ? CoercionContext.IMPLICIT : null;
-        case INTEGER, NUMERIC, DOUBLE -> CoercionContext.ASSIGNMENT;
+        case SMALLINT, INTEGER, NUMERIC, REAL, DOUBLE -> CoercionContext.ASSIGNMENT;
         default -> null;
       };
     }
@@ -269,7 +269,9 @@ public final class TypeCoercion {
     if (other.isOid() || other.isInteger()) {
       return oidType;
     }
-    return oidType.hasObjectNames() && isString(other) ? SqlType.TEXT : null;
+    return oidType.hasObjectNames() && isString(other)
+        ? SqlType.TEXT
+        : mergeTypes(SqlType.BIGINT, other);
   }
 
   private static TypeKind mergeArrayKinds(TypeKind left, TypeKind right) {

@@ -1,0 +1,47 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.ObjectDirectory;
+import dev.convoy.types.format.ObjectKeys;
+import dev.convoy.types.format.ObjectNames;
+import java.util.List;
+
+/**
+ * Treats a regclass literal as any other name of a relation: in a view's text it does not depend on
+ * the reader's search path, and the view depends on its relation.
+ */
+record RelationLiterals(BindingContext context) implements ObjectNames {
+  @Override
+  public ObjectDirectory getDirectory(TypeKind kind) {
+    return context.functions.getObjectNames().getDirectory(kind);
+  }
+
+  @Override
+  public Object parseLiteral(TypeKind kind, Object names) {
+    return getDirectory(kind)
+        .parseNames(
+            kind == TypeKind.REGCLASS
+                ? ObjectDirectory.mapElements(names, name -> qualifyName((String) name))
+                : names);
+  }
+
+  private String qualifyName(String text) {
+    List<String> parts = ObjectKeys.splitName(text);
+    String name = parts.getLast();
+    String schema =
+        text.matches("[0-9]+|-")
+            ? null
+            : context
+                .findSchema(new QualifiedName(parts.size() > 1 ? parts.getFirst() : null, name))
+                .orElse(null);
+    if (schema == null) {
+      return text;
+    }
+    if (schema.equals(BindingContext.USER_SCHEMA) && context.enclosingView == null) {
+      context.relationLiteralCount++;
+      context.directDependencies.add(name);
+    }
+    return ObjectKeys.formatName(schema, name);
+  }
+}
