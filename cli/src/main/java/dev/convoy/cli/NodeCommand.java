@@ -1,9 +1,10 @@
 package dev.convoy.cli;
 
 import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
-import dev.convoy.cluster.migration.ClusterIdAssignment;
+import dev.convoy.cluster.SyncRecordLocation;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.Node;
 import dev.convoy.server.NodeConfiguration;
@@ -97,6 +98,12 @@ final class NodeCommand implements Callable<Integer> {
       description =
           "Needed once by a data directory without a cluster id, on every node: the value that a metadata member prints when it starts without this option.")
   private @Nullable String assignedClusterId;
+
+  @Option(
+      names = "--shared-memory-directory",
+      description =
+          "A tmpfs directory that outlasts the process. A small file in it lets the node restart while another is down.")
+  private Path sharedMemoryDirectory = Path.of("/dev/shm");
 
   @Option(names = "--max-connections", description = "The limit on SQL sessions, at most 30000.")
   private int maxConnectionCount = 1000;
@@ -264,7 +271,8 @@ final class NodeCommand implements Callable<Integer> {
             Duration.ofMillis(electionTimeoutMillis),
             Duration.ofSeconds(replacementDelaySeconds),
             maxLogMegabytes << 20,
-            assignedClusterId == null ? null : ClusterIdAssignment.parse(assignedClusterId));
+            assignedClusterId == null ? null : ClusterIdAssignment.parse(assignedClusterId),
+            findSyncRecordLocation());
     return new NodeConfiguration(
         cluster,
         clusterName,
@@ -273,6 +281,19 @@ final class NodeCommand implements Callable<Integer> {
         credentialsDirectory == null ? null : Credentials.load(credentialsDirectory),
         maxConnectionCount,
         warmUpRoundCount);
+  }
+
+  /** A record on a disk could be rolled back with the data directory, and then match it. */
+  private @Nullable SyncRecordLocation findSyncRecordLocation() throws IOException {
+    if (Files.isDirectory(sharedMemoryDirectory)
+        && Files.getFileStore(sharedMemoryDirectory).type().equals("tmpfs")) {
+      return new SyncRecordLocation(sharedMemoryDirectory, clusterName);
+    }
+    LoggerFactory.getLogger(NodeCommand.class)
+        .warn(
+            "--shared-memory-directory {} is not a tmpfs directory, so a restart may wait for a member that is down",
+            sharedMemoryDirectory);
+    return null;
   }
 
   static void checkLayout(int dataNodeCount, int shardCount, int replicaCount) {

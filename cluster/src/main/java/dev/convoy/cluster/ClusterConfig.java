@@ -1,6 +1,5 @@
 package dev.convoy.cluster;
 
-import dev.convoy.cluster.migration.ClusterIdAssignment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param electionTimeout how long a follower waits for its leader before it starts an election
  * @param maxLogBytes the size that the Raft logs of this node, together, are truncated to
  * @param clusterIdAssignment the id for a data directory that has data but no cluster id
+ * @param syncRecordLocation null if the machine has no shared memory that outlasts a process
  */
 public record ClusterConfig(
     NodeDescriptor localNode,
@@ -25,7 +25,8 @@ public record ClusterConfig(
     Duration electionTimeout,
     Duration replacementDelay,
     long maxLogBytes,
-    @Nullable ClusterIdAssignment clusterIdAssignment) {
+    @Nullable ClusterIdAssignment clusterIdAssignment,
+    @Nullable SyncRecordLocation syncRecordLocation) {
   public static final long DEFAULT_MAX_LOG_BYTES = 384 << 20;
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -47,6 +48,7 @@ public record ClusterConfig(
         DEFAULT_ELECTION_TIMEOUT,
         DEFAULT_REPLACEMENT_DELAY,
         DEFAULT_MAX_LOG_BYTES,
+        null,
         null);
   }
 }

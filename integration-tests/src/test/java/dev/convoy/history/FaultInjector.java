@@ -310,6 +310,14 @@ final class FaultInjector {
   private String restartWithDiskFault(
       FaultKind kind, int target, Duration duration, Random faultRandom)
       throws IOException, InterruptedException {
+    String details = stopWithDiskFault(kind, target, faultRandom);
+    Thread.sleep(duration);
+    cluster.startNode(target);
+    return details;
+  }
+
+  private String stopWithDiskFault(FaultKind kind, int target, Random faultRandom)
+      throws IOException, InterruptedException {
     if (kind == FaultKind.OLD_DISK) {
       ensureBackup(target);
     } else if (kind == FaultKind.STOP) {
@@ -324,8 +332,6 @@ final class FaultInjector {
           details = " in " + cluster.corruptFiles(target, CORRUPT_FILE_COUNT, faultRandom);
       default -> cluster.saveBackup(target);
     }
-    Thread.sleep(duration);
-    cluster.startNode(target);
     return details;
   }
 
@@ -333,9 +339,11 @@ final class FaultInjector {
       FaultKind kind, int target, int other, Duration duration, Random faultRandom)
       throws IOException, InterruptedException {
     FaultKind restartKind = RESTART_KINDS.get(faultRandom.nextInt(RESTART_KINDS.size()));
+    boolean isReboot = duration.toMillis() % 2 == 0;
     boolean mustServe =
         restartKind == FaultKind.STOP
-            || (restartKind == FaultKind.KILL && sparesHalfOfMetadataGroup(target, other));
+            || (restartKind == FaultKind.KILL
+                && (!isReboot || sparesHalfOfMetadataGroup(target, other)));
     if (kind == FaultKind.RESTART_WHILE_DOWN) {
       cluster.killNodes(List.of(other));
     } else {
@@ -344,7 +352,11 @@ final class FaultInjector {
           .blockLinks((source, destination) -> source == other || destination == other);
     }
     Thread.sleep(faultRandom.nextBoolean() ? duration : Duration.ZERO);
-    restartWithDiskFault(restartKind, target, Duration.ZERO, faultRandom);
+    stopWithDiskFault(restartKind, target, faultRandom);
+    if (isReboot) {
+      cluster.clearSharedMemory(target);
+    }
+    cluster.startNode(target);
     if (mustServe) {
       requireService(restartKind + " of node " + target + " without node " + other);
     }

@@ -1,6 +1,7 @@
 package dev.convoy.history;
 
 import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.NodePorts;
 import dev.convoy.server.security.CredentialsGenerator;
 import dev.convoy.testing.CommandResult;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -344,6 +346,18 @@ final class FaultyCluster implements AutoCloseable {
     try (Stream<Path> paths = Files.list(directory)) {
       paths.filter(Files::isDirectory).forEach(disk -> runCommand("rm", "-rf", disk.toString()));
     }
+  }
+
+  /** Has the effect of a reboot on the machine of a stopped node. */
+  void clearSharedMemory(int nodeId) throws IOException {
+    DurableFiles.readFile(getDataDirectory(nodeId).resolve("cluster-id"))
+        .ifPresent(
+            clusterId ->
+                runCommand(
+                    "sh",
+                    "-c",
+                    "rm -f /dev/shm/convoy-$(id -u)/%s-node%d-*"
+                        .formatted(HexFormat.of().formatHex(clusterId), nodeId)));
   }
 
   void eraseDisk(int nodeId) {

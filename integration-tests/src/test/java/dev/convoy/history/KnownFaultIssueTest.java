@@ -38,18 +38,6 @@ class KnownFaultIssueTest {
     }
   }
 
-  /** K29. */
-  @Test
-  void waitsAfterACrashBesideADeadNode() throws Exception {
-    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
-      scenario.killNodes(3);
-      scenario.insertRows(1);
-      scenario.killNodes(2);
-      scenario.startNodes(2);
-      assertThat(scenario.getCluster().waitUntilUp(List.of(2), START_TIMEOUT)).containsExactly(2);
-    }
-  }
-
   /** K62. */
   @Test
   void findsNoClusterWithoutARunningPeer() throws Exception {

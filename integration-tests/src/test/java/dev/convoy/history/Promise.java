@@ -24,7 +24,7 @@ enum Promise {
       "While every group has a majority, the clients of the other nodes get no error except 40001."),
   WRITES_RESUME("After one node is killed, writes resume within 3 s."),
   RESTART_WITHOUT_PEER(
-      "With one node dead, reads and writes resume within 30 s of another's restart, unless it crashed and both are among three metadata members."),
+      "With one node dead, reads and writes resume within 30 s of another's restart, unless it crashed, its machine rebooted, and both are among three metadata members."),
   RECOVERY(
       "After a fault ends every node recovers by itself, also from an old, empty or corrupt disk, and no row stays locked."),
   ONE_PROCESS("Of two processes with one node id, one is fenced."),

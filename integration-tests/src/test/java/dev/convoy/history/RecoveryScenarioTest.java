@@ -177,6 +177,12 @@ class RecoveryScenarioTest {
       scenario.assertServes(survivorIds);
       scenario.killNodes(survivorIds);
       scenario.startNodes(survivorIds);
+      scenario.assertServes(survivorIds);
+      scenario.killNodes(survivorIds);
+      for (int nodeId : survivorIds) {
+        scenario.getCluster().clearSharedMemory(nodeId);
+      }
+      scenario.startNodes(survivorIds);
       if (roles.startsWith("all")) {
         // These disks could as well be backups, which lack commits of the dead member.
         scenario.assertRefuses(restartedId, "57P03", "convoy admin confirm-disks");
@@ -189,7 +195,18 @@ class RecoveryScenarioTest {
   }
 
   @Test
-  void needsACleanShutdownOrAConfirmationWhileOneOfThreeIsDead() throws Exception {
+  void servesAfterACrashWhileOneOfThreeIsDead() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
+      scenario.killNodes(3);
+      scenario.insertRows(1);
+      scenario.killNodes(2);
+      scenario.startNodes(2);
+      scenario.assertServes(1, 2);
+    }
+  }
+
+  @Test
+  void needsAForcedConfirmationOfABackupWhileOneOfThreeIsDead() throws Exception {
     try (Scenario scenario = new Scenario(directory, THREE_NODES, 4)) {
       FaultyCluster cluster = scenario.getCluster();
       scenario.killNodes(1);

@@ -95,8 +95,7 @@ public abstract class LocalMembership implements Membership {
     if (history.getTopology().version() == 0) {
       // If only the metadata members have lost their disks, the data nodes know of the cluster.
       List<Integer> dataNodeIds = listDataNodeIds();
-      List<Integer> silentIds =
-          dataNodeIds.stream().filter(id -> id != localNodeId && !exchange.hasStateOf(id)).toList();
+      List<Integer> silentIds = listSilentDataNodeIds();
       if (2 * silentIds.size() >= dataNodeIds.size()) {
         return Optional.of(
             "a majority of the data nodes before founding a cluster; the nodes "
@@ -107,6 +106,13 @@ public abstract class LocalMembership implements Membership {
     return getUptime().compareTo(LISTENING_PERIOD) < 0 && listNodeIds().size() > 1
         ? Optional.of("running nodes to report what they know")
         : Optional.empty();
+  }
+
+  @Override
+  public List<Integer> listSilentDataNodeIds() {
+    return listDataNodeIds().stream()
+        .filter(id -> id != localNodeId && !exchange.hasStateOf(id))
+        .toList();
   }
 
   private List<Integer> listDataNodeIds() {

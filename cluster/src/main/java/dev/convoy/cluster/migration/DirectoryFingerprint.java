@@ -1,6 +1,7 @@
 package dev.convoy.cluster.migration;
 
 import com.google.common.hash.Hashing;
+import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.metadata.StoredRegistrations;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.types.io.RecordCodec;

@@ -34,6 +34,7 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.cluster.raft.SyncRecordFile;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardService;
@@ -75,6 +76,7 @@ public final class ClusterNode implements Cluster {
   private final LeaderClient leaders;
   private final MetadataClient metadata;
   private final ShardClient shards;
+  private final SyncRecordFile syncRecordFile;
   private final RaftHost host;
   private final MetadataService metadataService;
   private final ShardService shardService;
@@ -121,11 +123,16 @@ public final class ClusterNode implements Cluster {
     Executor compactionExecutor =
         threads.createLowPriorityPool("compaction", Math.max(1, resources.getCoreCount() / 4));
     Executor raftExecutor = threads.createCachedPool("raft");
+    syncRecordFile =
+        new SyncRecordFile(
+            config.syncRecordLocation(), nodeId, config.dataDirectory(), peers.getIncarnation());
+    syncRecordFile.ensureOpen(evidence.knowledge().clusterId());
     host =
         new RaftHost(
             transport,
             peers,
             directory.getReplicaDirectory(),
+            syncRecordFile,
             config.electionTimeout(),
             raftExecutor);
     metadataService =
@@ -143,7 +150,9 @@ public final class ClusterNode implements Cluster {
             resources.getMemoryPool(),
             shardId -> metadata.readFloor(shardId, MetadataClient.TIMEOUT),
             metadata.getAcceptedLosses());
-    replicas = new LocalReplicas(nodeId, host, metadataService, shardService, compactionExecutor);
+    replicas =
+        new LocalReplicas(
+            nodeId, host, topology, metadataService, shardService, compactionExecutor);
     scans = new RemoteScanService(transport, leaders, shardService, resources);
     gateway =
         new Gateway(
@@ -225,7 +234,8 @@ public final class ClusterNode implements Cluster {
         "replica",
         TICK,
         () -> {
-          host.tick(config.maxLogBytes());
+          syncRecordFile.ensureOpen(history.getKnowledge().clusterId());
+          host.runPeriodicTasks(config.maxLogBytes());
           shardService.checkDiskSpace();
           shardService.checkReservations();
         });
@@ -505,6 +515,7 @@ public final class ClusterNode implements Cluster {
     threads.stopLoops();
     host.close();
     threads.close();
+    syncRecordFile.close();
     shardService.releaseMemory();
     try (directory) {
       directory.saveEvidence(exchange);

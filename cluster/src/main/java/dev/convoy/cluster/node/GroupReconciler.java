@@ -91,7 +91,9 @@ final class GroupReconciler {
       }
       return;
     }
+    // A receiver that has seen the move cancelled since its reply may have deleted its replica.
     if (new Voters(List.of(memberIds)).mayChangeTo(targetIds, host.pollReplicas(groupId, targetIds))
+        && topology.getTopology().listLiveTargetIds(groupId).equals(targetIds)
         && leader.getLeaderTerm() == term) {
       LOG.info(
           "Moving {} from the nodes {} to {}",

@@ -2,6 +2,7 @@ package dev.convoy.cluster.node;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.membership.TopologyHolder;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.MetadataState;
 import dev.convoy.cluster.placement.Topology;
@@ -35,6 +36,7 @@ final class LocalReplicas {
 
   private final int localNodeId;
   private final RaftHost host;
+  private final TopologyHolder latestTopology;
   private final MetadataService metadataService;
   private final ShardService shardService;
   private final Executor compactionExecutor;
@@ -54,11 +56,13 @@ final class LocalReplicas {
   LocalReplicas(
       int localNodeId,
       RaftHost host,
+      TopologyHolder latestTopology,
       MetadataService metadataService,
       ShardService shardService,
       Executor compactionExecutor) {
     this.localNodeId = localNodeId;
     this.host = host;
+    this.latestTopology = latestTopology;
     this.metadataService = metadataService;
     this.shardService = shardService;
     this.compactionExecutor = compactionExecutor;
@@ -94,7 +98,9 @@ final class LocalReplicas {
         continue;
       }
       Optional<ReplicaStatus> leader = findLeaderWithoutThisNode(groupId, topology);
-      if (leader.isPresent() && !mayBeRead(groupId)) {
+      // A later topology may have made that leader add this node since its reply.
+      boolean isTopologyUnchanged = latestTopology.getTopology().version() == topology.version();
+      if (leader.isPresent() && isTopologyUnchanged && !mayBeRead(groupId)) {
         closeReplica(groupId, leader.get().toSuccessors());
       } else {
         opener.accept(groupId);
@@ -104,11 +110,16 @@ final class LocalReplicas {
 
     try {
       if (isTopologySaved) {
-        Map.copyOf(closedReplicas).forEach(this::deleteReplica);
+        Map.copyOf(Maps.filterKeys(closedReplicas, this::isUnassigned))
+            .forEach(this::deleteReplica);
       }
     } finally {
       reconciledVersion = isReconciled ? topology.version() : 0;
     }
+  }
+
+  private boolean isUnassigned(int groupId) {
+    return !latestTopology.getTopology().getGroup(groupId).listHostIds().contains(localNodeId);
   }
 
   void trackQueries(Supplier<Duration> ageSupplier) {

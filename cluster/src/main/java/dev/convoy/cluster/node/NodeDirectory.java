@@ -1,10 +1,10 @@
 package dev.convoy.cluster.node;
 
 import com.google.common.primitives.Longs;
+import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.StoredRegistrations;
-import dev.convoy.cluster.migration.ClusterIdAssignment;
 import dev.convoy.cluster.migration.DirectoryFingerprint;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.RaftHost;

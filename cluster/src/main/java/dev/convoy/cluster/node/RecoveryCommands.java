@@ -19,12 +19,14 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -176,6 +178,7 @@ final class RecoveryCommands {
           "no reachable member of the metadata group is waiting");
     }
     List<Integer> memberIds = peers.listMemberIds(Topology.METADATA_GROUP_ID);
+    requireCommittedEntries(Maps.filterKeys(reports, memberIds::contains).values());
     List<Integer> missingIds = memberIds.stream().filter(id -> !reports.containsKey(id)).toList();
     Set<Integer> suspectIds =
         new TreeSet<>(Maps.filterValues(reports, Report::isMetadataDiskSuspect).keySet());
@@ -202,6 +205,21 @@ final class RecoveryCommands {
           "confirmed that no running node was restored from a backup", Confirmation.PLAIN);
     }
     return "If a running node was restored from a backup or a volume snapshot, " + risk + ".";
+  }
+
+  /** No confirmation starts a replica behind an entry that is known to be committed. */
+  private static void requireCommittedEntries(Collection<Report> memberReports) {
+    List<RecoveryDecision.Wait> losses =
+        memberReports.stream()
+            .flatMap(report -> Stream.ofNullable(report.waits().get(Topology.METADATA_GROUP_ID)))
+            .filter(wait -> wait.severity() != RecoveryDecision.Severity.UNPROVEN)
+            .toList();
+    if (!losses.isEmpty() && losses.size() == memberReports.size()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the disks lack committed entries, and cannot be confirmed: "
+              + losses.getFirst().reason());
+    }
   }
 
   /**

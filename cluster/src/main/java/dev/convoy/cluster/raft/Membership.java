@@ -21,6 +21,9 @@ public interface Membership {
 
   List<Integer> listNodeIds();
 
+  /** Returns the data nodes that have told this process nothing. */
+  List<Integer> listSilentDataNodeIds();
+
   /** Returns the members of {@code groupId}, the preferred leader first; empty if unknown. */
   List<Integer> listMemberIds(int groupId);
 

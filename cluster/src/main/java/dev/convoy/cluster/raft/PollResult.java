@@ -139,10 +139,22 @@ final class PollResult {
    * committed on those alone.
    */
   boolean hasLostMajority() {
+    return hasRetiredMajorityWith(this::hasLostEntries);
+  }
+
+  /** As {@link #hasLostMajority}, but also counts the disks that are behind their sync records. */
+  boolean hasRolledBackMajority() {
+    return hasRetiredMajorityWith(id -> isEmpty(id) || isKnownToBeOld(id));
+  }
+
+  private boolean hasRetiredMajorityWith(Predicate<Integer> filter) {
     return voters.sets().stream()
-        .anyMatch(
-            nodeIds ->
-                Voters.isMajority(nodeIds, id -> hasLostEntries(id) || retiredIds.contains(id)));
+        .anyMatch(nodeIds -> Voters.isMajority(nodeIds, filter.or(retiredIds::contains)));
+  }
+
+  boolean areAllVotersRestored() {
+    return voters.listIds().stream()
+        .allMatch(id -> !isEmpty(id) && matches(id, status -> status.diskState().isRestored()));
   }
 
   /** Returns whether some majority has no running replica. */
@@ -171,12 +183,29 @@ final class PollResult {
     return matches(nodeId, ReplicaStatus::isRunning);
   }
 
-  /** Returns whether the log of {@code nodeId} is empty, or lacks an entry that it once had. */
-  boolean hasLostEntries(int nodeId) {
+  /** Returns whether the log of {@code nodeId} is empty, or lacks an entry that any disk names. */
+  private boolean hasLostEntries(int nodeId) {
+    return isEmpty(nodeId) || lacksStoredEntry(nodeId);
+  }
+
+  /**
+   * Returns whether a disk or a sync record names an entry or vote that {@code nodeId} has lost.
+   */
+  boolean isKnownToBeOld(int nodeId) {
+    return lacksStoredEntry(nodeId)
+        || matches(
+            nodeId, status -> !status.isRunning() && status.diskState() == DiskState.ROLLED_BACK);
+  }
+
+  private boolean lacksStoredEntry(int nodeId) {
     LogPosition stored = storedPositions.getOrDefault(nodeId, LogPosition.START);
     // A running replica may have synced that entry since its reply.
-    return isEmpty(nodeId)
-        || matches(nodeId, status -> !status.isRunning() && status.lastPosition().isBefore(stored));
+    return matches(
+        nodeId,
+        status ->
+            !status.isRunning()
+                && (status.diskState() == DiskState.DAMAGED
+                    || status.lastPosition().isBefore(stored)));
   }
 
   boolean isEmpty(int nodeId) {

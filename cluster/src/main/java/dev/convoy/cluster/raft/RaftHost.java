@@ -45,6 +45,7 @@ public final class RaftHost implements AutoCloseable {
   private final Transport transport;
   private final Membership membership;
   private final Path directory;
+  private final SyncRecordFile syncRecordFile;
   private final Duration electionTimeout;
   private final Executor executor;
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
@@ -56,12 +57,14 @@ public final class RaftHost implements AutoCloseable {
       Transport transport,
       Membership membership,
       Path directory,
+      SyncRecordFile syncRecordFile,
       Duration electionTimeout,
       Executor executor)
       throws IOException {
     this.transport = transport;
     this.membership = membership;
     this.directory = directory;
+    this.syncRecordFile = syncRecordFile;
     this.electionTimeout = electionTimeout;
     this.executor = executor;
     DurableFiles.createDirectory(directory);
@@ -225,11 +228,11 @@ public final class RaftHost implements AutoCloseable {
   }
 
   /** Does the periodic work of all replicas. Call about ten times a second. */
-  public void tick(long maxLogBytes) {
+  public void runPeriodicTasks(long maxLogBytes) {
     // JRaft keeps the log since the second-last snapshot, so a log spans two intervals.
     long intervalBytes =
         Math.min(maxLogBytes / 2 / Math.max(1, replicas.size()), MAX_GROUP_LOG_BYTES);
-    replicas.values().forEach(replica -> replica.tick(intervalBytes));
+    replicas.values().forEach(replica -> replica.submitPeriodicTasks(intervalBytes));
     queuesBySourceId.values().forEach(CatchUpQueue::probeSource);
   }
 
@@ -269,6 +272,10 @@ public final class RaftHost implements AutoCloseable {
   /** Returns whether {@code groupId} has a member other than this node. */
   public boolean hasPeers(int groupId) {
     return getMembership().listMemberIds(groupId).stream().anyMatch(id -> id != getLocalNodeId());
+  }
+
+  SyncRecordFile getSyncRecordFile() {
+    return syncRecordFile;
   }
 
   Membership getMembership() {

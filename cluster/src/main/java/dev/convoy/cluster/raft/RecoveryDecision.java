@@ -15,6 +15,7 @@ public sealed interface RecoveryDecision {
    * @param minSourcePosition a peer must have reached it before a damaged replica discards its log
    */
   record Start(
+      StartReason reason,
       Map<Integer, ReplicaStatus> replies,
       long termFloor,
       Set<Integer> retiredIds,
@@ -25,8 +26,7 @@ public sealed interface RecoveryDecision {
   /**
    * The replica must not start yet.
    *
-   * @param isDiskSuspect whether it waits for a member, and its own disk is a copy or known to be
-   *     old
+   * @param isDiskSuspect whether its disk is a copy, empty or known to be old
    */
   record Wait(Severity severity, String reason, boolean isDiskSuspect) implements RecoveryDecision {
     public Wait(Severity severity, String reason) {

@@ -16,18 +16,8 @@ import org.jspecify.annotations.Nullable;
  * backup, and may have lost entries that it acknowledged and votes that it cast. This class has no
  * thread, clock, file or socket of its own, so a simulation can run it.
  *
- * <p>A replica starts only if some reachable log has the group's {@link CommitFloor}, and one of
- * the following makes forgotten promises harmless:
- *
- * <ol>
- *   <li>Every possible voter has answered. Each promise is known to the node that asked for it.
- *   <li>A running quorum does not count the replica as a voter.
- *   <li>Nothing is forgotten: peers confirm a {@link CleanShutdown}, or an operator the disk.
- *   <li>For a shard, a <em>fence</em>: a quorum enters a new era, and the commit log then refuses
- *       positions of earlier ones. A forgotten entry beyond the floor never becomes a commit.
- *   <li>For the metadata group, a <em>barrier</em>: every majority contains a running replica that
- *       has moved to a later term. No forgotten promise can complete a quorum afterwards.
- * </ol>
+ * <p>A replica starts only if some reachable log has the group's {@link CommitFloor}, and there is
+ * a {@link StartReason}.
  */
 public final class RecoveryProtocol {
   /** How long to wait for a missing member before a fence or barrier, which cost an election. */
@@ -35,8 +25,7 @@ public final class RecoveryProtocol {
 
   private final int groupId;
   private final Membership membership;
-  private final @Nullable CleanShutdown shutdown;
-  private final DiskOrigin origin;
+  private final DiskVerifier verifier;
   private final Set<Integer> namedIds = new ConcurrentSkipListSet<>();
 
   private volatile boolean isDiskConfirmed;
@@ -46,12 +35,10 @@ public final class RecoveryProtocol {
   /** The nodes that were retired when this replica fenced its shard; null before that. */
   private @Nullable Set<Integer> fencedRetiredIds;
 
-  public RecoveryProtocol(
-      int groupId, Membership membership, @Nullable CleanShutdown shutdown, DiskOrigin origin) {
-    this.origin = origin;
+  public RecoveryProtocol(int groupId, Membership membership, DiskVerifier verifier) {
     this.groupId = groupId;
     this.membership = membership;
-    this.shutdown = shutdown;
+    this.verifier = verifier;
   }
 
   /** Makes later attempts poll {@code nodeIds}, which an inbound request has named. Thread-safe. */
@@ -95,19 +82,23 @@ public final class RecoveryProtocol {
     if (isMetadataGroup()) {
       Optional<String> witnesses = membership.findAwaitedWitnesses(result.hasLeader());
       if (witnesses.isPresent()) {
-        return new Wait(Severity.UNPROVEN, "waiting for " + witnesses.get());
+        return new Wait(Severity.UNPROVEN, "waiting for " + witnesses.get(), isDiskSuspect(result));
       }
       // A leader checks the evidence of the other nodes itself.
       CommitFloor latest = membership.readFloor(groupId);
       if (latest.era() != floor.era() || (!result.hasLeader() && !latest.equals(floor))) {
-        return new Wait(Severity.UNPROVEN, "waiting for replies that cover new evidence");
+        return new Wait(
+            Severity.UNPROVEN,
+            "waiting for replies that cover new evidence",
+            isDiskSuspect(result));
       }
     }
     if (lacksEntries(result, floor)) {
       return decideAfterLoss(local, result, floor, elapsed);
     }
-    if (isProven(local, result, floor)) {
-      return createStart(local, result, floor);
+    Optional<StartReason> reason = findStartReason(local, result, floor);
+    if (reason.isPresent()) {
+      return createStart(reason.get(), local, result, floor);
     }
     List<Integer> missingIds = result.listMissingIds();
     boolean mayExclude =
@@ -117,7 +108,7 @@ public final class RecoveryProtocol {
     }
     return new Wait(
         Severity.UNPROVEN,
-        "waiting for the nodes " + missingIds + describeRemedies(result),
+        "waiting for the nodes " + listAwaitedIds(result, floor) + describeRemedies(result),
         isDiskSuspect(result));
   }
 
@@ -132,7 +123,28 @@ public final class RecoveryProtocol {
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */
   private boolean lacksEntries(PollResult result, CommitFloor floor) {
     return result.getLastPosition().isBefore(floor.position())
-        || (isMetadataGroup() && !isNewGroup(result, floor) && result.hasLostMajority());
+        || (isMetadataGroup() && !isNewGroup(result, floor) && result.hasLostMajority())
+        || (hasRolledBackMajority(result, floor) && !result.areAllVotersRestored());
+  }
+
+  /**
+   * Returns whether all metadata members have answered, and a majority was rolled back. While one
+   * is missing, {@code confirm-disks --force} can discard what it holds.
+   */
+  private boolean hasRolledBackMajority(PollResult result, CommitFloor floor) {
+    return isMetadataGroup()
+        && !isNewGroup(result, floor)
+        && result.listMissingIds().isEmpty()
+        && result.hasRolledBackMajority();
+  }
+
+  /** If all members were restored, a data node that was not may have seen later commits. */
+  private List<Integer> listAwaitedIds(PollResult result, CommitFloor floor) {
+    return hasRolledBackMajority(result, floor)
+        ? membership.listSilentDataNodeIds().stream()
+            .filter(id -> !result.getRetiredIds().contains(id))
+            .toList()
+        : result.listMissingIds();
   }
 
   /** A leader proposes its second entry only after it has committed the first. */
@@ -140,22 +152,45 @@ public final class RecoveryProtocol {
     return floor.position().index() == 0 && result.getLastPosition().index() <= 1;
   }
 
-  private boolean isProven(ReplicaStatus local, PollResult result, CommitFloor floor) {
-    boolean isComplete = result.listMissingIds().isEmpty();
-    if (result.isJoining()
-        || (hasForgottenNothing(local, result, floor) && !needsFenceForRepair(local, result))) {
-      return true;
+  private Optional<StartReason> findStartReason(
+      ReplicaStatus local, PollResult result, CommitFloor floor) {
+    if (result.isJoining()) {
+      return Optional.of(new StartReason.NotAVoter());
     }
-    if (isMetadataGroup()) {
-      // Abandoning a member has started a new era.
-      return isComplete || (barrierTerm > 0 && result.coversEveryMajority(barrierTerm));
+    return findConfirmation(result, floor)
+        .or(() -> verifier.proveIntact(membership, local, result, floor))
+        .filter(_ -> !needsFenceForRepair(local, result))
+        .or(
+            () ->
+                isMetadataGroup()
+                    ? findMetadataReason(result, floor)
+                    : findShardReason(result, floor));
+  }
+
+  private Optional<StartReason> findMetadataReason(PollResult result, CommitFloor floor) {
+    // Abandoning a member has started a new era.
+    if (listAwaitedIds(result, floor).isEmpty()) {
+      return Optional.of(
+          hasRolledBackMajority(result, floor)
+              ? new StartReason.AllMembersRestored()
+              : new StartReason.AllMembersAnswered());
+    }
+    return barrierTerm > 0 && result.coversEveryMajority(barrierTerm)
+        ? Optional.of(new StartReason.BarrierRaised(barrierTerm))
+        : Optional.empty();
+  }
+
+  private Optional<StartReason> findShardReason(PollResult result, CommitFloor floor) {
+    if (result.getRetiredIds().equals(fencedRetiredIds)) {
+      return Optional.of(new StartReason.ShardFenced(Eras.getEra(barrierTerm)));
     }
     // A majority that has restarted may have forgotten the prepare of a transaction that is open.
-    return result.getRetiredIds().equals(fencedRetiredIds)
-        || (isComplete
+    boolean isComplete =
+        result.listMissingIds().isEmpty()
             && !result.hasRetiredVoter()
             && ((isNewGroup(result, floor) && membership.isFirstProcess())
-                || !result.hasRestartedMajority()));
+                || !result.hasRestartedMajority());
+    return isComplete ? Optional.of(new StartReason.AllMembersAnswered()) : Optional.empty();
   }
 
   /** A damaged replica that is ahead of its peers may have to forget the end of its log. */
@@ -166,34 +201,23 @@ public final class RecoveryProtocol {
             .allMatch(reply -> reply.lastPosition().isBefore(local.lastPosition()));
   }
 
-  private boolean hasForgottenNothing(ReplicaStatus local, PollResult result, CommitFloor floor) {
+  private Optional<StartReason> findConfirmation(PollResult result, CommitFloor floor) {
     // A confirmation follows a new era, which may have arrived since the floor was read.
-    if (isDiskConfirmed
-        && mayConfirmDisk(result)
-        && membership.readFloor(groupId).era() == floor.era()
-        && (isConfirmationForced || !isDiskSuspect(result))) {
-      return true;
-    }
-    if (shutdown == null || local.term() < shutdown.term()) {
-      return false;
-    }
-    if (shutdown.incarnation() == membership.getIncarnation()) {
-      // A failed write may have left further entries.
-      return !local.lastPosition().isBefore(shutdown.lastPosition());
-    }
-    // A later process could have started the replica without polling a witness only behind a fence,
-    // or on an operator's word. A copy may also have been restored together with its witnesses.
-    return origin == DiskOrigin.ORIGINAL
-        && local.lastPosition().equals(shutdown.lastPosition())
-        && floor.era() <= Eras.getEra(shutdown.term())
-        && result.isAnsweringQuorum(shutdown.witnessIds())
-        && shutdown.witnessIds().stream()
-            .map(membership::listPreviousIncarnations)
-            .allMatch(shutdown::isConfirmedBy);
+    boolean isConfirmed =
+        isDiskConfirmed
+            && mayConfirmDisk(result)
+            && membership.readFloor(groupId).era() == floor.era()
+            && (isConfirmationForced || !isDiskSuspect(result));
+    return isConfirmed
+        ? Optional.of(new StartReason.ConfirmedByOperator(isConfirmationForced))
+        : Optional.empty();
   }
 
   private boolean isDiskSuspect(PollResult result) {
-    return origin == DiskOrigin.COPY || result.hasLostEntries(membership.getLocalNodeId());
+    int nodeId = membership.getLocalNodeId();
+    return verifier.origin() == DiskOrigin.COPY
+        || result.isEmpty(nodeId)
+        || result.isKnownToBeOld(nodeId);
   }
 
   private boolean mayConfirmDisk(PollResult result) {
@@ -229,7 +253,7 @@ public final class RecoveryProtocol {
     if (!isMetadataGroup()) {
       membership.recordSurvivingLog(groupId, lastPosition);
     }
-    return createStart(local, result, floor);
+    return createStart(new StartReason.LossAccepted(floor.acceptedEra()), local, result, floor);
   }
 
   /** Returns whether the next poll has a new barrier. */
@@ -257,7 +281,8 @@ public final class RecoveryProtocol {
     return true;
   }
 
-  private Start createStart(ReplicaStatus local, PollResult result, CommitFloor floor) {
+  private Start createStart(
+      StartReason reason, ReplicaStatus local, PollResult result, CommitFloor floor) {
     long termFloor =
         Math.max(Math.max(result.getHighestTerm(), barrierTerm), Eras.getFirstTerm(floor.era()));
     boolean isLogSuspect =
@@ -274,6 +299,7 @@ public final class RecoveryProtocol {
         result.getRetiredIds().equals(fencedRetiredIds)
             || (result.listMissingIds().isEmpty() && result.coversEveryMajority(0));
     return new Start(
+        reason,
         result.getReplies(),
         termFloor,
         mayReduce ? result.getRetiredIds() : Set.of(),
@@ -284,9 +310,13 @@ public final class RecoveryProtocol {
   }
 
   private String describeRemedies(PollResult result) {
-    return ", which may hold writes that this disk lacks. Start them"
-        + (mayConfirmDisk(result)
-            ? "; or, if no running node was restored from a backup, run 'convoy admin confirm-disks'"
-            : "; or, if they are lost for good, run 'convoy admin abandon-node'");
+    String remedy = ", which may hold writes that this disk lacks. Start them; or, ";
+    if (!mayConfirmDisk(result)) {
+      return remedy + "if they are lost for good, run 'convoy admin abandon-node'";
+    }
+    return remedy
+        + (result.isKnownToBeOld(membership.getLocalNodeId())
+            ? "since this disk was rolled back, discard those writes with 'convoy admin confirm-disks --force'"
+            : "if no running node was restored from a backup, run 'convoy admin confirm-disks'");
   }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The life cycle of this node's replica of one group: open the disk, pass the recovery gate, run.
@@ -61,6 +62,9 @@ public final class Replica<S extends ReplicatedState> {
   private final AtomicBoolean isTicking = new AtomicBoolean();
   private volatile RecoveryDecision.@Nullable Wait lastWait;
 
+  /** See {@link ReplicaStatus#diskState}. */
+  private volatile DiskState diskState = DiskState.UNKNOWN;
+
   /** Why the last session failed; null once the replica runs again. */
   private volatile @Nullable String sessionFailure;
 
@@ -92,7 +96,7 @@ public final class Replica<S extends ReplicatedState> {
         Thread.ofPlatform()
             .daemon()
             .name("replica-" + RaftHost.getGroupName(groupId))
-            .unstarted(this::supervise);
+            .unstarted(this::runSessions);
   }
 
   void start() {
@@ -212,7 +216,8 @@ public final class Replica<S extends ReplicatedState> {
         position.index() == 0
             ? Voters.NONE
             : PeerIds.toVoters(current.getLog().getLastConfiguration()),
-        host.findSuccessors(groupId));
+        host.findSuccessors(groupId),
+        diskState);
   }
 
   private Phase getPhase(@Nullable RunningReplica<S> running) {
@@ -296,16 +301,19 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   /** Runs on the host's executor, so that a group whose lock is held delays no other group. */
-  void tick(long maxLogBytes) {
+  void submitPeriodicTasks(long maxLogBytes) {
     findRunning().ifPresent(RunningReplica::failStalledProposals);
     if (isTicking.compareAndSet(false, true)) {
-      host.getExecutor().execute(() -> runTick(maxLogBytes));
+      host.getExecutor().execute(() -> runPeriodicTasks(maxLogBytes));
     }
   }
 
-  private void runTick(long maxLogBytes) {
+  private void runPeriodicTasks(long maxLogBytes) {
     try {
       exporter.releaseSilentPeers();
+      if (findRunning().filter(RunningReplica::isCurrent).isPresent()) {
+        diskState = DiskState.UNKNOWN;
+      }
       findRunning().ifPresent(running -> running.tick(maxLogBytes));
     } finally {
       isTicking.set(false);
@@ -331,7 +339,7 @@ public final class Replica<S extends ReplicatedState> {
         new RetryHint(0, true));
   }
 
-  private void supervise() {
+  private void runSessions() {
     long delayMillis = 0;
     while (!isClosed()) {
       long startNanos = System.nanoTime();
@@ -367,14 +375,23 @@ public final class Replica<S extends ReplicatedState> {
         // The last write of the term may have failed.
         disk.getVotes().forbidVotesThrough(intactState.term(), host.getLocalNodeId());
       }
+      DiskOrigin origin = DiskOrigin.readFrom(directory);
+      SyncRecordFile recordFile = host.getSyncRecordFile();
+      // A shard needs no sync record, because it can be fenced.
+      SyncRecorder recorder =
+          groupId < 0 ? new SyncRecorder(recordFile, directory, disk, origin) : null;
+      updateDiskState(disk, recorder);
       RecoveryProtocol recovery =
           new RecoveryProtocol(
-              groupId, host.getMembership(), shutdown, DiskOrigin.readFrom(directory));
+              groupId,
+              host.getMembership(),
+              new DiskVerifier(shutdown, origin, recordFile.listIncarnations()));
       session = new Session<>(disk, recovery, null);
       SnapshotRepair repair =
           new SnapshotRepair(host, groupId, factory, directory.resolve("repair"));
       RecoveryDecision.Start start =
-          passGate(recovery, new RecoveryGate(host, groupId, disk, repair, this::isClosed));
+          passGate(
+              recovery, recorder, new RecoveryGate(host, groupId, disk, repair, this::isClosed));
       if (start != null) {
         disk.deleteCleanShutdown();
         DiskOrigin.markOriginal(directory);
@@ -388,26 +405,44 @@ public final class Replica<S extends ReplicatedState> {
     }
   }
 
+  private void updateDiskState(ReplicaDisk disk, @Nullable SyncRecorder recorder) {
+    if (disk.hasDamagedLog()) {
+      diskState = DiskState.DAMAGED;
+    } else {
+      diskState = recorder == null ? DiskState.UNKNOWN : recorder.classifyDisk();
+    }
+  }
+
   /** Returns null if the replica was closed first. */
-  private RecoveryDecision.@Nullable Start passGate(RecoveryProtocol recovery, RecoveryGate gate) {
+  private RecoveryDecision.@Nullable Start passGate(
+      RecoveryProtocol recovery, @Nullable SyncRecorder recorder, RecoveryGate gate) {
     long startNanos = System.nanoTime();
     String lastFailure = "none";
     for (long delayMillis = MIN_RETRY_MILLIS;
         !isClosed();
         delayMillis = Math.min(delayMillis + MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)) {
       try {
+        updateDiskState(getSession().disk(), recorder);
         RecoveryDecision.Start start =
             requireStart(
                 recovery.decide(getStatus(), Duration.ofNanos(System.nanoTime() - startNanos)));
-        gate.catchUp(start, corruptFiles);
-        Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
-        if (duration.compareTo(SLOW_RECOVERY) > 0) {
-          LOG.info(
-              "The replica of {} passed its recovery gate after {} ms; last failure: {}",
-              RaftHost.getGroupName(groupId),
-              duration.toMillis(),
-              lastFailure);
+        if (recorder != null && diskState == DiskState.INTACT) {
+          // The disk must stay intact if the process is killed while it replaces entries.
+          recorder.startRecording();
         }
+        gate.catchUp(start, corruptFiles);
+        if (recorder != null) {
+          recorder.startRecording();
+        }
+        Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+        LOG.atLevel(
+                start.reason() instanceof StartReason.AllMembersRestored ? Level.WARN : Level.INFO)
+            .log(
+                "The replica of {} passed its recovery gate after {} ms: {}{}",
+                RaftHost.getGroupName(groupId),
+                duration.toMillis(),
+                start.reason(),
+                duration.compareTo(SLOW_RECOVERY) > 0 ? "; last failure: " + lastFailure : "");
         return start;
       } catch (IOException | SqlException e) {
         lastFailure = String.valueOf(e.getMessage());

@@ -9,13 +9,24 @@ import org.jspecify.annotations.Nullable;
  * @param lastPosition includes entries that are not yet synced
  * @param voters the last configuration in the log, committed or not
  * @param successors the configuration that let this node delete an earlier replica of the group
+ * @param diskState a running replica reports that of its start until it has become current
  */
 public record ReplicaStatus(
     Phase phase,
     long term,
     LogPosition lastPosition,
     Voters voters,
-    @Nullable Successors successors) {
+    @Nullable Successors successors,
+    DiskState diskState) {
+  public ReplicaStatus(
+      Phase phase,
+      long term,
+      LogPosition lastPosition,
+      Voters voters,
+      @Nullable Successors successors) {
+    this(phase, term, lastPosition, voters, successors, DiskState.UNKNOWN);
+  }
+
   /** The members of a log that ends at {@code position}. */
   public record Successors(LogPosition position, List<Integer> memberIds)
       implements StoredSuccessors {}

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damages every kind of file in a data directory. Every read compares all replicas. */
 final class FileCorruptionTest {
   private static final List<String> NODE_FILES =
-      List.of("identity", "lock", "evidence", "topology", "processes");
+      List.of(
+          "identity", "lock", "evidence", "topology", "processes", "replicas/metadata/sync-token");
   private static final List<String> SHARD_FILES =
       List.of(
           "vote",

@@ -3,9 +3,9 @@ package dev.convoy.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
-import dev.convoy.cluster.migration.ClusterIdAssignment;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.runtime.DurableFiles;

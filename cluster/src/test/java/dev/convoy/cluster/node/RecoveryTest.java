@@ -210,6 +210,7 @@ final class RecoveryTest {
               .orElseThrow();
       cluster.stop(1, 2);
       cluster.restoreDisk(1);
+      cluster.clearSharedMemory(1);
       if (isShardOnlyWitness) {
         Files.delete(cluster.getDirectory(2).resolve("evidence"));
       }

@@ -7,6 +7,7 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.SyncRecordLocation;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.HistoryTracker;
@@ -117,6 +118,17 @@ final class TestCluster implements AutoCloseable {
     return directory.resolve("node" + nodeId);
   }
 
+  private Path getSharedMemoryDirectory(int nodeId) {
+    return directory.resolve("shared-memory" + nodeId);
+  }
+
+  /** Has the effect of a reboot on the machines of stopped nodes. */
+  void clearSharedMemory(int... nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
+      FileUtils.deleteDirectory(getSharedMemoryDirectory(nodeId).toFile());
+    }
+  }
+
   /** Starts stopped nodes, or new nodes that join. */
   void start(int... nodeIds) {
     for (int nodeId : nodeIds) {
@@ -171,7 +183,8 @@ final class TestCluster implements AutoCloseable {
             ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
             replacementDelay,
             MAX_LOG_BYTES,
-            null);
+            null,
+            new SyncRecordLocation(getSharedMemoryDirectory(processId), "test"));
     NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);
     members.put(
         processId,

@@ -54,7 +54,8 @@ final class BarrierTest {
                   case "pollReplicas" -> answerPoll((Poll) arguments[0], unchangedIds);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
-    return new RecoveryProtocol(-1, membership, null, DiskOrigin.ORIGINAL)
+    return new RecoveryProtocol(
+            -1, membership, new DiskVerifier(null, DiskOrigin.ORIGINAL, List.of()))
         .decide(
             createStatus(ReplicaStatus.Phase.RECOVERING, LEADER_TERM),
             RecoveryProtocol.GRACE_PERIOD);

@@ -28,6 +28,7 @@ final class IsolatedFollower implements AutoCloseable {
             createSilentTransport(),
             createMembership(),
             directory,
+            new SyncRecordFile(null, 1, directory, 1),
             electionTimeout,
             Thread::startVirtualThread);
     replica = host.openReplica(0, MetadataState.FACTORY);

@@ -6,6 +6,7 @@ import dev.convoy.cluster.raft.CleanShutdown;
 import dev.convoy.cluster.raft.DiskOrigin;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicaStatus;
+import dev.convoy.cluster.raft.SyncRecord;
 import dev.convoy.cluster.raft.Voters;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,11 +35,16 @@ final class Disk {
         new ArrayList<>(List.of(new Entry(LogPosition.START, Voters.NONE, null)));
     long term;
     int votedNodeId;
+    long diskToken;
     @Nullable CleanShutdown shutdown;
     DiskOrigin origin = DiskOrigin.UNKNOWN;
 
     LogPosition getLastPosition() {
       return entries.getLast().position();
+    }
+
+    SyncRecord toSyncRecord() {
+      return new SyncRecord(diskToken, term, votedNodeId, getLastPosition());
     }
 
     boolean hasPosition(LogPosition position) {
@@ -77,6 +83,7 @@ final class Disk {
       copy.votedNodeId = votedNodeId;
       copy.shutdown = shutdown;
       copy.origin = origin;
+      copy.diskToken = diskToken;
       return copy;
     }
   }

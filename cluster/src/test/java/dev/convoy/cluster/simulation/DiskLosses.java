@@ -26,6 +26,7 @@ final class DiskLosses {
   private final Set<List<Integer>> metadataSets = new HashSet<>();
 
   private boolean hasLostMajority;
+  private boolean isOldMajorityAllowed;
   private boolean areAllDetectableLossesAllowed;
 
   DiskLosses(World world) {
@@ -41,6 +42,14 @@ final class DiskLosses {
   /** Also allows old disks of any minority of the metadata group, and abandoning a majority. */
   void allowAllDetectableLosses() {
     areAllDetectableLossesAllowed = true;
+  }
+
+  void allowOldMajority() {
+    isOldMajorityAllowed = true;
+  }
+
+  boolean isOldMajorityAllowed() {
+    return isOldMajorityAllowed;
   }
 
   boolean hasOldDisk() {
@@ -81,7 +90,7 @@ final class DiskLosses {
     List<Event.Kind> kinds = nodeIds.stream().map(losses::get).filter(Objects::nonNull).toList();
     return kinds.size() == nodeIds.size()
         || (kinds.size() > nodeIds.size() / 2
-            && (kinds.contains(Event.Kind.RESTORE)
+            && ((!isOldMajorityAllowed && kinds.contains(Event.Kind.RESTORE))
                 || (!areAllDetectableLossesAllowed && !kinds.contains(Event.Kind.ERASE))));
   }
 

@@ -38,7 +38,11 @@ record Event(Kind kind, int nodeId) {
     /** Restarts the node with a copy of its current files. */
     MOVE_DIRECTORY(2),
     /** Runs {@code confirm-disks --force}. */
-    FORCE_DISKS(2);
+    FORCE_DISKS(2),
+    /** Restarts the node without its sync record. */
+    REBOOT(3),
+    /** Restarts the node with its volume on the other of two machines, which keep running. */
+    SWITCH_MACHINE(3);
 
     private final int weight;
 
@@ -49,6 +53,8 @@ record Event(Kind kind, int nodeId) {
 
   private static final List<Kind> FILE_COPY_KINDS = List.of(Kind.MOVE_DIRECTORY, Kind.FORCE_DISKS);
 
+  private static final List<Kind> MACHINE_KINDS = List.of(Kind.REBOOT, Kind.SWITCH_MACHINE);
+
   private static final List<Kind> WEIGHTED_KINDS =
       Stream.of(Kind.values())
           .flatMap(kind -> Collections.nCopies(kind.weight, kind).stream())
@@ -58,12 +64,14 @@ record Event(Kind kind, int nodeId) {
    * Each schedule leaves out a random part of the kinds, which makes long runs of the others
    * likely.
    */
-  static List<Event> drawEvents(Random random, Layout layout, boolean copiesFiles) {
+  static List<Event> drawEvents(
+      Random random, Layout layout, boolean copiesFiles, boolean keepsSyncRecords) {
     List<Kind> omitted =
         Stream.of(Kind.values())
             .filter(
                 kind ->
                     (!copiesFiles && FILE_COPY_KINDS.contains(kind))
+                        || (!keepsSyncRecords && MACHINE_KINDS.contains(kind))
                         || (kind != Kind.START && random.nextInt(3) == 0))
             .toList();
     List<Kind> kinds = WEIGHTED_KINDS.stream().filter(kind -> !omitted.contains(kind)).toList();

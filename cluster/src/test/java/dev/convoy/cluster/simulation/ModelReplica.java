@@ -2,6 +2,8 @@ package dev.convoy.cluster.simulation;
 
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DiskOrigin;
+import dev.convoy.cluster.raft.DiskState;
+import dev.convoy.cluster.raft.DiskVerifier;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.Poll;
 import dev.convoy.cluster.raft.RecoveryDecision;
@@ -23,6 +25,7 @@ final class ModelReplica {
   private final Duration startTime;
   private @Nullable RecoveryDecision decision;
   private @Nullable ModelRaft raft;
+  private DiskState diskState = DiskState.UNKNOWN;
   private boolean isDeciding;
 
   ModelReplica(NodeProcess process, int groupId) {
@@ -31,7 +34,15 @@ final class ModelReplica {
     this.groupId = groupId;
     startTime = world.getTime();
     log = process.disk.logs.computeIfAbsent(groupId, _ -> new Disk.Log());
-    recovery = new RecoveryProtocol(groupId, process.membership, log.shutdown, log.origin);
+    recovery =
+        new RecoveryProtocol(
+            groupId,
+            process.membership,
+            new DiskVerifier(log.shutdown, log.origin, process.memory.incarnations));
+    if (groupId == Topology.METADATA_GROUP_ID) {
+      process.memory.stopRecording();
+      diskState = process.memory.classifyDisk(log);
+    }
     if (log.shutdown != null) {
       log.shutdown =
           log.shutdown.withWaitingIncarnation(
@@ -67,7 +78,8 @@ final class ModelReplica {
         log.term,
         log.getLastPosition(),
         log.entries.getLast().voters(),
-        process.disk.successors.get(groupId));
+        process.disk.successors.get(groupId),
+        raft != null && raft.listCommitted().size() > 1 ? DiskState.UNKNOWN : diskState);
   }
 
   private ReplicaStatus.Phase getPhase() {
@@ -129,6 +141,9 @@ final class ModelReplica {
       log.copyEntriesAfter(log.findMatchIndex(source), source);
     }
     log.forbidVotesThrough(log.getLastPosition().term(), process.nodeId);
+    if (groupId == Topology.METADATA_GROUP_ID) {
+      process.memory.startRecording(log, world.createDiskToken());
+    }
     log.shutdown = null;
     log.origin = DiskOrigin.ORIGINAL;
     raft = new ModelRaft(process, groupId, log, start.retiredIds());

@@ -25,6 +25,7 @@ final class NodeProcess implements TopologyHolder {
   final World world;
   final int nodeId;
   final Disk disk;
+  final SharedMemory memory;
   final PeerStateExchange exchange;
   final HistoryTracker history;
   final ModelMembership membership;
@@ -44,6 +45,8 @@ final class NodeProcess implements TopologyHolder {
     exchange = new PeerStateExchange(world.random.nextLong(1, Long.MAX_VALUE), disk.evidence, this);
     history = exchange.getHistory();
     membership = new ModelMembership(this, exchange);
+    memory = world.memories.computeIfAbsent(nodeId, _ -> new SharedMemory());
+    memory.incarnations.add(membership.getIncarnation());
   }
 
   @Override
@@ -219,9 +222,10 @@ final class NodeProcess implements TopologyHolder {
   }
 
   private void deleteIfMoved(int groupId, List<Integer> hostIds) {
+    long topologyVersion = topology.version();
     for (ReplicaStatus status :
         membership.pollReplicas(new Poll(groupId, 0, List.of()), hostIds).values()) {
-      if (status.confirmsRemovalOf(nodeId)) {
+      if (status.confirmsRemovalOf(nodeId) && topology.version() == topologyVersion) {
         world.trace("node %d deletes group %d", nodeId, groupId);
         disk.successors.put(groupId, status.toSuccessors());
         disk.logs.remove(groupId);
@@ -253,7 +257,9 @@ final class NodeProcess implements TopologyHolder {
     }
     Map<Integer, ReplicaStatus> replies =
         membership.pollReplicas(new Poll(groupId, 0, List.of()), targetIds);
-    if (leader.isStableLeader() && leader.getVoters().mayChangeTo(targetIds, replies)) {
+    if (leader.isStableLeader()
+        && topology.listLiveTargetIds(groupId).equals(targetIds)
+        && leader.getVoters().mayChangeTo(targetIds, replies)) {
       world.trace("node %d moves group %d to %s", nodeId, groupId, targetIds);
       leader.changeMembers(targetIds);
     }

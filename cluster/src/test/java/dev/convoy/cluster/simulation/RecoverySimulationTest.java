@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The system properties {@code simulation.*} lengthen the runs; see docs/fault-testing.md. */
 class RecoverySimulationTest {
@@ -71,13 +72,48 @@ class RecoverySimulationTest {
     assertThat(runRandomSchedules(false, Schedule::runRandomEvents)).isEmpty();
   }
 
-  /** A known issue: see journal/fixes/recovery/disk_loss_during_member_change_simulation-1.md. */
+  /** A node gets the confirmation of its removal after the leader has begun to add it again. */
   @Test
-  void doesNotRecoverFromADiskLossDuringAMemberChange() {
+  void recoversFromADiskLossDuringAMemberChange() {
     Schedule schedule = new Schedule(Layout.THREE_NODES, 5_069_988, false);
-    assertThat(runSchedule("simulation-1", schedule, Schedule::runRandomEvents))
-        .map(finding -> finding.violation().getKind())
-        .contains(Violation.Kind.NO_RECOVERY);
+    assertThat(runSchedule("simulation-1", schedule, Schedule::runRandomEvents)).isEmpty();
+  }
+
+  @Test
+  void keepsEveryPromiseInRandomSchedulesWithSyncRecords() {
+    assertThat(runRandomSchedules(false, schedule -> schedule.keepSyncRecords().runRandomEvents()))
+        .isEmpty();
+  }
+
+  @Test
+  void keepsEveryPromiseInRandomSchedulesWithSyncRecordsAndCopiedDirectories() {
+    assertThat(
+            runRandomSchedules(
+                false, schedule -> schedule.keepSyncRecords().useFileCopies().runRandomEvents()))
+        .isEmpty();
+  }
+
+  @Test
+  void servesAfterRandomRestartsWhileAMemberIsDown() {
+    assertThat(runRandomSchedules(false, schedule -> schedule.runRestartsWithout(1))).isEmpty();
+  }
+
+  /** The nodes 1 and 2 commit without node 3, and are then rolled back. No machine reboots. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CRASH 5, CRASH 3, BACK_UP 1, BACK_UP 2, HEAL 1, CRASH 2, RESTORE 1, RESTORE 2, START 3",
+        "CRASH 5, CRASH 3, STOP_CLEANLY 1, STOP_CLEANLY 2, START 1, START 2, HEAL 1, HEAL 1, CRASH 2, RESTORE 1, RESTORE 2, HEAL 1, HEAL 1",
+        "CRASH 5, CRASH 3, BACK_UP 2, HEAL 1, CRASH 1, RESTORE 2, START 3, HEAL 1, CONFIRM_DISKS 2, HEAL 1, HEAL 1"
+      })
+  void losesNoWriteSilentlyAfterVolumesAreRolledBack(String events) {
+    assertThat(
+            runOrderings(
+                Layout.THREE_NODES,
+                Collections.nCopies(TIMING_COUNT, Event.parseEvents(events)),
+                false,
+                Schedule::runWithRolledBackMajority))
+        .isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.convoy.cluster.raft.Membership;
 import dev.convoy.cluster.raft.Poll;
 import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.ReplicaStatus;
+import dev.convoy.cluster.raft.StartReason;
 import dev.convoy.cluster.raft.Voters;
 import java.util.HashSet;
 import java.util.List;
@@ -51,7 +52,13 @@ final class ReleasedGate {
                 .hasQuorum(id -> statuses.containsKey(id) && statuses.get(id).isRunning());
     long termFloor = statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
     return isComplete || isJoining
-        ? new RecoveryDecision.Start(statuses, termFloor, Set.of(), false, LogPosition.START)
+        ? new RecoveryDecision.Start(
+            new StartReason.AllMembersAnswered(),
+            statuses,
+            termFloor,
+            Set.of(),
+            false,
+            LogPosition.START)
         : new RecoveryDecision.Wait(RecoveryDecision.Severity.UNPROVEN, "waiting for a member");
   }
 }

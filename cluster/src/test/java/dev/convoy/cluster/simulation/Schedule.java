@@ -1,6 +1,7 @@
 package dev.convoy.cluster.simulation;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.convoy.cluster.placement.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,11 +27,15 @@ final class Schedule {
   private final Operator operator;
   private final DiskLosses losses;
   private final Map<Integer, Disk> backups = new TreeMap<>();
+  private final Map<Integer, SharedMemory> idleMemories = new TreeMap<>();
   private final Deque<Event> pendingEvents = new ArrayDeque<>();
   private final List<Event> appliedLosses = new ArrayList<>();
 
   /** Whether backups are copies of the files, or else images of the volume. */
   private boolean copiesFiles;
+
+  /** Whether shared memory outlasts a process, or else every start follows a reboot. */
+  private boolean keepsSyncRecords;
 
   Schedule(Layout layout, long seed, boolean isReleasedProtocol) {
     world = new World(layout, seed, isReleasedProtocol);
@@ -51,7 +56,33 @@ final class Schedule {
   }
 
   void runRandomEvents() {
-    runAtRandomTimes(Event.drawEvents(world.random, world.layout, copiesFiles));
+    runAtRandomTimes(Event.drawEvents(world.random, world.layout, copiesFiles, keepsSyncRecords));
+  }
+
+  Schedule keepSyncRecords() {
+    keepsSyncRecords = true;
+    return this;
+  }
+
+  /** Also allows old disks of a majority, which only their sync records show. */
+  void runWithRolledBackMajority(List<Event> events) {
+    losses.allowOldMajority();
+    keepSyncRecords().runWithAllDetectableLosses(events);
+  }
+
+  /** Crashes {@code downId}, then stops and starts others at random. They must serve without it. */
+  void runRestartsWithout(int downId) {
+    List<Event> events = new ArrayList<>();
+    List<Event.Kind> kinds =
+        List.of(
+            Event.Kind.CRASH, Event.Kind.STOP_CLEANLY, Event.Kind.RESTART, Event.Kind.RESTART_ALL);
+    for (int count = world.random.nextInt(1, 12); count > 0; count--) {
+      int offset = world.random.nextInt(world.layout.getNodeCount() - 1);
+      events.add(new Event(world.pick(kinds), (downId + offset) % world.layout.getNodeCount() + 1));
+    }
+    events.add(world.random.nextInt(events.size() + 1), new Event(Event.Kind.CRASH, downId));
+    keepSyncRecords().applyAtRandomTimes(events);
+    requireRecovery(Set.of(downId));
   }
 
   Schedule useFileCopies() {
@@ -63,6 +94,11 @@ final class Schedule {
    * Applies {@code events} in order, in bursts or after pauses, also between the replies to a poll.
    */
   void runAtRandomTimes(List<Event> events) {
+    applyAtRandomTimes(events);
+    requireRecovery(Set.of());
+  }
+
+  private void applyAtRandomTimes(List<Event> events) {
     foundCluster();
     pendingEvents.addAll(events);
     double burstRate = world.random.nextDouble(0.7);
@@ -81,7 +117,6 @@ final class Schedule {
               : world.pick(List.of(1, 2, 3, 4, 5, 6, 8, SETTLING_ROUND_COUNT)));
     }
     world.setInterruption(() -> {});
-    requireRecovery();
   }
 
   /** Applies {@code events}, and lets the cluster settle after each. */
@@ -92,13 +127,13 @@ final class Schedule {
       applyNextEvent();
       runRounds(SETTLING_ROUND_COUNT);
     }
-    requireRecovery();
+    requireRecovery(Set.of());
   }
 
   /** The last node joins at once, as a receiver for moves. */
   private void foundCluster() {
     world.startNode(world.layout.getNodeCount());
-    requireRecovery();
+    requireRecovery(Set.of());
     world.disks.forEach((nodeId, disk) -> backups.put(nodeId, disk.copy()));
   }
 
@@ -153,12 +188,18 @@ final class Schedule {
       case REMOVE -> operator.removeNode(nodeId);
       case ABANDON -> operator.abandonNode(nodeId, () -> tryLoseDisk(event));
       case CONFIRM_DISKS -> {
-        // The product must notice an old copy of the files, whatever the operator says.
-        if (copiesFiles || !losses.hasOldDisk()) {
+        // The product must notice an old copy, and a disk behind its sync record, whatever the
+        // operator says.
+        if (copiesFiles || losses.isOldMajorityAllowed() || !losses.hasOldDisk()) {
           operator.confirmDisks(false);
         }
       }
       case MOVE_DIRECTORY -> restartNode(nodeId, world.disks.get(nodeId).copyFiles());
+      case REBOOT -> restartOnMachine(nodeId, new SharedMemory());
+      case SWITCH_MACHINE -> {
+        SharedMemory other = idleMemories.put(nodeId, world.memories.get(nodeId));
+        restartOnMachine(nodeId, other == null ? new SharedMemory() : other);
+      }
       case FORCE_DISKS -> {
         if (losses.hasOldDisk()) {
           clients.allowOlderState();
@@ -172,8 +213,17 @@ final class Schedule {
     return losses.tryAdd(event) && appliedLosses.add(event);
   }
 
+  private void restartOnMachine(int nodeId, SharedMemory memory) {
+    world.memories.put(nodeId, memory);
+    restartNode(nodeId, world.disks.get(nodeId));
+  }
+
   private void crashNode(int nodeId) {
-    world.processes.remove(nodeId);
+    Optional.ofNullable(world.processes.remove(nodeId))
+        .ifPresent(process -> process.memory.stopRecording());
+    if (!keepsSyncRecords) {
+      world.memories.remove(nodeId);
+    }
     world.pausedIds.remove(nodeId);
   }
 
@@ -192,11 +242,11 @@ final class Schedule {
   }
 
   /** Removed and abandoned nodes start too, and must do no harm. */
-  private void requireRecovery() {
+  private void requireRecovery(Set<Integer> downIds) {
     world.trace("== all faults end");
     healNetwork();
     world.replacedIds.clear();
-    world.disks.keySet().forEach(world::startNode);
+    Sets.difference(world.disks.keySet(), downIds).forEach(world::startNode);
     for (int round = 1; round <= RECOVERY_ROUND_COUNT; round++) {
       runRounds(1);
       if (isServing()) {

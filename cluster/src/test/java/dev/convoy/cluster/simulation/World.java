@@ -34,6 +34,9 @@ final class World {
   final Map<Integer, Disk> disks = new TreeMap<>();
   final Map<Integer, NodeProcess> processes = new TreeMap<>();
 
+  /** That of the machine on which each node runs. */
+  final Map<Integer, SharedMemory> memories = new TreeMap<>();
+
   /** The nodes whose replacement delay has passed, while they are silent. */
   final Set<Integer> replacedIds = new TreeSet<>();
 
@@ -49,6 +52,7 @@ final class World {
   double lossRate;
 
   private Duration time = Duration.ZERO;
+  private long lastDiskToken;
   private boolean isInterleaving;
   private Runnable interruption = () -> {};
 
@@ -62,6 +66,10 @@ final class World {
 
   Duration getTime() {
     return time;
+  }
+
+  long createDiskToken() {
+    return ++lastDiskToken;
   }
 
   Disk createEmptyDisk() {

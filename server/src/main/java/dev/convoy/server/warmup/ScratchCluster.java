@@ -92,6 +92,7 @@ final class ScratchCluster implements AutoCloseable {
             ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
             ClusterConfig.DEFAULT_REPLACEMENT_DELAY,
             MAX_LOG_BYTES,
+            null,
             null);
     return NodeServices.start(config, transport, nodeResources, new PrometheusRegistry());
   }

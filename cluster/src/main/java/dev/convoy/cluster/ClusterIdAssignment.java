@@ -1,4 +1,4 @@
-package dev.convoy.cluster.migration;
+package dev.convoy.cluster;
 
 import java.util.HexFormat;
 

@@ -10,28 +10,46 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A known issue of the README. The test fails once it is gone. */
-final class KnownShutdownIssueTest {
+/** Node 1 was the first of five metadata members to stop cleanly. */
+final class DiskVerifierTest {
   private static final LogPosition POSITION = new LogPosition(7, 10);
   private static final List<Integer> MEMBER_IDS = List.of(1, 2, 3, 4, 5);
   private static final List<Integer> PEER_IDS = List.of(2, 3, 4, 5);
   private static final Voters VOTERS = new Voters(List.of(MEMBER_IDS));
   private static final long STOPPED_INCARNATION = 10;
 
-  /** audit-6. Node 1 was the first of five metadata members to stop cleanly. */
   @Test
-  void waitsForEveryWitnessOfACleanShutdown() {
-    assertThat(decideRestart(PEER_IDS)).isInstanceOf(RecoveryDecision.Start.class);
-    assertThat(decideRestart(List.of(2, 3, 4)))
-        .as("if it starts, remove its known issue from README.md")
-        .isInstanceOfSatisfying(
-            RecoveryDecision.Wait.class,
-            wait -> assertThat(wait.reason()).contains("waiting for the nodes [5]"));
+  void waitsForEveryWitnessAfterAReboot() {
+    assertThat(decideRestart(PEER_IDS, DiskState.UNKNOWN, STOPPED_INCARNATION))
+        .hasFieldOrPropertyWithValue("reason", new StartReason.CleanShutdownConfirmed(PEER_IDS));
+    assertWaitsFor("[5]", decideRestart(List.of(2, 3, 4), DiskState.UNKNOWN, STOPPED_INCARNATION));
   }
 
-  private static RecoveryDecision decideRestart(List<Integer> answeringIds) {
+  @Test
+  void needsOnlyAQuorumIfTheSyncRecordMatches() {
+    assertThat(decideRestart(List.of(2, 3), DiskState.INTACT, STOPPED_INCARNATION))
+        .hasFieldOrPropertyWithValue("reason", new StartReason.SyncRecordMatched());
+    assertWaitsFor("[3, 4, 5]", decideRestart(List.of(2), DiskState.INTACT, STOPPED_INCARNATION));
+  }
+
+  @Test
+  void ignoresASyncRecordAfterAProcessOnAnotherMachine() {
+    assertWaitsFor(
+        "[5]", decideRestart(List.of(2, 3, 4), DiskState.INTACT, STOPPED_INCARNATION + 1));
+  }
+
+  private static void assertWaitsFor(String nodeIds, RecoveryDecision decision) {
+    assertThat(decision)
+        .isInstanceOfSatisfying(
+            RecoveryDecision.Wait.class,
+            wait -> assertThat(wait.reason()).contains("waiting for the nodes " + nodeIds));
+  }
+
+  private static RecoveryDecision decideRestart(
+      List<Integer> answeringIds, DiskState diskState, long metIncarnation) {
     ReplicaStatus status =
-        new ReplicaStatus(ReplicaStatus.Phase.RECOVERING, POSITION.term(), POSITION, VOTERS, null);
+        new ReplicaStatus(
+            ReplicaStatus.Phase.RECOVERING, POSITION.term(), POSITION, VOTERS, null, diskState);
     Membership membership =
         Reflection.newProxy(
             Membership.class,
@@ -39,7 +57,7 @@ final class KnownShutdownIssueTest {
                 switch (method.getName()) {
                   case "getLocalNodeId" -> 1;
                   case "getIncarnation" -> 20L;
-                  case "listPreviousIncarnations" -> List.of(STOPPED_INCARNATION);
+                  case "listPreviousIncarnations" -> List.of(metIncarnation);
                   case "listMemberIds", "listTargetIds" -> MEMBER_IDS;
                   case "getRetiredIds" -> Set.of();
                   case "getStoredPositions" -> Map.of();
@@ -54,7 +72,10 @@ final class KnownShutdownIssueTest {
             POSITION.term(),
             POSITION,
             CleanShutdown.chooseWitnesses(VOTERS, 1, PEER_IDS, Map.of()));
-    return new RecoveryProtocol(-1, membership, shutdown, DiskOrigin.ORIGINAL)
+    return new RecoveryProtocol(
+            -1,
+            membership,
+            new DiskVerifier(shutdown, DiskOrigin.ORIGINAL, List.of(STOPPED_INCARNATION)))
         .decide(status, RecoveryProtocol.GRACE_PERIOD);
   }
 }

@@ -1,0 +1,23 @@
+package dev.convoy.cluster.raft;
+
+/** What a node can tell about a replica's disk without asking a peer. */
+public enum DiskState {
+  UNKNOWN,
+  /** It has everything that its {@link SyncRecord} names. */
+  INTACT,
+  /** Its files are a {@link DiskOrigin#COPY}, and nothing shows that they are old. */
+  COPIED,
+  /** It is behind the {@link SyncRecord}. */
+  ROLLED_BACK,
+  /** Its log lacks synced entries, because a record is corrupt. */
+  DAMAGED;
+
+  /** Returns the state of a disk about which no {@link SyncRecord} says anything. */
+  public static DiskState fromOrigin(DiskOrigin origin) {
+    return origin == DiskOrigin.COPY ? COPIED : UNKNOWN;
+  }
+
+  boolean isRestored() {
+    return this == COPIED || this == ROLLED_BACK;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.convoy.cluster.raft;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that a replica's disk has lost nothing, from what its earlier processes have left.
+ *
+ * @param recordedIncarnations the processes that have maintained the {@link SyncRecord}
+ */
+public record DiskVerifier(
+    @Nullable CleanShutdown shutdown, DiskOrigin origin, List<Long> recordedIncarnations) {
+  Optional<StartReason> proveIntact(
+      Membership membership, ReplicaStatus local, PollResult result, CommitFloor floor) {
+    if (result.isKnownToBeOld(membership.getLocalNodeId())) {
+      return Optional.empty();
+    }
+    return verifyShutdown(membership, local, result, floor)
+        .or(() -> verifySyncRecord(membership, local, result));
+  }
+
+  private Optional<StartReason> verifyShutdown(
+      Membership membership, ReplicaStatus local, PollResult result, CommitFloor floor) {
+    if (shutdown == null || local.term() < shutdown.term()) {
+      return Optional.empty();
+    }
+    if (shutdown.incarnation() == membership.getIncarnation()) {
+      // A failed write may have left further entries.
+      return local.lastPosition().isBefore(shutdown.lastPosition())
+          ? Optional.empty()
+          : Optional.of(new StartReason.ReopenedBySameProcess());
+    }
+    // A later process could have started the replica without polling a witness only behind a fence,
+    // or on an operator's word. A copy may also have been restored together with its witnesses.
+    boolean isConfirmed =
+        origin == DiskOrigin.ORIGINAL
+            && local.lastPosition().equals(shutdown.lastPosition())
+            && floor.era() <= Eras.getEra(shutdown.term())
+            && result.isAnsweringQuorum(shutdown.witnessIds())
+            && shutdown.witnessIds().stream()
+                .map(membership::listPreviousIncarnations)
+                .allMatch(shutdown::isConfirmedBy);
+    return isConfirmed
+        ? Optional.of(new StartReason.CleanShutdownConfirmed(shutdown.witnessIds()))
+        : Optional.empty();
+  }
+
+  /** The record is stale if a peer has met a later process, which ran on another machine. */
+  private Optional<StartReason> verifySyncRecord(
+      Membership membership, ReplicaStatus local, PollResult result) {
+    boolean isMatched =
+        local.diskState() == DiskState.INTACT
+            && result.hasQuorumAt(0)
+            && result.getReplies().keySet().stream()
+                .map(membership::listPreviousIncarnations)
+                .allMatch(met -> met.isEmpty() || recordedIncarnations.contains(met.getLast()));
+    return isMatched ? Optional.of(new StartReason.SyncRecordMatched()) : Optional.empty();
+  }
+}

@@ -1,0 +1,191 @@
+package dev.convoy.cluster.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.google.common.hash.Hashing;
+import dev.convoy.cluster.SyncRecordLocation;
+import dev.convoy.runtime.DurableFiles;
+import dev.convoy.types.io.RecordCodec;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's {@link SyncRecord} in shared memory. The file is either current or absent: a node
+ * runs without it, and then only lacks the proof at its next start. Thread-safe.
+ */
+public final class SyncRecordFile implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SyncRecordFile.class);
+  private static final int MAX_INCARNATION_COUNT = 64;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
+
+  /** How long a file outlasts its data directory, which is also missing during a restore. */
+  static final Duration ORPHAN_RETENTION = Duration.ofDays(1);
+
+  private final @Nullable SyncRecordLocation location;
+  private final int nodeId;
+  private final Path dataDirectory;
+  private List<Long> incarnations;
+  private @Nullable SyncRecord syncRecord;
+  private @Nullable OpenFile file;
+  private boolean hasLoggedFailure;
+
+  private record OpenFile(Path path, RandomAccessFile handle) {}
+
+  private record Content(String dataDirectory, List<Long> incarnations, SyncRecord syncRecord) {}
+
+  /** With a null {@code location}, the record ends with this process. */
+  public SyncRecordFile(
+      @Nullable SyncRecordLocation location, int nodeId, Path dataDirectory, long incarnation) {
+    this.location = location;
+    this.nodeId = nodeId;
+    this.dataDirectory = dataDirectory.toAbsolutePath();
+    incarnations = List.of(incarnation);
+  }
+
+  /**
+   * Reads the file, or creates it once there are a {@code clusterId} and a record. Call it at the
+   * start and then periodically, since anyone may clean shared memory.
+   */
+  public synchronized void ensureOpen(long clusterId) {
+    if (location == null || clusterId == 0 || (file != null && Files.exists(file.path()))) {
+      return;
+    }
+    close();
+    try {
+      int nameChecksum = computeChecksum(location.clusterName().getBytes(UTF_8));
+      Path directory = createPrivateDirectory(location.sharedMemoryDirectory());
+      Path path = directory.resolve("%016x-node%d-%08x".formatted(clusterId, nodeId, nameChecksum));
+      if (syncRecord != null || Files.exists(path)) {
+        openFile(path);
+        DurableFiles.listDirectory(directory).forEach(this::deleteIfOrphaned);
+      }
+    } catch (IOException e) {
+      logFailure(e);
+    }
+  }
+
+  private void openFile(Path path) throws IOException {
+    file = new OpenFile(path, new RandomAccessFile(path.toFile(), "rw"));
+    Content saved = readContent(path).orElse(null);
+    if (syncRecord == null && saved != null) {
+      syncRecord = saved.syncRecord();
+      incarnations =
+          Stream.concat(incarnations.stream(), saved.incarnations().stream())
+              .limit(MAX_INCARNATION_COUNT)
+              .toList();
+    }
+    if (syncRecord != null) {
+      writeRecord(syncRecord);
+    }
+  }
+
+  /** Another user who could write the directory could make an old disk pass as intact. */
+  private static Path createPrivateDirectory(Path parent) throws IOException {
+    Object userId = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+    Path directory = parent.resolve("convoy-" + userId);
+    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    if (!Files.getAttribute(directory, "unix:uid", NOFOLLOW_LINKS).equals(userId)
+        || !Files.getPosixFilePermissions(directory, NOFOLLOW_LINKS).equals(OWNER_ONLY)) {
+      throw new IOException(directory + " is not a directory of user " + userId + " with mode 700");
+    }
+    return directory;
+  }
+
+  private void deleteIfOrphaned(Path path) {
+    try {
+      Instant writeTime = Files.getLastModifiedTime(path).toInstant();
+      if (writeTime.plus(ORPHAN_RETENTION).isBefore(Instant.now())
+          && readContent(path)
+              .map(content -> Path.of(content.dataDirectory()))
+              .filter(owner -> Files.exists(owner) && !owner.equals(dataDirectory))
+              .isEmpty()) {
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot inspect or delete {}: {}", path, e.toString());
+    }
+  }
+
+  synchronized Optional<SyncRecord> findRecord() {
+    return Optional.ofNullable(syncRecord);
+  }
+
+  /** Returns the last processes that have opened the file, this one first. */
+  synchronized List<Long> listIncarnations() {
+    return incarnations;
+  }
+
+  /** Throws only if an outdated file remains. */
+  synchronized void writeRecord(SyncRecord newRecord) throws IOException {
+    syncRecord = newRecord;
+    if (file == null) {
+      return;
+    }
+    byte[] body =
+        RecordCodec.encode(new Content(dataDirectory.toString(), incarnations, newRecord));
+    ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + body.length);
+    buffer.putInt(computeChecksum(body)).putInt(body.length).put(body);
+    try {
+      // A signal does not split a write within one page.
+      file.handle().seek(0);
+      file.handle().write(buffer.array());
+    } catch (IOException e) {
+      logFailure(e);
+      Files.deleteIfExists(file.path());
+      close();
+    }
+  }
+
+  private static Optional<Content> readContent(Path path) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(Files.readAllBytes(path));
+    if (buffer.remaining() < HEADER_BYTES) {
+      return Optional.empty();
+    }
+    int checksum = buffer.getInt();
+    int length = Math.clamp(buffer.getInt(), 0, buffer.remaining());
+    byte[] body = Arrays.copyOfRange(buffer.array(), HEADER_BYTES, HEADER_BYTES + length);
+    return length > 0 && computeChecksum(body) == checksum
+        ? Optional.of(RecordCodec.decode(body, Content.class))
+        : Optional.empty();
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    return Hashing.crc32c().hashBytes(bytes).asInt();
+  }
+
+  private void logFailure(Exception failure) {
+    if (!hasLoggedFailure) {
+      hasLoggedFailure = true;
+      LOG.warn(
+          "Cannot keep the sync record in --shared-memory-directory, so a restart may wait for a member that is down: {}",
+          failure.toString());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (file != null) {
+      IOUtils.closeQuietly(file.handle(), this::logFailure);
+      file = null;
+    }
+  }
+}
