@@ -1,9 +1,8 @@
 package dev.convoy.cluster;
 
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.Catalog;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 
 /** One committed state of all shards. Its row versions are retained until it is closed. */
 public interface Snapshot extends AutoCloseable {
@@ -27,11 +26,8 @@ public interface Snapshot extends AutoCloseable {
   /** Returns the version of the last commit that changed the rows of {@code tableId}. */
   long getTableVersion(long tableId);
 
-  /** Returns the value of {@code key} in the cluster-wide key-value area. */
-  Optional<String> findProperty(String key);
-
-  /** Returns the entries of the key-value area whose keys start with {@code prefix}. */
-  Map<String, String> getProperties(String prefix);
+  /** Returns the typed maps behind {@link #getCatalog}. */
+  CatalogContents getContents();
 
   @Override
   void close();

@@ -1,7 +1,10 @@
 package dev.convoy.cluster;
 
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
@@ -82,12 +85,6 @@ public interface Transaction extends AutoCloseable {
    */
   void recordColumnDrop(long tableId);
 
-  /**
-   * Records that {@code newTableId} gets all rows of {@code oldTableId}, after {@link
-   * #dropUnchangedTable}. The check of {@linkplain #recordCopy copies} treats the two as one table.
-   */
-  void recordRewrite(long oldTableId, long newTableId);
-
   /** Waits until all writes are prepared. Not needed before {@link #commit}. */
   void flush();
 
@@ -105,16 +102,14 @@ public interface Transaction extends AutoCloseable {
   void dropTable(TableDescriptor table);
 
   /**
-   * Drops a table whose rows the current statement copies. The commit fails with 40001 if another
-   * transaction has changed them since the statement's snapshot.
+   * Returns {@code table} with a new table id and no indexes, as the relation of {@code previous}.
+   * The current statement copies the rows. The commit fails with 40001 if another transaction has
+   * changed them since the statement's snapshot.
    *
    * @param droppedOrdinals the columns that the copy omits; the others come first in it, in order
    */
-  void dropUnchangedTable(TableDescriptor table, List<Integer> droppedOrdinals);
-
-  default void dropUnchangedTable(TableDescriptor table) {
-    dropUnchangedTable(table, List.of());
-  }
+  TableDescriptor rewriteTable(
+      TableDescriptor previous, TableDescriptor table, List<Integer> droppedOrdinals);
 
   /** Returns the empty table that replaces {@code table}, with the same indexes. */
   TableDescriptor truncateTable(TableDescriptor table);
@@ -131,43 +126,29 @@ public interface Transaction extends AutoCloseable {
 
   void dropIndex(IndexDescriptor index);
 
-  /** Throws 42P07 if the name is in use, unless by a view and {@code isReplaceAllowed}. */
-  void createView(ViewDescriptor view, boolean isReplaceAllowed);
+  /** Returns the relation id. Throws 42P07 if the name is in use. */
+  long createView(ViewDescriptor view, List<RelationDescriptor.Dependency> dependencies);
 
   void dropView(ViewDescriptor view);
 
-  /**
-   * Sets an entry of the key-value area; a null {@code value} removes it. Implies {@link
-   * #requireUnchangedProperty}.
-   */
-  void setProperty(String key, @Nullable String value);
+  /** Adds a step that needs no id, and no other step. */
+  void changeSchema(SchemaChange change);
+
+  /** A null {@code value} removes the entry. Implies {@link #requireUnchangedEntry}. */
+  default <K extends Comparable<K>, V> void putEntry(
+      CatalogMap<K, V> map, K key, @Nullable V value) {
+    requireUnchangedEntry(map, key);
+    changeSchema(new SchemaChange.Put(map.createEntry(key, value)));
+  }
 
   /**
-   * Makes the commit fail with 40001 unless the entry {@code key} still has the value that it has
-   * in {@link #readLatestSchema}.
+   * Makes the commit fail with 40001 unless {@code key} still has the value that it has in {@link
+   * #readLatestSchema}.
    */
-  void requireUnchangedProperty(String key);
+  <K extends Comparable<K>> void requireUnchangedEntry(CatalogMap<K, ?> map, K key);
 
-  /**
-   * Increases the entry {@code key}, at least once per transaction. Concurrent increments do not
-   * conflict.
-   */
-  void incrementProperty(String key);
-
-  /** Makes the commit fail with 40001 unless a table or view has {@code name}. */
-  void requireRelation(CatalogContents.Name name);
-
-  /**
-   * Makes the commit fail with 40001 unless the table or view {@code name} has the columns or the
-   * query that it has in the current statement's snapshot.
-   */
-  void requireUnchangedDefinition(CatalogContents.Name name);
-
-  /**
-   * Makes the commit fail with 40001 unless the views that read {@code relationName} are those of
-   * the current statement's snapshot.
-   */
-  void requireUnchangedDependents(String relationName);
+  /** Checks {@code precondition} on {@link #readLatestSchema}, and again at the commit. */
+  void addPrecondition(SchemaChange.Precondition precondition);
 
   /**
    * Returns the schema with this transaction's changes. At every isolation level, it has the

@@ -2,19 +2,17 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
-import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A pinned view, plus what the reader's own transaction has done. */
+/** Pinned metadata, plus what the reader's own transaction has done. */
 final class GatewaySnapshot implements Snapshot {
   private final Gateway gateway;
   private final MetadataReader.PinnedMetadata pinned;
@@ -33,10 +31,10 @@ final class GatewaySnapshot implements Snapshot {
       long privateVersion,
       Map<Integer, ReadToken> readTokens,
       Set<Long> tableIds,
-      List<SchemaChange> schemaChanges,
+      CatalogContents contents,
       Set<Long> unusableIndexIds) {}
 
-  /** Takes ownership of the pin, unless it throws because the schema changes no longer apply. */
+  /** Takes ownership of the pin. */
   GatewaySnapshot(
       Gateway gateway, MetadataReader.PinnedMetadata pinned, @Nullable OwnWrites ownWrites) {
     this.gateway = gateway;
@@ -44,16 +42,14 @@ final class GatewaySnapshot implements Snapshot {
     this.view = pinned.view();
     this.ownWrites = ownWrites;
     if (ownWrites == null
-        || (ownWrites.schemaChanges().isEmpty() && ownWrites.unusableIndexIds().isEmpty())) {
+        || (ownWrites.contents().equals(view.catalog().schema())
+            && ownWrites.unusableIndexIds().isEmpty())) {
       catalog = view.catalog();
       catalogVersion = view.catalogVersion();
     } else {
       catalog =
           new SchemaCatalog(
-              view.catalog()
-                  .schema()
-                  .applyChanges(ownWrites.schemaChanges())
-                  .withUnreadyIndexes(ownWrites.unusableIndexIds()),
+              ownWrites.contents().withUnreadyIndexes(ownWrites.unusableIndexIds()),
               view.catalog().statistics());
       catalogVersion = ownWrites.privateVersion();
     }
@@ -102,15 +98,8 @@ final class GatewaySnapshot implements Snapshot {
   }
 
   @Override
-  public Optional<String> findProperty(String key) {
-    return Optional.ofNullable(catalog.schema().properties().get(key));
-  }
-
-  @Override
-  public Map<String, String> getProperties(String prefix) {
-    Map<String, String> properties = new TreeMap<>(catalog.schema().properties());
-    properties.keySet().removeIf(key -> !key.startsWith(prefix));
-    return properties;
+  public CatalogContents getContents() {
+    return catalog.schema();
   }
 
   @Override

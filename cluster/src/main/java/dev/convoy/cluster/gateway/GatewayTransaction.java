@@ -6,8 +6,11 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogKey;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.storage.TransactionId;
@@ -15,11 +18,9 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction, which delegates to one class for each of its jobs. It gets an id, and becomes
@@ -103,7 +104,7 @@ final class GatewayTransaction implements Transaction {
                 participants.createReadToken(
                     context.getMetadata(), shardId, context.getStatementNumber())),
         writes.getChangedTableIds(),
-        schema.listEffects(),
+        schema.getSchema(),
         maintainedIndexes.listUnusableIds(context.getCommittedSchema(), gateway.getLatestSchema()));
   }
 
@@ -158,11 +159,8 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void recordRead(TableDescriptor table) {
     CatalogContents committedSchema = context.getCommittedSchema();
-    // The lookup by id takes linear time. Only a table that this transaction changed needs it.
-    Optional.ofNullable(
-            committedSchema.tables().get(new CatalogContents.Name(table.schema(), table.name())))
-        .filter(committed -> committed.tableId() == table.tableId())
-        .or(() -> committedSchema.findTable(table.tableId()))
+    committedSchema
+        .findTable(table.tableId())
         .ifPresent(committed -> tableRequirements.recordRead(committed, context.getMetadata()));
   }
 
@@ -187,11 +185,6 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void recordRewrite(long oldTableId, long newTableId) {
-    tableOrigins.recordRewrite(oldTableId, newTableId);
-  }
-
-  @Override
   public void cancelWrites(SqlException reason) {
     context.findParticipants().ifPresent(participants -> participants.fail(reason));
   }
@@ -207,8 +200,9 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void dropUnchangedTable(TableDescriptor table, List<Integer> droppedOrdinals) {
-    schema.dropUnchangedTable(table, droppedOrdinals);
+  public TableDescriptor rewriteTable(
+      TableDescriptor previous, TableDescriptor table, List<Integer> droppedOrdinals) {
+    return schema.rewriteTable(previous, table, droppedOrdinals);
   }
 
   @Override
@@ -234,8 +228,9 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void createView(ViewDescriptor descriptor, boolean isReplaceAllowed) {
-    schema.createView(descriptor, isReplaceAllowed);
+  public long createView(
+      ViewDescriptor descriptor, List<RelationDescriptor.Dependency> dependencies) {
+    return schema.createView(descriptor, dependencies);
   }
 
   @Override
@@ -244,33 +239,13 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void setProperty(String key, @Nullable String value) {
-    schema.setProperty(key, value);
+  public <K extends Comparable<K>> void requireUnchangedEntry(CatalogMap<K, ?> map, K key) {
+    schema.requireUnchangedEntry(new CatalogKey<>(map, key));
   }
 
   @Override
-  public void requireUnchangedProperty(String key) {
-    schema.requireUnchangedProperty(key);
-  }
-
-  @Override
-  public void incrementProperty(String key) {
-    schema.incrementProperty(key);
-  }
-
-  @Override
-  public void requireRelation(CatalogContents.Name name) {
-    schema.requireRelation(name);
-  }
-
-  @Override
-  public void requireUnchangedDefinition(CatalogContents.Name name) {
-    schema.requireUnchangedDefinition(name);
-  }
-
-  @Override
-  public void requireUnchangedDependents(String relationName) {
-    schema.requireUnchangedDependents(relationName);
+  public void addPrecondition(SchemaChange.Precondition precondition) {
+    schema.addPrecondition(precondition);
   }
 
   @Override
@@ -283,7 +258,8 @@ final class GatewayTransaction implements Transaction {
     schema.raiseCatalogLimit();
   }
 
-  void changeSchema(SchemaChange change) {
+  @Override
+  public void changeSchema(SchemaChange change) {
     schema.changeSchema(change);
   }
 

@@ -45,9 +45,9 @@ final class MaintainedIndexes {
    * so that their build will not see the transaction's deletes.
    */
   synchronized List<IndexState> listStaleIndexes(CatalogContents schema) {
-    return schema.indexes().values().stream()
-        .filter(
-            index -> tableIds.contains(index.descriptor().tableId()) && !isBuiltAfterCommit(index))
+    return tableIds.stream()
+        .flatMap(tableId -> schema.listIndexes(tableId).stream())
+        .filter(index -> !isBuiltAfterCommit(index))
         .filter(
             index -> {
               IndexState initial = initialStates.get(index.descriptor().getIndexId());

@@ -4,6 +4,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.index.RemoteScan;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -25,14 +26,17 @@ public record NullabilityRepair(Gateway gateway) {
 
   /** Blocks. After a failure, another call starts again. */
   public void repairTables() {
-    if (!gateway.getLatestSchema().properties().containsKey(LostColumns.NULL_CHECK_KEY)) {
+    if (gateway
+        .getLatestSchema()
+        .find(CatalogMap.LOST_COLUMNS, LostColumns.Boundary.NULL_CHECK)
+        .isEmpty()) {
       return;
     }
     try (Transaction completion = gateway.beginTransaction(IsolationLevel.READ_COMMITTED)) {
       completion.acquireSnapshot().close();
       // The commit fails if a further loss is accepted meanwhile.
-      completion.setProperty(LostColumns.NULL_CHECK_KEY, null);
-      gateway.readSchema().tables().values().forEach(table -> repairTable(table.tableId()));
+      completion.putEntry(CatalogMap.LOST_COLUMNS, LostColumns.Boundary.NULL_CHECK, null);
+      gateway.readSchema().listTables().forEach(table -> repairTable(table.tableId()));
       var _ = completion.commit();
     }
   }

@@ -4,10 +4,11 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.DamagedCopies;
 import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.plan.catalog.TableDescriptor;
-import java.util.Optional;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,27 +20,30 @@ public record ReplicatedTableRepair(Gateway gateway) {
   /** Blocks. After a failure, another call continues. */
   public void repairTables() {
     CatalogContents schema = gateway.readSchema();
-    for (TableDescriptor table : schema.tables().values()) {
+    for (TableDescriptor table :
+        schema.getMap(CatalogMap.DAMAGED_COPIES).keySet().stream()
+            .flatMap(tableId -> schema.findTable(tableId).stream())
+            .toList()) {
       DamagedCopies copies = DamagedCopies.readFrom(schema, table);
-      if (!copies.shardIds().isEmpty() && !LostRewrites.isRepairPending(schema, table.tableId())) {
-        repairTable(schema, copies);
+      if (!LostRewrites.isRepairPending(schema, table.tableId())) {
+        repairTable(copies);
       }
     }
   }
 
-  private void repairTable(CatalogContents schema, DamagedCopies copies) {
+  private void repairTable(DamagedCopies copies) {
     TableDescriptor table = copies.table();
-    String key = DamagedCopies.getPropertyKey(table);
+
     try (Transaction transaction = gateway.beginTransaction(IsolationLevel.READ_COMMITTED);
         Snapshot snapshot = transaction.acquireSnapshot()) {
-      if (!snapshot.findProperty(key).equals(Optional.ofNullable(schema.properties().get(key)))) {
+      if (!DamagedCopies.readFrom(snapshot.getContents(), table).equals(copies)) {
         return;
       }
       ShardScanner scanner = new ShardScanner(gateway, snapshot, table);
       int sourceId = chooseSourceShard(scanner, copies);
-      transaction.setProperty(key, null);
-      transaction.dropUnchangedTable(table);
-      TableDescriptor repaired = transaction.createTable(table);
+      transaction.putEntry(CatalogMap.DAMAGED_COPIES, table.tableId(), null);
+
+      TableDescriptor repaired = transaction.rewriteTable(table, table, List.of());
       scanner.readRows(sourceId, rows -> transaction.insertRows(repaired, rows));
       var _ = transaction.commit();
       LOG.warn("Restored the copies of table {} from shard {}", table.name(), sourceId);

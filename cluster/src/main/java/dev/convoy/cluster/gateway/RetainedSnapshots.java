@@ -1,11 +1,17 @@
 package dev.convoy.cluster.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogLimit;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -14,11 +20,11 @@ import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, reads and releases {@link RetainedSnapshot}s. */
 public record RetainedSnapshots(Gateway gateway) {
@@ -26,6 +32,20 @@ public record RetainedSnapshots(Gateway gateway) {
 
   /** An extension changes the catalog, so a snapshot gets at most one in this time. */
   private static final Duration EXTENSION_INTERVAL = Duration.ofMinutes(10);
+
+  /** A backup reads its snapshot in a statement for each table. */
+  private static final LoadingCache<RetainedSnapshot, DecodedState> DECODED_STATES =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .softValues()
+          .build(CacheLoader.from(snapshot -> DecodedState.of(snapshot.decodeState())));
+
+  private record DecodedState(CatalogContents contents, Map<Long, Long> tableVersions) {
+    static DecodedState of(RetainedSnapshot.State state) {
+      return new DecodedState(
+          CatalogContents.EMPTY.withEntries(state.entries()), state.tableVersions());
+    }
+  }
 
   /**
    * Retains the latest state as {@code snapshotId}, or extends the life of the snapshot with that
@@ -35,56 +55,46 @@ public record RetainedSnapshots(Gateway gateway) {
     MetadataReader.PinnedMetadata pinned = gateway.getMetadataReader().readPinned();
     try (var _ = pinned.pin()) {
       CatalogContents schema = pinned.view().catalog().schema();
-      String key = RetainedSnapshot.getPropertyKey(snapshotId);
-      if (!schema.properties().containsKey(key)) {
+      long expiryMillis = System.currentTimeMillis() + LIFETIME.toMillis();
+      RetainedSnapshot retained = schema.getMap(CatalogMap.RETAINED_SNAPSHOTS).get(snapshotId);
+      if (retained == null) {
         CatalogLimit.checkSnapshotCapacity(schema);
         // Throws 57P03 for a table under repair, which the snapshot could never read.
-        for (CatalogContents.Name name : schema.tables().keySet()) {
-          var _ = pinned.view().catalog().findTable(name.schema(), name.name());
+        for (TableDescriptor table : schema.listTables()) {
+          var _ = pinned.view().catalog().findTable(table.schema(), table.name());
         }
-      }
-      RetainedSnapshot snapshot =
-          RetainedSnapshot.listAll(schema)
-              .getOrDefault(
-                  key,
-                  new RetainedSnapshot(
-                      pinned.view().version(),
-                      0,
-                      RetainedSnapshot.removeSnapshots(schema),
-                      pinned.view().tableVersions()));
-      long expiryMillis = System.currentTimeMillis() + LIFETIME.toMillis();
-      if (expiryMillis - snapshot.expiryMillis() > EXTENSION_INTERVAL.toMillis()) {
-        gateway.changeSchema(
-            new SchemaChange.SetProperty(
-                key,
-                new RetainedSnapshot(
-                        snapshot.version(),
-                        expiryMillis,
-                        snapshot.schema(),
-                        snapshot.tableVersions())
-                    .toPropertyValue()));
+        putSnapshot(
+            snapshotId,
+            RetainedSnapshot.create(
+                pinned.view().version(), expiryMillis, schema, pinned.view().tableVersions()));
+      } else if (expiryMillis - retained.expiryMillis() > EXTENSION_INTERVAL.toMillis()) {
+        putSnapshot(snapshotId, retained.withExpiry(expiryMillis));
       }
     }
   }
 
-  public void releaseSnapshot(int snapshotId) {
+  private void putSnapshot(int snapshotId, @Nullable RetainedSnapshot snapshot) {
     gateway.changeSchema(
-        new SchemaChange.SetProperty(RetainedSnapshot.getPropertyKey(snapshotId), null));
+        new SchemaChange.Put(CatalogMap.RETAINED_SNAPSHOTS.createEntry(snapshotId, snapshot)));
+  }
+
+  public void releaseSnapshot(int snapshotId) {
+    putSnapshot(snapshotId, null);
   }
 
   /** Returns the retained state, which the caller closes. Throws 72000 if there is none. */
   public Snapshot acquireSnapshot(int snapshotId) {
     MetadataSnapshot latest = Futures.await(gateway.readMetadata());
     CatalogContents schema = latest.catalog().schema();
-    RetainedSnapshot snapshot =
-        RetainedSnapshot.listAll(schema).get(RetainedSnapshot.getPropertyKey(snapshotId));
+    RetainedSnapshot snapshot = schema.getMap(CatalogMap.RETAINED_SNAPSHOTS).get(snapshotId);
     if (snapshot == null) {
       throw new SqlException(
           SqlState.SNAPSHOT_TOO_OLD,
           "snapshot " + snapshotId + " is not retained: it was released, or has expired");
     }
+    DecodedState state = DECODED_STATES.getUnchecked(snapshot);
     SchemaCatalog catalog =
-        new SchemaCatalog(snapshot.schema(), selectStatistics(snapshot.schema(), latest.catalog()));
+        new SchemaCatalog(state.contents(), selectStatistics(state.contents(), latest.catalog()));
     // The catalog version is unique, so that no cached plan has it.
     MetadataSnapshot view =
         new MetadataSnapshot(
@@ -92,7 +102,7 @@ public record RetainedSnapshots(Gateway gateway) {
             snapshot.version(),
             -gateway.allocateIds(1),
             catalog,
-            snapshot.tableVersions(),
+            state.tableVersions(),
             latest.shards());
     return new GatewaySnapshot(gateway, gateway.getMetadataReader().pin(view), null);
   }
@@ -100,27 +110,32 @@ public record RetainedSnapshots(Gateway gateway) {
   /** The statistics of a table that has lost a column have a placeholder of another type for it. */
   private static Map<Long, Supplier<TableStatistics>> selectStatistics(
       CatalogContents retained, SchemaCatalog latest) {
-    Map<Long, TableDescriptor> latestTables =
-        Maps.uniqueIndex(latest.schema().tables().values(), TableDescriptor::tableId);
-    Map<Long, Supplier<TableStatistics>> statistics = new HashMap<>(latest.statistics());
-    for (TableDescriptor table : retained.tables().values()) {
-      TableDescriptor latestTable = latestTables.getOrDefault(table.tableId(), table);
-      if (IntStream.range(0, table.columns().size())
-          .anyMatch(ordinal -> latestTable.findOrdinal(table, ordinal) < 0)) {
-        statistics.computeIfPresent(
-            table.tableId(),
-            (_, stored) -> () -> new TableStatistics(stored.get().rowCount(), List.of()));
-      }
-    }
-    return statistics;
+    return Maps.transformEntries(
+        latest.statistics(),
+        (tableId, stored) ->
+            hasLostColumn(requireNonNull(tableId), retained, latest.schema())
+                ? () -> new TableStatistics(requireNonNull(stored).get().rowCount(), List.of())
+                : stored);
+  }
+
+  private static boolean hasLostColumn(
+      long tableId, CatalogContents retained, CatalogContents latest) {
+    TableDescriptor table = retained.findTable(tableId).orElse(null);
+    TableDescriptor latestTable = latest.findTable(tableId).orElse(null);
+    return table != null
+        && latestTable != null
+        && IntStream.range(0, table.columns().size())
+            .anyMatch(ordinal -> latestTable.findOrdinal(table, ordinal) < 0);
   }
 
   public void releaseExpiredSnapshots() {
-    RetainedSnapshot.listAll(gateway.readSchema())
+    gateway
+        .readSchema()
+        .getMap(CatalogMap.RETAINED_SNAPSHOTS)
         .forEach(
-            (key, snapshot) -> {
+            (snapshotId, snapshot) -> {
               if (snapshot.expiryMillis() < System.currentTimeMillis()) {
-                gateway.changeSchema(new SchemaChange.SetProperty(key, null));
+                releaseSnapshot(snapshotId);
               }
             });
   }

@@ -6,6 +6,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.TableRewrite;
 import dev.convoy.cluster.shard.ReadToken;
@@ -19,6 +20,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -67,17 +69,15 @@ public record RewriteRepair(Gateway gateway, ShardClient shards) {
 
   private void repairTable(CatalogContents schema, LostRewrites lost, boolean usesSeparateTable) {
     TableDescriptor table = schema.findTable(lost.getTableId()).orElseThrow();
-    String key = LostRewrites.getPropertyKey(table.tableId());
+
     try (Transaction transaction = gateway.beginTransaction(IsolationLevel.READ_COMMITTED);
         Snapshot snapshot = transaction.acquireSnapshot()) {
-      if (snapshot
-          .findProperty(key)
-          .filter(value -> value.equals(schema.properties().get(key)))
-          .isEmpty()) {
+      if (!LostRewrites.findForTable(snapshot.getContents(), table.tableId())
+          .equals(Optional.of(lost))) {
         return;
       }
       transaction.raiseCatalogLimit();
-      transaction.setProperty(key, null);
+      transaction.putEntry(CatalogMap.LOST_REWRITES, table.tableId(), null);
       List<TableRewrite> rewrites = lost.rewrites();
       List<List<Integer>> lackingShardIds =
           rewrites.stream()

@@ -4,6 +4,7 @@ import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
@@ -25,15 +26,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link RowReservation}s of this node. A catalog property names the node that has reservations
- * in a table, and a writer that sees it asks that node about its rows.
+ * The {@link RowReservation}s of this node. A catalog entry names the node that has reservations in
+ * a table, and a writer that sees it asks that node about its rows.
  */
 final class RowReservations {
   private static final Logger LOG = LoggerFactory.getLogger(RowReservations.class);
   private static final Endpoint<Check, CheckReply> CHECK =
       new Endpoint<>(
           "gateway.checkReservations", TrafficClass.CONTROL, Check.class, CheckReply.class);
-  private static final String PROPERTY_PREFIX = "reservation/";
 
   /** A reservation takes at most 17 MB, and with 5 million rows it covers 4% of the others. */
   private static final int HASH_BITS = 27;
@@ -76,11 +76,11 @@ final class RowReservations {
    */
   void awaitRelease(
       CatalogContents schema, long tableId, Supplier<Vector> shardKeys, Participants writer) {
-    String nodeId = schema.properties().get(PROPERTY_PREFIX + tableId);
+    Integer nodeId = schema.getMap(CatalogMap.ROW_RESERVATIONS).get(tableId);
     if (nodeId != null) {
       Check check = new Check(tableId, hashKeys(shardKeys.get()));
       long startNanos = System.nanoTime();
-      while (mustWait(Integer.parseInt(nodeId), check, writer.getTransaction())
+      while (mustWait(nodeId, check, writer.getTransaction())
           && !writer.hasWaitExpired(startNanos, MAX_WAIT)) {
         writer.await(Futures.delay(CHECK_INTERVAL.toMillis()));
       }
@@ -106,8 +106,8 @@ final class RowReservations {
   }
 
   private CheckReply serveCheck(Check check) {
-    // The property may be left from before a restart.
-    removeUnusedProperty(check.tableId());
+    // The entry may be left from before a restart.
+    removeUnusedEntry(check.tableId());
     return new CheckReply(
         published.entrySet().stream()
             .filter(entry -> entry.getKey().containsAny(check))
@@ -115,10 +115,11 @@ final class RowReservations {
             .toList());
   }
 
-  private void removeUnusedProperty(long tableId) {
+  private void removeUnusedEntry(long tableId) {
     if (published.keySet().stream().noneMatch(reservation -> reservation.tableId == tableId)) {
       try {
-        gateway.changeSchema(new SchemaChange.SetProperty(PROPERTY_PREFIX + tableId, null));
+        gateway.changeSchema(
+            new SchemaChange.Put(CatalogMap.ROW_RESERVATIONS.createEntry(tableId, null)));
       } catch (SqlException failure) {
         LOG.info(
             "The next writer of table {} will remove its reservation: {}",
@@ -157,8 +158,8 @@ final class RowReservations {
     public void publish(Transaction holder) {
       published.put(this, ((GatewayTransaction) holder).ignoreReservations(tableId));
       gateway.changeSchema(
-          new SchemaChange.SetProperty(
-              PROPERTY_PREFIX + tableId, Integer.toString(transport.getLocalNodeId())));
+          new SchemaChange.Put(
+              CatalogMap.ROW_RESERVATIONS.createEntry(tableId, transport.getLocalNodeId())));
       // Lets the small statements commit that started before the reservation.
       Futures.await(Futures.delay(CHECK_INTERVAL.toMillis()));
     }
@@ -168,7 +169,7 @@ final class RowReservations {
       boolean isPublished = published.remove(this) != null;
       keys.close();
       if (isPublished) {
-        removeUnusedProperty(tableId);
+        removeUnusedEntry(tableId);
       }
     }
   }

@@ -13,8 +13,10 @@ final class SchemaOverlay {
   private CatalogContents result = CatalogContents.EMPTY;
   private int changeCount;
 
-  static List<SchemaChange> listEffects(List<SchemaChange> changes) {
-    return changes.stream().filter(change -> !change.isPrecondition()).toList();
+  private static List<SchemaChange> listEffects(List<SchemaChange> changes) {
+    return changes.stream()
+        .filter(change -> !(change instanceof SchemaChange.Precondition))
+        .toList();
   }
 
   /** {@code changes} must start with those of the last call since {@link #discardChanges}. */

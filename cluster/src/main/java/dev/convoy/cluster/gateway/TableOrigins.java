@@ -26,7 +26,7 @@ final class TableOrigins {
   private final Map<Long, TableDescriptor> sourceTables = new ConcurrentHashMap<>();
 
   /** The committed tables at the transaction's first read. */
-  private volatile @Nullable Map<CatalogContents.Name, TableDescriptor> initialTables;
+  private volatile @Nullable CatalogContents initialTables;
 
   /**
    * A committed table that the transaction drops, truncates or replaces.
@@ -44,7 +44,7 @@ final class TableOrigins {
   void recordSource(TableDescriptor table, CatalogContents committedSchema) {
     sourceTables.putIfAbsent(table.tableId(), table);
     if (initialTables == null) {
-      initialTables = committedSchema.tables();
+      initialTables = committedSchema;
     }
   }
 
@@ -65,8 +65,8 @@ final class TableOrigins {
 
   /** Returns whether the removed table had the same id and name at the first read. */
   boolean isInitialTable(Removal removal) {
-    Map<CatalogContents.Name, TableDescriptor> tables = initialTables;
-    TableDescriptor table = tables == null ? null : tables.get(removal.name());
+    CatalogContents tables = initialTables;
+    TableDescriptor table = tables == null ? null : tables.findTable(removal.name()).orElse(null);
     return table != null && table.tableId() == removal.tableId();
   }
 
@@ -94,21 +94,26 @@ final class TableOrigins {
   List<Removal> listRemovals(
       List<RequiredTable> sources, CatalogContents committedSchema, CatalogContents changedSchema) {
     Map<CatalogContents.Name, Long> tableIds = new HashMap<>();
-    committedSchema.tables().forEach((name, table) -> tableIds.put(name, table.tableId()));
+    committedSchema
+        .listTables()
+        .forEach(table -> tableIds.put(CatalogContents.Name.of(table), table.tableId()));
     sources.stream()
         .filter(source -> !committedSchema.containsRelation(source.name()))
         .filter(source -> changedSchema.containsRelation(source.name()))
         .forEach(source -> tableIds.put(source.name(), source.tableId()));
     Set<Long> retainedIds =
-        changedSchema.listTableIds().stream().map(this::getRowOriginId).collect(Collectors.toSet());
+        changedSchema.listTables().stream()
+            .map(TableDescriptor::tableId)
+            .map(this::getRowOriginId)
+            .collect(Collectors.toSet());
     List<Removal> removals = new ArrayList<>();
     tableIds.forEach(
         (name, tableId) -> {
-          TableDescriptor current = changedSchema.tables().get(name);
+          TableDescriptor current = changedSchema.findTable(name).orElse(null);
           boolean deletesRows = !retainedIds.contains(tableId);
           boolean reassignsName =
               current == null
-                  ? changedSchema.views().containsKey(name)
+                  ? changedSchema.containsRelation(name)
                   : getTableOriginId(current.tableId()) != tableId;
           if (deletesRows || reassignsName) {
             Long replacementId = current == null ? null : getRowOriginId(current.tableId());

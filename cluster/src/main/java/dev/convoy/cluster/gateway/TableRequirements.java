@@ -184,7 +184,7 @@ final class TableRequirements {
       List<Removal> removals,
       Predicate<Removal> isCopy) {
     boolean isDisplaced = isDroppedOrReplaced(source, committedSchema);
-    boolean hasSuccessor = committedSchema.tables().containsKey(source.name());
+    boolean hasSuccessor = committedSchema.findTable(source.name()).isPresent();
     return removals.stream()
         .filter(
             removal ->

@@ -2,20 +2,17 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.CatalogContents;
-import dev.convoy.cluster.schema.CatalogLimit;
+import dev.convoy.cluster.schema.CatalogKey;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The schema changes of one transaction, and their preconditions. */
@@ -24,19 +21,7 @@ final class TransactionSchema {
   private final TransactionContext context;
   private final TableOrigins tableOrigins;
   private final LongPredicate isTableWritten;
-  private final List<SchemaChange> schemaChanges = new ArrayList<>();
-  private long smallChangeBytes;
-  private volatile boolean isCatalogLimitRaised;
-
-  /**
-   * Keys that {@link #schemaChanges} already compares or increments. Repeating that adds nothing.
-   */
-  private final Set<String> requiredKeys = new HashSet<>();
-
-  private final Set<String> incrementedKeys = new HashSet<>();
-  private final Truncations truncations = new Truncations();
-  private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
-  private final SchemaOverlay latestOverlay = new SchemaOverlay();
+  private final PendingSchemaChanges schemaChanges = new PendingSchemaChanges();
 
   /** The newest committed schema, once the current statement has read it. */
   private @Nullable CatalogContents latestSchema;
@@ -65,37 +50,22 @@ final class TransactionSchema {
   }
 
   int getChangeCount() {
-    return schemaChanges.size();
-  }
-
-  /** Returns the steps from the current statement's committed schema to {@link #getSchema}. */
-  List<SchemaChange> listEffects() {
-    return Stream.concat(
-            truncations.listLateIndexDrops(context.getCommittedSchema(), schemaChanges).stream(),
-            SchemaOverlay.listEffects(schemaChanges).stream())
-        .toList();
+    return schemaChanges.getChanges().size();
   }
 
   /** Returns the steps that the commit log checks and applies. */
   List<SchemaChange> listCommitChanges() {
-    return CatalogLimit.appendCheck(schemaChanges, isCatalogLimitRaised);
+    return schemaChanges.listCommitSteps();
   }
 
   /** Returns {@code committedSchema} with the changes. Throws 40001 if a precondition fails. */
   CatalogContents applyChanges(CatalogContents committedSchema) {
-    return committedSchema.applyChanges(schemaChanges);
+    return committedSchema.applyChanges(schemaChanges.getChanges());
   }
 
   /** See {@link Truncations}. Returns whether {@code committedSchema} has a late index. */
   boolean moveLateIndexes(CatalogContents committedSchema) {
-    if (truncations.listLateIndexDrops(committedSchema, schemaChanges).isEmpty()) {
-      return false;
-    }
-    List<SchemaChange> changes =
-        truncations.moveLateIndexes(committedSchema, schemaChanges, gateway::allocateTableId);
-    retainSchemaChanges(0);
-    schemaChanges.addAll(changes);
-    return true;
+    return schemaChanges.moveLateIndexes(committedSchema, gateway::allocateTableId);
   }
 
   TableDescriptor createTable(TableDescriptor table) {
@@ -105,24 +75,30 @@ final class TransactionSchema {
   }
 
   void dropTable(TableDescriptor table) {
-    dropWithIndexes(new SchemaChange.DropTable(table, Long.MAX_VALUE, null));
+    dropIndexes(table);
+    changeSchema(new SchemaChange.DropTable(table));
   }
 
-  void dropUnchangedTable(TableDescriptor table, List<Integer> droppedOrdinals) {
-    dropWithIndexes(
-        new SchemaChange.DropTable(table, context.getMetadata().version(), droppedOrdinals));
+  TableDescriptor rewriteTable(
+      TableDescriptor previous, TableDescriptor table, List<Integer> droppedOrdinals) {
+    TableDescriptor created = table.withTableId(gateway.allocateTableId());
+    dropIndexes(previous);
+    changeSchema(
+        new SchemaChange.ReplaceStorage(
+            previous, created, context.getMetadata().version(), droppedOrdinals));
+    tableOrigins.recordRewrite(previous.tableId(), created.tableId());
+    return created;
   }
 
-  private void dropWithIndexes(SchemaChange.DropTable drop) {
-    getSchema().listIndexes(drop.table().tableId()).forEach(index -> dropIndex(index.descriptor()));
-    changeSchema(drop);
+  private void dropIndexes(TableDescriptor table) {
+    getSchema().listIndexes(table.tableId()).forEach(index -> dropIndex(index.descriptor()));
   }
 
   TableDescriptor truncateTable(TableDescriptor table) {
     List<IndexState> indexes = getSchema().listIndexes(table.tableId());
-    dropTable(table);
-    TableDescriptor created = createTable(table);
-    truncations.addReplacement(created);
+    TableDescriptor created = table.withTableId(gateway.allocateTableId());
+    dropIndexes(table);
+    changeSchema(new SchemaChange.ReplaceStorage(table, created, Long.MAX_VALUE, null));
     tableOrigins.recordTruncation(table.tableId(), created.tableId());
     indexes.forEach(index -> createIndex(created, index.descriptor()));
     return created;
@@ -154,48 +130,32 @@ final class TransactionSchema {
     changeSchema(new SchemaChange.AlterTable(previous, table));
   }
 
-  void createView(ViewDescriptor descriptor, boolean isReplaceAllowed) {
-    changeSchema(new SchemaChange.CreateView(descriptor, isReplaceAllowed));
+  long createView(ViewDescriptor descriptor, List<RelationDescriptor.Dependency> dependencies) {
+    long relationId = gateway.allocateTableId();
+    changeSchema(
+        new SchemaChange.CreateView(
+            new RelationDescriptor.View(relationId, descriptor, dependencies)));
+    return relationId;
   }
 
   void dropView(ViewDescriptor descriptor) {
-    changeSchema(new SchemaChange.DropView(descriptor));
+    changeSchema(
+        new SchemaChange.DropView(
+            getSchema()
+                .findRelation(CatalogContents.Name.of(descriptor))
+                .orElseThrow()
+                .relationId(),
+            descriptor.name()));
   }
 
-  void setProperty(String key, @Nullable String value) {
-    requireUnchangedProperty(key);
-    changeSchema(new SchemaChange.SetProperty(key, value));
-    incrementedKeys.remove(key);
+  void requireUnchangedEntry(CatalogKey<?, ?> key) {
+    context.getParticipants().checkFailure();
+    schemaChanges.requireUnchangedEntry(key, readLatestSchema());
   }
 
-  void requireUnchangedProperty(String key) {
-    if (!requiredKeys.contains(key)) {
-      appendChange(new SchemaChange.RequireProperty(key, readLatestSchema().properties().get(key)));
-      requiredKeys.add(key);
-    }
-  }
-
-  void incrementProperty(String key) {
-    if (!incrementedKeys.contains(key)) {
-      changeSchema(new SchemaChange.IncrementProperty(key));
-      incrementedKeys.add(key);
-    }
-  }
-
-  void requireRelation(CatalogContents.Name name) {
-    checkAndAddPrecondition(new SchemaChange.RequireRelation(name, null));
-  }
-
-  void requireUnchangedDefinition(CatalogContents.Name name) {
-    checkAndAddPrecondition(
-        new SchemaChange.RequireRelation(
-            name, getSchema().findDefinitionDigest(name).orElseThrow()));
-  }
-
-  void requireUnchangedDependents(String relationName) {
-    checkAndAddPrecondition(
-        new SchemaChange.RequireDependents(
-            relationName, getSchema().listDependentNames(relationName)));
+  void addPrecondition(SchemaChange.Precondition precondition) {
+    context.getParticipants().checkFailure();
+    schemaChanges.addPrecondition(precondition, readLatestSchema());
   }
 
   CatalogContents readLatestSchema() {
@@ -204,45 +164,24 @@ final class TransactionSchema {
           !context.isRepeatableRead() ? context.getCommittedSchema() : gateway.readSchema();
     }
     checkPreconditions(latestSchema);
-    return !context.isRepeatableRead()
-        ? getSchema()
-        : latestOverlay.applyChanges(removeLateIndexes(latestSchema), schemaChanges);
+    return !context.isRepeatableRead() ? getSchema() : schemaChanges.applyToLatest(latestSchema);
   }
 
   synchronized void raiseCatalogLimit() {
-    isCatalogLimitRaised = true;
+    schemaChanges.raiseCatalogLimit();
   }
 
   synchronized void changeSchema(SchemaChange change) {
-    appendChange(change);
-    try {
-      if (CatalogLimit.addsDefinitions(change)) {
-        var _ =
-            removeLateIndexes(context.getCommittedSchema())
-                .applyChanges(
-                    CatalogLimit.appendCheck(
-                        SchemaOverlay.listEffects(schemaChanges), isCatalogLimitRaised));
-      }
-      var _ = getSchema();
-    } catch (SqlException e) {
-      smallChangeBytes -= CatalogLimit.estimateSmallChangeBytes(schemaChanges.removeLast());
-      throw e;
-    }
+    context.getParticipants().checkFailure();
+    schemaChanges.addChange(change, context.getCommittedSchema());
   }
 
   synchronized CatalogContents getSchema() {
-    return snapshotOverlay.applyChanges(
-        removeLateIndexes(context.getCommittedSchema()), schemaChanges);
+    return schemaChanges.applyToSnapshot(context.getCommittedSchema());
   }
 
   void retainSchemaChanges(int count) {
-    schemaChanges.subList(count, schemaChanges.size()).clear();
-    smallChangeBytes =
-        schemaChanges.stream().mapToLong(CatalogLimit::estimateSmallChangeBytes).sum();
-    snapshotOverlay.discardChanges();
-    latestOverlay.discardChanges();
-    requiredKeys.clear();
-    incrementedKeys.clear();
+    schemaChanges.retainChanges(count);
   }
 
   /**
@@ -251,44 +190,19 @@ final class TransactionSchema {
    */
   private void checkPreconditions(CatalogContents committedSchema) {
     if (!committedSchema.equals(checkedSchema)) {
-      var _ = removeLateIndexes(committedSchema).applyChanges(schemaChanges);
+      schemaChanges.checkChanges(committedSchema);
 
       checkedSchema = committedSchema;
     }
   }
 
-  /** Throws 40001 if a rewrite lacks a commit that {@code statementView} shows in other tables. */
-  private void checkRewrittenTables(MetadataSnapshot statementView) {
-    for (SchemaChange change : schemaChanges) {
-      if (change instanceof SchemaChange.DropTable drop
-          && statementView.tableVersions().getOrDefault(drop.table().tableId(), 0L)
-              > drop.maxVersion()) {
-        throw CatalogContents.createConcurrentWriteFailure(drop.table().name());
+  /** Throws 40001 if a rewrite lacks a commit that {@code metadata} shows in other tables. */
+  private void checkRewrittenTables(MetadataSnapshot metadata) {
+    for (SchemaChange.ReplaceStorage rewrite : schemaChanges.getRewrites()) {
+      if (metadata.tableVersions().getOrDefault(rewrite.previous().tableId(), 0L)
+          > rewrite.maxVersion()) {
+        throw CatalogContents.createConcurrentWriteFailure(rewrite.previous().name());
       }
     }
-  }
-
-  /** {@code precondition} holds in the statement's snapshot, which may not be the newest state. */
-  private void checkAndAddPrecondition(SchemaChange precondition) {
-    if (context.isRepeatableRead()) {
-      var _ = readLatestSchema().applyChanges(List.of(precondition));
-    }
-    appendChange(precondition);
-  }
-
-  private void appendChange(SchemaChange change) {
-    context.getParticipants().checkFailure();
-    long byteCount = smallChangeBytes + CatalogLimit.estimateSmallChangeBytes(change);
-    CatalogLimit.checkSmallChangeBytes(byteCount);
-    smallChangeBytes = byteCount;
-    schemaChanges.add(change);
-  }
-
-  /**
-   * Returns {@code committed} without the indexes that the commit will move; see {@link
-   * Truncations}.
-   */
-  private CatalogContents removeLateIndexes(CatalogContents committed) {
-    return committed.applyChanges(truncations.listLateIndexDrops(committed, schemaChanges));
   }
 }

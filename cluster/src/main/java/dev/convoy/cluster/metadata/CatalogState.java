@@ -1,149 +1,151 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.migration.catalog.StoredSchema;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogEditor;
+import dev.convoy.cluster.schema.CatalogEntry;
+import dev.convoy.cluster.schema.CatalogKey;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.DamagedCopies;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.SchemaChange;
-import dev.convoy.cluster.schema.StoredSchema;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Appended;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The schema, and the state of each table. An index is that of the metadata entry being applied.
+ * The catalog, and the state of each table. A parameter {@code index} is that of the metadata entry
+ * being applied.
  */
 final class CatalogState {
-  /** Every node holds the statistics of all tables, and receives them in one message. */
-  private static final long MAX_STATISTICS_BYTES = 32 << 20;
-
   /** A new era uses the indexes of lost entries again, but must not match their cached plans. */
   private static final long CATALOG_VERSIONS_PER_ERA = 1L << 44;
 
-  private final Map<Long, TableState> tables = new TreeMap<>();
-  private CatalogContents schema = CatalogContents.EMPTY;
-  private long schemaIndex;
-  private long catalogIndex;
-  private long lastTableId;
+  private final TableStates tables = new TableStates();
+  private final RecentChanges<CatalogKey<?, ?>> recentChanges = new RecentChanges<>();
+  private CatalogContents contents = CatalogContents.EMPTY;
 
+  /** The metadata entry that last changed {@link #contents}. */
+  private long contentsIndex;
+
+  /** {@code legacySchema} is null from cluster version 4 on. */
   record Image(
-      StoredSchema schema,
-      long schemaIndex,
+      @Nullable StoredSchema legacySchema,
+      long contentsIndex,
       long catalogIndex,
       long lastTableId,
-      Map<Long, TableState> tables) {}
+      Map<Long, TableState> tables,
+      @Appended @Nullable List<CatalogEntry> entries) {}
 
-  Image capture() {
+  Image captureImage(@Nullable StoredSchema legacySchema) {
     return new Image(
-        new StoredSchema.IndexedSchema(schema),
-        schemaIndex,
-        catalogIndex,
-        lastTableId,
-        new TreeMap<>(tables));
+        legacySchema,
+        contentsIndex,
+        getCatalogIndex(),
+        tables.getLastTableId(),
+        new TreeMap<>(tables.getStates()),
+        contents.listEntries());
   }
 
-  void restore(Image image) {
-    schema = image.schema().toSchema();
-    schemaIndex = image.schemaIndex();
-    catalogIndex = image.catalogIndex();
-    lastTableId = image.lastTableId();
-    tables.clear();
-    tables.putAll(image.tables());
-    // A snapshot of an earlier release may exceed the limit.
-    limitStatistics(catalogIndex);
+  /** {@code image} is the state after the entry {@code index}. */
+  void restoreImage(Image image, long index) {
+    replaceContents(
+        CatalogContents.EMPTY.withEntries(Objects.requireNonNullElse(image.entries(), List.of())),
+        image.contentsIndex());
+    tables.restoreImage(image, index);
+  }
+
+  void replaceContents(CatalogContents newContents, long index) {
+    contents = newContents;
+    contentsIndex = index;
+    recentChanges.discardChanges(index);
   }
 
   CatalogContents getSchema() {
-    return schema;
+    return contents;
   }
 
-  Map<String, String> getProperties() {
-    return schema.properties();
+  TableStates getTableStates() {
+    return tables;
   }
 
   void skipTableIds(long count) {
-    lastTableId += count;
+    tables.skipTableIds(count);
   }
 
   /** Returns the ids of all tables and indexes. */
   Set<Long> getTableIds() {
-    return tables.keySet();
+    return tables.getStates().keySet();
   }
 
   long allocateTableId() {
-    return ++lastTableId;
+    return tables.allocateTableId();
   }
 
   /** Returns the ids of the tables that {@code request} drops. Changes nothing if it throws. */
   List<Long> commit(CommitRequest request, long version, long index) {
-    CatalogContents newSchema = schema.applyChanges(request.schemaChanges(), version);
-    requireIndexChanges(request, newSchema);
-    List<Long> createdIds = new ArrayList<>();
-    List<Long> droppedIds = new ArrayList<>();
+    CatalogEditor editor = new CatalogEditor(contents, version);
+    CatalogContents newContents = editor.applyChanges(request.schemaChanges());
+    requireIndexChanges(request, newContents);
     for (SchemaChange change : request.schemaChanges()) {
-      if (change instanceof SchemaChange.CreateTable(TableDescriptor table)) {
-        createdIds.add(table.tableId());
-      } else if (change instanceof SchemaChange.CreateIndex create) {
-        createdIds.add(create.index().getIndexId());
-      } else if (change instanceof SchemaChange.DropIndex(long indexId)) {
-        droppedIds.add(indexId);
-      } else if (change instanceof SchemaChange.DropTable(var table, long maxVersion, _)) {
-        requireUnchangedRows(table.tableId(), table.name(), maxVersion);
-        droppedIds.add(table.tableId());
+      if (change instanceof SchemaChange.ReplaceStorage(var previous, _, long maxVersion, _)) {
+        requireUnchangedRows(previous.tableId(), previous.name(), maxVersion);
       }
     }
+    requireWrittenTables(request, Set.copyOf(editor.getCreatedTableIds()));
+    List<CommitRequest.RequiredTable> requiredTables =
+        Objects.requireNonNullElse(request.requiredTables(), List.of());
+    requiredTables.forEach(this::requireTable);
+    List<Long> droppedIds = new ArrayList<>(editor.getDroppedTableIds());
+    request.tableChanges().forEach(change -> requireNoPendingRepair(newContents, change.tableId()));
+    droppedIds.forEach(tableId -> requireNoPendingRepair(newContents, tableId));
+    droppedIds.addAll(LostRewrites.listReleasedSourceIds(contents, request.schemaChanges()));
+
+    if (!editor.getChangedKeys().isEmpty()) {
+      contents = newContents;
+      contentsIndex = index;
+      editor.getChangedKeys().forEach(key -> recentChanges.recordChange(key, index));
+    }
+    editor.getCreatedTableIds().forEach(tableId -> tables.addTable(tableId, index));
     for (CommitRequest.TableChange change : request.tableChanges()) {
-      if (!tables.containsKey(change.tableId()) && !createdIds.contains(change.tableId())) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access due to a concurrent DROP TABLE or TRUNCATE");
-      }
+      tables.recordWrite(
+          change.tableId(), change.insertedRowCount(), change.deletedRowCount(), version, index);
     }
-    if (request.requiredTables() != null) {
-      request.requiredTables().forEach(this::requireTable);
-    }
-    request.tableChanges().forEach(change -> requireNoPendingRepair(newSchema, change.tableId()));
-    droppedIds.forEach(tableId -> requireNoPendingRepair(newSchema, tableId));
-    droppedIds.addAll(LostRewrites.listReleasedSourceIds(schema, request.schemaChanges()));
-    if (!request.schemaChanges().stream().allMatch(SchemaChange.RequireCopying.class::isInstance)) {
-      schema = newSchema;
-      schemaIndex = index;
-      catalogIndex = index;
-    }
-    createdIds.forEach(tableId -> tables.put(tableId, TableState.EMPTY));
-    request
-        .tableChanges()
-        .forEach(
-            change ->
-                updateTable(change.tableId(), table -> table.withChange(change, version, index)));
-    if (request.requiredTables() != null) {
-      request.requiredTables().stream()
-          .filter(CommitRequest.RequiredTable::isCopySource)
-          .forEach(
-              source -> updateTable(source.tableId(), table -> table.withReplacement(version)));
-    }
-    droppedIds.forEach(tables::remove);
+    droppedIds.forEach(tableId -> tables.removeTable(tableId, index));
+    requiredTables.stream()
+        .filter(CommitRequest.RequiredTable::isCopySource)
+        .forEach(source -> tables.recordReplacement(source.tableId(), version));
     return droppedIds;
   }
 
+  private void requireWrittenTables(CommitRequest request, Set<Long> createdIds) {
+    if (!request.tableChanges().stream()
+        .map(CommitRequest.TableChange::tableId)
+        .allMatch(tableId -> tables.containsTable(tableId) || createdIds.contains(tableId))) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access due to a concurrent DROP TABLE or TRUNCATE");
+    }
+  }
+
   /** The repair would take a shard with a later commit for one that has the rewrite. */
-  private static void requireNoPendingRepair(CatalogContents newSchema, long tableId) {
-    if (LostRewrites.isRepairPending(newSchema, tableId)) {
+  private static void requireNoPendingRepair(CatalogContents newContents, long tableId) {
+    if (LostRewrites.isRepairPending(newContents, tableId)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access to a table whose rows are being restored after a loss of data");
@@ -152,40 +154,35 @@ final class CatalogState {
 
   private void requireTable(CommitRequest.RequiredTable table) {
     Long writeVersion = table.writeVersion();
-    if (table.isReplacedIn(schema)
-        || (writeVersion != null
-            && tables
-                .getOrDefault(table.tableId(), TableState.EMPTY)
-                .isReplacedAfter(writeVersion))) {
+    if (table.isReplacedIn(contents)
+        || (writeVersion != null && tables.isReplacedAfter(table.tableId(), writeVersion))) {
       throw CatalogContents.createConcurrentChangeFailure(table.name().name());
     }
     requireUnchangedRows(table.tableId(), table.name().name(), table.maxVersion());
   }
 
   private void requireUnchangedRows(long tableId, String tableName, long maxVersion) {
-    if (tables.getOrDefault(tableId, TableState.EMPTY).version() > maxVersion) {
+    if (tables.getVersion(tableId) > maxVersion) {
       throw CatalogContents.createConcurrentWriteFailure(tableName);
     }
   }
 
   /** Rejects a transaction that wrote to a table without knowing one of its indexes. */
-  private void requireIndexChanges(CommitRequest request, CatalogContents newSchema) {
+  private void requireIndexChanges(CommitRequest request, CatalogContents newContents) {
     Set<Long> changedIds =
         request.tableChanges().stream()
             .map(CommitRequest.TableChange::tableId)
             .collect(Collectors.toSet());
-    schema
-        .indexes()
-        .forEach(
-            (indexId, state) -> {
-              if (changedIds.contains(state.descriptor().tableId())
-                  && !changedIds.contains(indexId)
-                  && newSchema.indexes().containsKey(indexId)) {
-                throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent CREATE INDEX");
-              }
-            });
+    if (changedIds.stream()
+        .flatMap(tableId -> contents.listIndexes(tableId).stream())
+        .map(state -> state.descriptor().getIndexId())
+        .anyMatch(
+            indexId ->
+                !changedIds.contains(indexId) && newContents.findIndex(indexId).isPresent())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access due to a concurrent CREATE INDEX");
+    }
   }
 
   /**
@@ -193,10 +190,10 @@ final class CatalogState {
    */
   long limitHorizon(long horizon) {
     long retainedVersion =
-        RetainedSnapshot.listAll(schema).values().stream()
+        contents.getMap(CatalogMap.RETAINED_SNAPSHOTS).values().stream()
             .mapToLong(RetainedSnapshot::version)
             .reduce(horizon, Math::min);
-    return schema.indexes().values().stream()
+    return contents.getMap(CatalogMap.INDEXES).values().stream()
         .map(IndexState::build)
         .filter(Objects::nonNull)
         .mapToLong(IndexBuild::startVersion)
@@ -209,20 +206,21 @@ final class CatalogState {
    */
   List<SchemaChange> planRepairs(List<Integer> shardIds) {
     List<SchemaChange> changes = new ArrayList<>();
-    for (String key : RetainedSnapshot.listAll(schema).keySet()) {
-      changes.add(new SchemaChange.SetProperty(key, null));
+    for (int snapshotId : contents.getMap(CatalogMap.RETAINED_SNAPSHOTS).keySet()) {
+      changes.add(
+          new SchemaChange.Put(CatalogMap.RETAINED_SNAPSHOTS.createEntry(snapshotId, null)));
     }
-    for (TableDescriptor table : schema.tables().values()) {
+    for (TableDescriptor table : contents.listTables()) {
       if (table.distribution() == TableDistribution.REPLICATED) {
-        changes.add(DamagedCopies.readFrom(schema, table).planAddition(shardIds));
+        changes.add(DamagedCopies.readFrom(contents, table).planAddition(shardIds));
       }
     }
-    for (IndexState state : schema.indexes().values()) {
+    for (IndexState state : contents.getMap(CatalogMap.INDEXES).values()) {
       IndexDescriptor index = state.descriptor();
       changes.add(new SchemaChange.DropIndex(index.getIndexId()));
       changes.add(
           new SchemaChange.CreateIndex(
-              schema.findTable(index.tableId()).orElseThrow(),
+              contents.findTable(index.tableId()).orElseThrow(),
               index
                   .withStorage(index.tableId(), index.storage().withTableId(allocateTableId()))
                   .withReadiness(false)));
@@ -231,61 +229,53 @@ final class CatalogState {
   }
 
   void setStatistics(MetadataCommand.SetStatistics command, long index) {
-    updateTable(
-        command.tableId(),
-        table -> table.withStatistics(command.statistics(), command.version(), index));
-    limitStatistics(index);
-  }
-
-  private void limitStatistics(long index) {
-    while (tables.keySet().stream().mapToLong(this::getStatisticsBytes).sum()
-        > MAX_STATISTICS_BYTES) {
-      long largestId =
-          Collections.max(tables.keySet(), Comparator.comparingInt(this::getStatisticsBytes));
-      updateTable(largestId, table -> table.withReducedStatistics(index));
-    }
-  }
-
-  private int getStatisticsBytes(long tableId) {
-    return tables.getOrDefault(tableId, TableState.EMPTY).statistics().getByteCount();
+    tables.setStatistics(command, index);
   }
 
   /** Returns the version of each table whose statistics are stale, by table id. */
   Map<Long, Long> listStaleTables() {
-    Map<Long, Long> versions = new HashMap<>();
-    tables.forEach(
-        (tableId, table) -> {
-          // Plans on an index use the statistics of its table.
-          if (table.hasStaleStatistics() && !schema.indexes().containsKey(tableId)) {
-            versions.put(tableId, table.version());
-          }
-        });
-    return versions;
+    // Plans on an index use the statistics of its table.
+    return tables.getStaleTableIds().stream()
+        .filter(tableId -> contents.findIndex(tableId).isEmpty())
+        .collect(Collectors.toMap(tableId -> tableId, tables::getVersion));
   }
 
-  MetadataUpdate.CatalogUpdate createUpdate(long knownIndex, long knownVersion, long era) {
+  /** Returns the changes after {@code knownIndex}, or everything if some of them are forgotten. */
+  MetadataUpdate.CatalogUpdate createUpdate(long knownIndex, long era) {
+    boolean isComplete =
+        !recentChanges.hasAllChangesAfter(knownIndex)
+            || !tables.getRecentChanges().hasAllChangesAfter(knownIndex);
     Map<Long, Long> versions = new HashMap<>();
     Map<Long, EncodedStatistics> statistics = new HashMap<>();
-    tables.forEach(
-        (tableId, table) -> {
-          if (table.version() > knownVersion) {
-            versions.put(tableId, table.version());
-          }
-          if (table.statisticsIndex() > knownIndex) {
-            statistics.put(tableId, table.statistics());
-          }
-        });
+    List<Long> droppedIds = new ArrayList<>();
+    for (long tableId :
+        isComplete ? getTableIds() : tables.getRecentChanges().listKeysChangedAfter(knownIndex)) {
+      TableState table = tables.getStates().get(tableId);
+      if (table == null) {
+        droppedIds.add(tableId);
+        continue;
+      }
+      if (table.version() > 0) {
+        versions.put(tableId, table.version());
+      }
+      if (table.statisticsIndex() > (isComplete ? 0 : knownIndex)) {
+        statistics.put(tableId, table.statistics());
+      }
+    }
     return new MetadataUpdate.CatalogUpdate(
-        era * CATALOG_VERSIONS_PER_ERA + catalogIndex,
-        schemaIndex > knownIndex ? schema : null,
+        era * CATALOG_VERSIONS_PER_ERA + getCatalogIndex(),
+        isComplete,
+        isComplete
+            ? contents.listEntries()
+            : recentChanges.listKeysChangedAfter(knownIndex).stream()
+                .map(key -> key.readEntry(contents))
+                .toList(),
         versions,
-        statistics);
+        statistics,
+        droppedIds);
   }
 
-  private void updateTable(long tableId, UnaryOperator<TableState> update) {
-    TableState table = tables.computeIfPresent(tableId, (_, old) -> update.apply(old));
-    if (table != null) {
-      catalogIndex = Math.max(catalogIndex, table.statisticsIndex());
-    }
+  private long getCatalogIndex() {
+    return Math.max(contentsIndex, tables.getStatisticsIndex());
   }
 }

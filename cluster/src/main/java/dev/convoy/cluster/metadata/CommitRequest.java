@@ -64,8 +64,8 @@ public record CommitRequest(
     }
 
     public boolean isReplacedIn(CatalogContents schema) {
-      TableDescriptor current = schema.tables().get(name);
-      return current != null ? current.tableId() != tableId : schema.views().containsKey(name);
+      TableDescriptor current = schema.findTable(name).orElse(null);
+      return current != null ? current.tableId() != tableId : schema.containsRelation(name);
     }
   }
 

@@ -27,7 +27,24 @@ final class CommitState {
     this.rewrites = rewrites;
   }
 
+  /** Validates and applies a commit in the catalog. */
+  interface CatalogCommit {
+    /** Returns the ids of the dropped tables. Changes nothing if it throws. */
+    List<Long> applyChanges(long version, long index);
+  }
+
   MetadataReply commitTransaction(CommitRequest request) {
+    return publishCommit(
+        request,
+        (version, index) -> {
+          List<Long> droppedIds = catalog.commit(request, version, index);
+          rewrites.addCommit(request, version, droppedIds);
+          return droppedIds;
+        });
+  }
+
+  /** Uses only the transaction and the participants of {@code request}. */
+  MetadataReply publishCommit(CommitRequest request, CatalogCommit catalogCommit) {
     if (request.participants().stream()
         .anyMatch(participant -> participant.resolvedVersion() > commitLog.getVersion())) {
       // The shard would take this commit for one that it has already resolved, and drop it.
@@ -41,10 +58,10 @@ final class CommitState {
       }
     }
     long index = lineage.getIndex();
-    List<Long> droppedTableIds = catalog.commit(request, commitLog.getVersion() + 1, index);
+    List<Long> droppedTableIds = catalogCommit.applyChanges(commitLog.getVersion() + 1, index);
     commitLog.commit(request, droppedTableIds, index);
     archive.addCommit(request);
-    rewrites.addCommit(request, commitLog.getVersion(), droppedTableIds);
+
     return new MetadataReply.Committed(commitLog.getVersion());
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,24 +85,26 @@ final class EpochTable {
   /**
    * Passes each transaction of a new batch to {@code committer}; repeats the results for a retry.
    */
-  MetadataReply commitOnce(
-      MetadataCommand.CommitBatch batch, Function<CommitRequest, MetadataReply> committer) {
-    Epoch state = epochs.get(batch.epoch());
-    if (state == null || batch.batchNumber() < state.batchNumber()) {
+  <R> MetadataReply commitOnce(
+      long epoch,
+      long batchNumber,
+      List<R> requests,
+      Function<R, TransactionId> transactionAccessor,
+      Function<R, MetadataReply> committer) {
+    Epoch state = epochs.get(epoch);
+    if (state == null || batchNumber < state.batchNumber()) {
       return new MetadataReply.Rejected(
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the commit is no longer known");
     }
-    if (batch.batchNumber() == state.batchNumber()) {
+    if (batchNumber == state.batchNumber()) {
       return new MetadataReply.BatchResults(state.results());
     }
-    List<MetadataReply> results = new ArrayList<>(batch.requests().size());
-    for (CommitRequest request : batch.requests()) {
-      boolean isLive = state.isLive() && request.transaction().epoch() == batch.epoch();
+    List<MetadataReply> results = new ArrayList<>(requests.size());
+    for (R request : requests) {
+      boolean isLive = state.isLive() && transactionAccessor.apply(request).epoch() == epoch;
       results.add(isLive ? committer.apply(request) : new MetadataReply.EpochEnded());
     }
-    epochs.put(
-        batch.epoch(),
-        new Epoch(batch.epoch(), state.nonce(), state.isLive(), batch.batchNumber(), results));
+    epochs.put(epoch, new Epoch(epoch, state.nonce(), state.isLive(), batchNumber, results));
     return new MetadataReply.BatchResults(results);
   }
 

@@ -2,10 +2,12 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.membership.HistoryMark;
+import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +25,21 @@ public sealed interface MetadataCommand {
   record ExpireEpochs(List<Long> epochs) implements MetadataCommand {}
 
   /** A gateway sends one batch at a time, so the next number acknowledges the previous results. */
+  @Tag("CommitBatch4")
   record CommitBatch(long epoch, long batchNumber, List<CommitRequest> requests)
       implements MetadataCommand {}
 
   /** The batches of several gateways. The reply has the reply to each, in order. */
+  @Tag("CommitGroup4")
   record CommitGroup(List<CommitBatch> batches) implements MetadataCommand {}
+
+  /** Occurs only below cluster version 4: see {@link LegacyReplay}. */
+  @Tag("CommitBatch")
+  record LegacyCommitBatch(long epoch, long batchNumber, List<LegacyCommitRequest> requests)
+      implements MetadataCommand {}
+
+  @Tag("CommitGroup")
+  record LegacyCommitGroup(List<LegacyCommitBatch> batches) implements MetadataCommand {}
 
   /** Raises the horizon, and drops the outcomes that shards have logged. */
   record RecordProgress(long horizon, List<ShardProgress> shards) implements MetadataCommand {}

@@ -1,8 +1,6 @@
 package dev.convoy.cluster.metadata;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.CatalogContents;
@@ -10,15 +8,13 @@ import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.storage.Outcome;
-import dev.convoy.storage.table.StoredColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 
 /** A gateway's immutable copy of the metadata at one version. */
 public record MetadataSnapshot(
@@ -31,8 +27,6 @@ public record MetadataSnapshot(
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(
           0, 0, 0, new SchemaCatalog(CatalogContents.EMPTY, Map.of()), Map.of(), Map.of());
-
-  private static final Interner<Object> CATALOG_OBJECTS = Interners.newWeakInterner();
 
   /** {@code outcomes} are the shard's commits above {@code resolvedVersion}, ascending. */
   public record ShardCommits(LogPosition position, long resolvedVersion, List<Outcome> outcomes) {
@@ -55,7 +49,7 @@ public record MetadataSnapshot(
     return new Resolution(shard.resolvedVersion(), version, shard.outcomes());
   }
 
-  /** Applies the reply to a request for this view's index and version. */
+  /** Applies the reply to a request for this snapshot's index and version. */
   public MetadataSnapshot applyUpdate(MetadataUpdate update) {
     if (update.index() == index) {
       return this;
@@ -70,54 +64,28 @@ public record MetadataSnapshot(
           shard.shardId(), new ShardCommits(shard.position(), shard.resolvedVersion(), outcomes));
     }
     MetadataUpdate.CatalogUpdate changes = update.catalog();
-    CatalogContents schema = changes.schema();
+    MetadataSnapshot base = changes.isComplete() ? EMPTY : this;
     // Decoded on first use, and not on the event loop that runs this.
     Map<Long, Supplier<TableStatistics>> statistics =
         Maps.transformValues(changes.statistics(), encoded -> Suppliers.memoize(encoded::decode));
     SchemaCatalog newCatalog =
         new SchemaCatalog(
-            schema == null ? catalog.schema() : shareObjects(catalog.schema(), schema),
-            merge(catalog.statistics(), statistics, schema));
+            base.catalog.schema().withEntries(changes.entries()),
+            mergeChanges(base.catalog.statistics(), statistics, changes.droppedTableIds()));
     return new MetadataSnapshot(
         update.index(),
         update.version(),
         changes.catalogVersion(),
         newCatalog,
-        merge(tableVersions, changes.tableVersions(), schema),
+        mergeChanges(base.tableVersions, changes.tableVersions(), changes.droppedTableIds()),
         newShards);
   }
 
-  /** Every open transaction keeps a view, and each schema change sends the whole schema. */
-  private static CatalogContents shareObjects(CatalogContents previous, CatalogContents decoded) {
-    return new CatalogContents(
-        shareEntries(previous.tables(), decoded.tables(), StoredColumns::intern),
-        shareEntries(previous.views(), decoded.views(), MetadataSnapshot::intern),
-        shareEntries(previous.properties(), decoded.properties(), MetadataSnapshot::intern),
-        shareEntries(previous.indexes(), decoded.indexes(), MetadataSnapshot::intern));
-  }
-
-  private static <K, V> Map<K, V> shareEntries(
-      Map<K, V> previous, Map<K, V> map, UnaryOperator<V> valueInterner) {
-    Map<K, V> shared = LinkedHashMap.newLinkedHashMap(map.size());
-    map.forEach((key, value) -> shared.put(intern(key), valueInterner.apply(value)));
-    return DeltaMap.shareBase(previous, shared);
-  }
-
-  @SuppressWarnings("unchecked") // Records, strings and numbers equal only those of their class.
-  private static <T> T intern(T object) {
-    return (T) CATALOG_OBJECTS.intern(object);
-  }
-
-  private static <V> Map<Long, V> merge(
-      Map<Long, V> byTableId, Map<Long, V> changes, @Nullable CatalogContents newSchema) {
-    if (changes.isEmpty() && newSchema == null) {
-      return byTableId;
-    }
-    Map<Long, V> merged = new LinkedHashMap<>(byTableId);
-    merged.putAll(changes);
-    if (newSchema != null) {
-      merged.keySet().retainAll(newSchema.listTableIds());
-    }
-    return DeltaMap.shareBase(byTableId, merged);
+  /** The result shares its structure with {@code byTableId}, which open transactions may retain. */
+  private static <V> Map<Long, V> mergeChanges(
+      Map<Long, V> byTableId, Map<Long, V> changes, List<Long> droppedTableIds) {
+    PMap<Long, V> persistent =
+        byTableId instanceof PMap<Long, V> shared ? shared : HashTreePMap.from(byTableId);
+    return persistent.plusAll(changes).minusAll(droppedTableIds);
   }
 }

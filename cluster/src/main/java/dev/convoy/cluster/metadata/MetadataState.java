@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.membership.HistoryMark;
+import dev.convoy.cluster.migration.catalog.LegacyCatalog;
+import dev.convoy.cluster.migration.catalog.StoredSchema;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Eras;
@@ -57,6 +59,10 @@ public final class MetadataState implements ReplicatedState {
   private ClusterVersion clusterVersion = ClusterVersion.UNVERSIONED;
   private long index;
 
+  /** Null from cluster version 4 on. */
+  private @Nullable LegacyReplay legacy =
+      createLegacyReplay(new LegacyCatalog(catalog.getTableStates()));
+
   @Override
   public MetadataReply apply(byte[] command, LogPosition position) {
     return apply(RecordCodec.decode(command, MetadataCommand.class), position);
@@ -65,7 +71,11 @@ public final class MetadataState implements ReplicatedState {
   synchronized MetadataReply apply(MetadataCommand command, LogPosition position) {
     index = position.index();
     lineage.advanceTo(position);
-    return rejectOnFailure(() -> execute(command));
+    return rejectOnFailure(
+        () ->
+            legacy == null
+                ? execute(command)
+                : legacy.executeCommand(command, index, this::execute));
   }
 
   private MetadataReply execute(MetadataCommand command) {
@@ -81,12 +91,19 @@ public final class MetadataState implements ReplicatedState {
       }
       case MetadataCommand.CommitBatch batch -> {
         return epochs.commitOnce(
-            batch, request -> rejectOnFailure(() -> commits.commitTransaction(request)));
+            batch.epoch(),
+            batch.batchNumber(),
+            batch.requests(),
+            CommitRequest::transaction,
+            request -> rejectOnFailure(() -> commits.commitTransaction(request)));
       }
       case MetadataCommand.CommitGroup(var batches) -> {
         return new MetadataReply.BatchResults(
             batches.stream().map(batch -> rejectOnFailure(() -> execute(batch))).toList());
       }
+      case MetadataCommand.LegacyCommitBatch _, MetadataCommand.LegacyCommitGroup _ ->
+          throw new IllegalStateException(
+              "entry " + index + " has the format of an earlier cluster version");
       case MetadataCommand.AllocateTableId _ -> {
         return new MetadataReply.AllocatedId(catalog.allocateTableId());
       }
@@ -138,6 +155,15 @@ public final class MetadataState implements ReplicatedState {
     if (!clusterVersion.isAtLeast(version)) {
       clusterVersion = version.requireKnown();
     }
+    if (legacy != null && clusterVersion.isAtLeast(ClusterVersion.V4)) {
+      catalog.replaceContents(legacy.catalog().convertContents(), index);
+      rewrites.restoreImage(legacy.catalog().captureRewrites());
+      legacy = null;
+    }
+  }
+
+  private LegacyReplay createLegacyReplay(LegacyCatalog legacyCatalog) {
+    return new LegacyReplay(legacyCatalog, epochs, terms, topology, commits, commitLog, archive);
   }
 
   /** Commits no repairs, which would shift the versions of the entries that follow. */
@@ -158,7 +184,7 @@ public final class MetadataState implements ReplicatedState {
     topology.abandonNode(nodeId);
   }
 
-  private static MetadataReply rejectOnFailure(Supplier<MetadataReply> action) {
+  static MetadataReply rejectOnFailure(Supplier<MetadataReply> action) {
     try {
       return action.get();
     } catch (SqlException e) {
@@ -207,8 +233,7 @@ public final class MetadataState implements ReplicatedState {
         index,
         commitLog.getVersion(),
         findNewerTopology(request.knownTopologyVersion()),
-        catalog.createUpdate(
-            request.knownIndex(), request.knownVersion(), Eras.getEra(lineage.getTerm())),
+        catalog.createUpdate(request.knownIndex(), Eras.getEra(lineage.getTerm())),
         commitLog.listUpdates(request.knownIndex(), request.knownVersion()));
   }
 
@@ -248,10 +273,6 @@ public final class MetadataState implements ReplicatedState {
     return epochs.capture().epochs().stream().map(EpochTable.Epoch::nonce).toList();
   }
 
-  synchronized Map<String, String> getProperties() {
-    return catalog.getProperties();
-  }
-
   synchronized List<Long> listLiveEpochs() {
     return epochs.listLiveEpochs();
   }
@@ -269,9 +290,9 @@ public final class MetadataState implements ReplicatedState {
             topology.findTopology(),
             epochs.capture(),
             commitLog.capture(),
-            catalog.capture(),
+            catalog.captureImage(legacy == null ? null : legacy.catalog().captureSchema()),
             archive.capture(),
-            rewrites.captureImage(),
+            legacy == null ? rewrites.captureImage() : legacy.catalog().captureRewrites(),
             clusterVersion),
         lineage.capture(),
         lineage.getMark());
@@ -287,7 +308,13 @@ public final class MetadataState implements ReplicatedState {
     topology.setTopology(image.topology());
     epochs.restore(image.epochs());
     commitLog.restore(image.commitLog());
-    catalog.restore(image.catalog());
+    catalog.restoreImage(image.catalog(), index);
+    StoredSchema legacySchema = image.catalog().legacySchema();
+    legacy =
+        legacySchema == null
+            ? null
+            : createLegacyReplay(
+                new LegacyCatalog(catalog.getTableStates(), legacySchema, image.rewrites()));
     archive.restore(image.archive());
     rewrites.restoreImage(image.rewrites());
   }

@@ -2,7 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
-import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogEntry;
 import dev.convoy.storage.Outcome;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +23,18 @@ public record MetadataUpdate(
   /** What the gateway already has. */
   public record Request(long knownIndex, long knownVersion, long knownTopologyVersion) {}
 
-  /** The maps are by table id. */
+  /**
+   * The maps are by table id.
+   *
+   * @param isComplete whether this replaces the gateway's catalog, which is too old for a delta
+   */
   public record CatalogUpdate(
       long catalogVersion,
-      @Nullable CatalogContents schema,
+      boolean isComplete,
+      List<CatalogEntry> entries,
       Map<Long, Long> tableVersions,
-      Map<Long, EncodedStatistics> statistics) {}
+      Map<Long, EncodedStatistics> statistics,
+      List<Long> droppedTableIds) {}
 
   public record ShardUpdate(
       int shardId, LogPosition position, long resolvedVersion, List<Outcome> newOutcomes) {}

@@ -27,30 +27,23 @@ final class RewriteArchive {
   private final NavigableMap<Long, List<TableRewrite>> rewrites = new TreeMap<>();
 
   void addCommit(CommitRequest request, long version, List<Long> droppedTableIds) {
-    // The replay of an earlier release's loss must not commit a repair that it did not commit then.
-    if (droppedTableIds.isEmpty() || request.requiredTables() == null) {
+    if (droppedTableIds.isEmpty()) {
       return;
     }
     List<Integer> shardIds =
         request.participants().stream().map(CommitRequest.Participant::shardId).toList();
-    SchemaChange.DropTable sourceDrop = null;
+
     boolean hasRewrite = false;
     for (SchemaChange change : request.schemaChanges()) {
-      if (change instanceof SchemaChange.DropTable drop) {
-        sourceDrop = drop;
-      } else if (sourceDrop != null && change instanceof SchemaChange.CreateTable(var target)) {
-        List<Integer> ordinals = sourceDrop.droppedOrdinals();
-        if (ordinals != null) {
-          addRewrite(
-              new TableRewrite(
-                  version,
-                  eraseDefaults(sourceDrop.table()),
-                  eraseDefaults(target),
-                  shardIds,
-                  ordinals));
-          hasRewrite = true;
-        }
-        sourceDrop = null;
+      if (change instanceof SchemaChange.ReplaceStorage rewrite && !rewrite.isTruncation()) {
+        addRewrite(
+            new TableRewrite(
+                version,
+                eraseDefaults(rewrite.previous()),
+                eraseDefaults(rewrite.table()),
+                shardIds,
+                rewrite.droppedOrdinals()));
+        hasRewrite = true;
       }
     }
     droppedTableIds.forEach(rewrites::remove);

@@ -24,10 +24,10 @@ record TableState(
   private static final double STALE_FRACTION = 0.1;
 
   /** Also refreshes the estimated row count, so that it is right before the table is analyzed. */
-  TableState withChange(CommitRequest.TableChange change, long commitVersion, long index) {
-    long newRowCount = rowCount + change.insertedRowCount() - change.deletedRowCount();
-    long newChangedRowCount =
-        changedRowCount + change.insertedRowCount() + change.deletedRowCount();
+  TableState withChange(
+      long insertedRowCount, long deletedRowCount, long commitVersion, long index) {
+    long newRowCount = rowCount + insertedRowCount - deletedRowCount;
+    long newChangedRowCount = changedRowCount + insertedRowCount + deletedRowCount;
     if (statisticsIndex > 0
         && Math.abs(newRowCount - statistics.rowCount())
             <= 2 * STALE_FRACTION * statistics.rowCount()) {

@@ -12,6 +12,7 @@ import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaCatalog;
@@ -127,7 +128,7 @@ final class IndexBuilder {
     if (isLeader.getAsBoolean()) {
       gateway
           .readSchema()
-          .indexes()
+          .getMap(CatalogMap.INDEXES)
           .forEach(
               (indexId, index) -> {
                 if (index.build() != null) {

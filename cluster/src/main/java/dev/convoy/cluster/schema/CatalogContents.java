@@ -1,364 +1,179 @@
 package dev.convoy.cluster.schema;
 
-import com.google.common.hash.Hashing;
-import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.io.RecordCodec;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /**
- * The user's objects. Immutable; the maps keep the order of creation. {@code indexes} is keyed by
- * index id.
+ * One immutable version of all {@link CatalogMap}s. It shares its unchanged parts with the version
+ * that it was derived from, so a change takes logarithmic time and memory.
  */
-public record CatalogContents(
-    Map<Name, TableDescriptor> tables,
-    Map<Name, ViewDescriptor> views,
-    Map<String, String> properties,
-    Map<Long, IndexState> indexes) {
+public final class CatalogContents {
   public static final CatalogContents EMPTY =
-      new CatalogContents(Map.of(), Map.of(), Map.of(), Map.of());
+      new CatalogContents(HashTreePMap.empty(), CatalogLookups.EMPTY, 0);
+
+  private final PMap<CatalogMap<?, ?>, PSortedMap<?, ?>> maps;
+  private final CatalogLookups lookups;
+  private final long byteCount;
 
   /** Tables, views and indexes share one name space. */
   public record Name(String schema, String name) {
-    static Name of(TableDescriptor table) {
+    public static Name of(TableDescriptor table) {
       return new Name(table.schema(), table.name());
     }
 
-    static Name of(ViewDescriptor view) {
+    public static Name of(ViewDescriptor view) {
       return new Name(view.schema(), view.name());
+    }
+
+    public static Name of(RelationDescriptor relation) {
+      return new Name(relation.schema(), relation.name());
     }
   }
 
-  private record TableSignature(
-      List<String> columnNames, List<SqlType> columnTypes, List<Integer> primaryKey) {
-    static TableSignature of(TableDescriptor table) {
-      return new TableSignature(
-          table.columns().stream().map(ColumnDescriptor::name).toList(),
-          table.getColumnTypes(),
-          table.primaryKey());
+  private CatalogContents(
+      PMap<CatalogMap<?, ?>, PSortedMap<?, ?>> maps, CatalogLookups lookups, long byteCount) {
+    this.maps = maps;
+    this.lookups = lookups;
+    this.byteCount = byteCount;
+  }
+
+  /** Returns the entries of {@code map}, ordered by key. */
+  @SuppressWarnings("unchecked") // withEntry keeps the types of each map.
+  public <K extends Comparable<K>, V> PSortedMap<K, V> getMap(CatalogMap<K, V> map) {
+    return (PSortedMap<K, V>) maps.getOrDefault(map, TreePMap.<K, V>empty());
+  }
+
+  public <K extends Comparable<K>, V> Optional<V> find(CatalogMap<K, V> map, K key) {
+    return Optional.ofNullable(getMap(map).get(key));
+  }
+
+  /** Returns the entries of all maps, in an order that is the same on every node. */
+  public List<CatalogEntry> listEntries() {
+    return CatalogMap.listAll().stream().flatMap(map -> streamEntries(map)).toList();
+  }
+
+  /** Puts or removes {@code entry}, without any check. */
+  public CatalogContents withEntry(CatalogEntry entry) {
+    return withEntry(CatalogMap.of(entry), entry);
+  }
+
+  private <K extends Comparable<K>, V> CatalogContents withEntry(
+      CatalogMap<K, V> map, CatalogEntry entry) {
+    K key = map.getKey(entry);
+    V value = map.getValue(entry);
+    PSortedMap<K, V> entries = getMap(map);
+    return new CatalogContents(
+        maps.plus(map, value == null ? entries.minus(key) : entries.plus(key, value)),
+        lookups.applyEntry(entry, this),
+        byteCount
+            + CatalogLimit.measureEntry(entry)
+            - CatalogLimit.measureEntry(map.createEntry(key, entries.get(key))));
+  }
+
+  public CatalogContents withEntries(List<CatalogEntry> entries) {
+    CatalogContents result = this;
+    for (CatalogEntry entry : entries) {
+      result = result.withEntry(entry);
     }
+    return result;
+  }
+
+  public Optional<RelationDescriptor> findRelation(long relationId) {
+    return find(CatalogMap.RELATIONS, relationId);
+  }
+
+  public Optional<RelationDescriptor> findRelation(Name name) {
+    return streamValues(CatalogMap.RELATIONS, lookups.relationsByName().getIds(name)).findFirst();
+  }
+
+  /** Returns the relation whose rows are stored under {@code tableId}. */
+  public Optional<RelationDescriptor.Table> findRelationOfTable(long tableId) {
+    return streamValues(CatalogMap.RELATIONS, lookups.relationsByTableId().getIds(tableId))
+        .findFirst()
+        .map(RelationDescriptor.Table.class::cast);
+  }
+
+  public boolean containsRelation(Name name) {
+    return findRelation(name).isPresent();
   }
 
   /** Returns the table, or the storage of an index, that has the id. */
   public Optional<TableDescriptor> findTable(long tableId) {
     return findIndex(tableId)
         .map(index -> index.descriptor().storage())
-        .or(() -> tables.values().stream().filter(table -> table.tableId() == tableId).findFirst());
+        .or(() -> findRelationOfTable(tableId).map(RelationDescriptor.Table::descriptor));
   }
 
-  public Optional<RelationDescriptor> findRelation(Name name) {
-    String identity =
-        name.schema().equals("public")
-            ? properties.getOrDefault("identity/" + name.name(), "name " + name.name())
-            : name.toString();
-    long relationId = Hashing.sha256().hashUnencodedChars(identity).asLong() >>> 1;
-    return Optional.ofNullable(tables.get(name))
-        .<RelationDescriptor>map(
-            table -> new RelationDescriptor.Table(relationId, table, List.of()))
-        .or(
-            () ->
-                Optional.ofNullable(views.get(name))
-                    .map(view -> new RelationDescriptor.View(relationId, view, List.of())));
+  public Optional<TableDescriptor> findTable(Name name) {
+    return findRelation(name).flatMap(CatalogContents::selectTable);
   }
 
-  public Optional<RelationDescriptor> findRelation(long relationId) {
-    return Stream.concat(tables.keySet().stream(), views.keySet().stream())
-        .flatMap(name -> findRelation(name).stream())
-        .filter(relation -> relation.relationId() == relationId)
-        .findFirst();
+  public Optional<ViewDescriptor> findView(Name name) {
+    return findRelation(name).flatMap(CatalogContents::selectView);
   }
 
-  /** Returns the relation whose rows are stored under {@code tableId}. */
-  public Optional<RelationDescriptor.Table> findRelationOfTable(long tableId) {
-    return findTable(tableId)
-        .flatMap(table -> findRelation(Name.of(table)))
-        .map(RelationDescriptor.Table.class::cast);
+  /** Returns the tables in the order of their creation. */
+  public List<TableDescriptor> listTables() {
+    return getMap(CatalogMap.RELATIONS).values().stream()
+        .flatMap(relation -> selectTable(relation).stream())
+        .toList();
   }
 
-  /** Includes the ids of indexes. */
-  public Set<Long> listTableIds() {
-    return Stream.concat(
-            tables.values().stream().map(TableDescriptor::tableId), indexes.keySet().stream())
-        .collect(Collectors.toSet());
+  /** Returns the views in the order of their creation. */
+  public List<ViewDescriptor> listViews() {
+    return getMap(CatalogMap.RELATIONS).values().stream()
+        .flatMap(relation -> selectView(relation).stream())
+        .toList();
+  }
+
+  /** Returns the ascending ids of the views that have an edge to {@code relationId}. */
+  public List<Long> listDependentIds(long relationId) {
+    return List.copyOf(lookups.viewsByDependency().getIds(relationId));
   }
 
   public Optional<IndexState> findIndex(long indexId) {
-    return Optional.ofNullable(indexes.get(indexId));
+    return find(CatalogMap.INDEXES, indexId);
   }
 
   Optional<IndexDescriptor> findIndex(String name) {
-    return indexes.values().stream()
-        .map(IndexState::descriptor)
-        .filter(index -> index.storage().name().equals(name))
-        .findFirst();
+    return streamValues(CatalogMap.INDEXES, lookups.indexesByName().getIds(name))
+        .findFirst()
+        .map(IndexState::descriptor);
   }
 
+  /** Returns the indexes of a table, ordered by id. */
   public List<IndexState> listIndexes(long tableId) {
-    return indexes.values().stream()
-        .filter(index -> index.descriptor().tableId() == tableId)
-        .toList();
+    return streamValues(CatalogMap.INDEXES, lookups.indexesByTableId().getIds(tableId)).toList();
   }
 
-  public boolean containsRelation(Name name) {
-    return tables.containsKey(name) || views.containsKey(name);
-  }
-
-  /** Returns the sorted names of the views whose dependencies include {@code relationName}. */
-  public List<String> listDependentNames(String relationName) {
-    return views.values().stream()
-        .filter(view -> view.dependencies().contains(relationName))
-        .map(ViewDescriptor::name)
-        .sorted()
-        .toList();
-  }
-
-  /**
-   * Returns a digest of the parts of a table or view on which the meaning of a query depends. The
-   * commit log replays the comparison, so the computation must never change.
-   */
-  public Optional<String> findDefinitionDigest(Name name) {
-    return Optional.ofNullable(tables.get(name))
-        .<Record>map(TableSignature::of)
-        .or(() -> Optional.ofNullable(views.get(name)))
-        .map(definition -> Hashing.sha256().hashBytes(RecordCodec.encode(definition)).toString());
-  }
-
-  public CatalogContents withProperties(Map<String, String> newProperties) {
-    return new CatalogContents(tables, views, newProperties, indexes);
-  }
-
-  /** Returns this schema for a reader that must not use the indexes with the ids. */
+  /** Returns this catalog for a reader that must not use the indexes with the ids. */
   public CatalogContents withUnreadyIndexes(Set<Long> indexIds) {
-    Map<Long, IndexState> newIndexes = new LinkedHashMap<>(indexes);
-    indexIds.forEach(
-        indexId ->
-            newIndexes.computeIfPresent(
-                indexId,
-                (_, index) -> index.withDescriptor(index.descriptor().withReadiness(false))));
-    return new CatalogContents(tables, views, properties, newIndexes);
+    return withEntries(
+        streamValues(CatalogMap.INDEXES, indexIds)
+            .map(
+                index ->
+                    CatalogMap.INDEXES.createEntry(
+                        index.descriptor().getIndexId(),
+                        index.withDescriptor(index.descriptor().withReadiness(false))))
+            .toList());
   }
 
-  /** Applies changes that are not committed. See {@link #applyChanges(List, long)}. */
+  /** Applies changes that are not committed. See {@link CatalogEditor#applyChanges}. */
   public CatalogContents applyChanges(List<SchemaChange> changes) {
-    return applyChanges(changes, 0);
-  }
-
-  /**
-   * Throws 42P07 for a name in use, and 40001 for an object that another transaction has changed.
-   */
-  public CatalogContents applyChanges(List<SchemaChange> changes, long commitVersion) {
-    if (changes.isEmpty()) {
-      return this;
-    }
-    CatalogContents copy =
-        new CatalogContents(
-            new LinkedHashMap<>(tables),
-            new LinkedHashMap<>(views),
-            new LinkedHashMap<>(properties),
-            new LinkedHashMap<>(indexes));
-    changes.forEach(change -> copy.applyInPlace(change, commitVersion, this));
-    return copy;
-  }
-
-  private void applyInPlace(SchemaChange change, long commitVersion, CatalogContents original) {
-    switch (change) {
-      case SchemaChange.RequireDefinitionSize(long maxBytes) ->
-          CatalogLimit.requireSize(
-              RetainedSnapshot.removeSnapshots(original),
-              RetainedSnapshot.removeSnapshots(this),
-              maxBytes);
-      case SchemaChange.RequireSize(long maxBytes) ->
-          CatalogLimit.requireSize(original, this, maxBytes);
-      case SchemaChange.CreateTable(TableDescriptor table) -> addTable(table);
-      case SchemaChange.DropTable(TableDescriptor table, _, _) -> {
-        requireUnchanged(listIndexes(table.tableId()).isEmpty(), table.name());
-        removeTable(table);
-      }
-      case SchemaChange.AlterTable(TableDescriptor previous, TableDescriptor table) -> {
-        removeTable(previous);
-        addTable(table);
-        listIndexes(table.tableId()).forEach(index -> alterIndex(index, previous, table));
-      }
-      case SchemaChange.CreateView(ViewDescriptor view, boolean isReplaceAllowed) -> {
-        if (!isReplaceAllowed || !views.containsKey(Name.of(view))) {
-          requireUnused(Name.of(view));
-        }
-        views.put(Name.of(view), view);
-      }
-      case SchemaChange.DropView(ViewDescriptor view) -> {
-        if (views.remove(Name.of(view)) == null) {
-          throw createConcurrentChangeFailure(view.name());
-        }
-      }
-      case SchemaChange.SetProperty(String key, String value) ->
-          properties.compute(key, (_, _) -> value);
-      case SchemaChange.RequireProperty(String key, String value) -> {
-        if (!Objects.equals(properties.get(key), value)) {
-          throw new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "could not serialize access due to a concurrent change of \"" + key + "\"");
-        }
-      }
-      case SchemaChange.IncrementProperty(String key) ->
-          properties.merge(key, "1", (count, _) -> Long.toString(Long.parseLong(count) + 1));
-      case SchemaChange.RequireRelation(Name name, String digest) ->
-          requireUnchanged(
-              digest == null
-                  ? containsRelation(name)
-                  : findDefinitionDigest(name).equals(Optional.of(digest)),
-              name.name());
-      case SchemaChange.RequireDependents(String name, List<String> viewNames) ->
-          requireUnchanged(listDependentNames(name).equals(viewNames), name);
-      case SchemaChange.CreateIndex(TableDescriptor table, IndexDescriptor index) -> {
-        requireUnchanged(table.equals(tables.get(Name.of(table))), table.name());
-        requireUnused(new Name(table.schema(), index.storage().name()));
-        putIndex(
-            new IndexState(
-                index, index.isReady() ? null : new IndexBuild(commitVersion, null, new long[0])));
-      }
-      case SchemaChange.DropIndex(long indexId) ->
-          indexes.remove(getIndex(indexId).descriptor().getIndexId());
-      case SchemaChange.SpreadKeys spread ->
-          findIndex(spread.indexId()).ifPresent(index -> spreadKeys(index, spread));
-      case SchemaChange.PlanIndexBuild(long indexId, IndexBuild.Units units) ->
-          updateBuild(
-              indexId,
-              build -> build.units() == null,
-              build -> new IndexBuild(build.startVersion(), units, new long[0]));
-      case SchemaChange.FinishBuildUnit(long indexId, int unit) ->
-          updateBuild(
-              indexId, build -> !build.isUnitCopied(unit), build -> build.withCopiedUnit(unit));
-      case SchemaChange.FinishIndexBuild(long indexId) ->
-          putIndex(new IndexState(getIndex(indexId).descriptor().withReadiness(true), null));
-      case SchemaChange.RequireCopying(long indexId) ->
-          updateBuild(indexId, build -> !build.isCopied(), build -> build);
-    }
-  }
-
-  private IndexState getIndex(long indexId) {
-    return findIndex(indexId)
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent DROP INDEX"));
-  }
-
-  private void putIndex(IndexState index) {
-    indexes.put(index.descriptor().getIndexId(), index);
-  }
-
-  private void spreadKeys(IndexState index, SchemaChange.SpreadKeys spread) {
-    List<@Nullable Object> keys = new ArrayList<>(index.descriptor().spreadKeys());
-    if (keys.size() == spread.expectedCount()) {
-      keys.addAll(spread.keys());
-      putIndex(index.withDescriptor(index.descriptor().withSpreadKeys(keys)));
-    }
-  }
-
-  private void updateBuild(
-      long indexId, Predicate<IndexBuild> precondition, UnaryOperator<IndexBuild> update) {
-    IndexState index = getIndex(indexId);
-    IndexBuild build = index.build();
-    if (build == null || !precondition.test(build)) {
-      throw createConcurrentChangeFailure(index.descriptor().storage().name());
-    }
-    putIndex(new IndexState(index.descriptor(), update.apply(build)));
-  }
-
-  /**
-   * Gives the storage the new ordinals, names and nullability. A predicate is text, so its names
-   * must stay.
-   */
-  private void alterIndex(IndexState state, TableDescriptor previous, TableDescriptor table) {
-    IndexDescriptor index = state.descriptor();
-    rejectRenaming(index, previous.name(), table.name());
-    for (int ordinal = 0; ordinal < previous.columns().size(); ordinal++) {
-      int newOrdinal = table.findOrdinal(previous, ordinal);
-      rejectRenaming(
-          index,
-          previous.columns().get(ordinal).name(),
-          newOrdinal < 0 ? "" : table.columns().get(newOrdinal).name());
-    }
-    List<Integer> ordinals =
-        index.tableOrdinals().stream()
-            .map(ordinal -> table.findOrdinal(previous, ordinal))
-            .toList();
-    // The statement has dropped the indexes on its dropped columns, unless they are newer.
-    requireUnchanged(!ordinals.contains(-1), table.name());
-    TableDescriptor storage = index.storage();
-    putIndex(
-        state
-            .withAlteredTable(previous, table)
-            .withDescriptor(
-                index
-                    .withTableOrdinals(ordinals)
-                    .withStorage(
-                        table.tableId(),
-                        new TableDescriptor(
-                            storage.tableId(),
-                            storage.schema(),
-                            storage.name(),
-                            ordinals.stream().map(table.columns()::get).toList(),
-                            storage.distribution(),
-                            storage.shardKey(),
-                            storage.primaryKey(),
-                            storage.sortKey()))));
-  }
-
-  private static void rejectRenaming(IndexDescriptor index, String oldName, String newName) {
-    String predicateSql = index.predicateSql();
-    if (predicateSql != null
-        && !oldName.equals(newName)
-        && Pattern.compile(
-                "(?i)(?<!\\w)" + Pattern.quote(oldName.replace("\"", "\"\"")) + "(?!\\w)")
-            .matcher(predicateSql)
-            .find()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "renaming or dropping \"%s\" is not supported while the predicate of index \"%s\" names it; drop the index and create it again"
-              .formatted(oldName, index.storage().name()));
-    }
-  }
-
-  private static void requireUnchanged(boolean isUnchanged, String name) {
-    if (!isUnchanged) {
-      throw createConcurrentChangeFailure(name);
-    }
-  }
-
-  private void addTable(TableDescriptor table) {
-    requireUnused(Name.of(table));
-    tables.put(Name.of(table), table);
-  }
-
-  private void removeTable(TableDescriptor table) {
-    requireUnchanged(tables.remove(Name.of(table), table), table.name());
-  }
-
-  private void requireUnused(Name name) {
-    if (containsRelation(name) || findIndex(name.name()).isPresent()) {
-      throw new SqlException(
-          SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
-    }
+    return changes.isEmpty() ? this : new CatalogEditor(this, 0).applyChanges(changes);
   }
 
   /** Returns the 40001 for the relation {@code name}. */
@@ -372,5 +187,31 @@ public record CatalogContents(
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access due to a concurrent write to \"" + tableName + "\"");
+  }
+
+  /** Returns the sum of {@link CatalogEntry#measureBytes}. */
+  long getByteCount() {
+    return byteCount;
+  }
+
+  private static Optional<TableDescriptor> selectTable(RelationDescriptor relation) {
+    return relation instanceof RelationDescriptor.Table table
+        ? Optional.of(table.descriptor())
+        : Optional.empty();
+  }
+
+  private static Optional<ViewDescriptor> selectView(RelationDescriptor relation) {
+    return relation instanceof RelationDescriptor.View view
+        ? Optional.of(view.descriptor())
+        : Optional.empty();
+  }
+
+  private <V> Stream<V> streamValues(CatalogMap<Long, V> map, Set<Long> ids) {
+    return ids.stream().map(getMap(map)::get).filter(Objects::nonNull);
+  }
+
+  private <K extends Comparable<K>, V> Stream<CatalogEntry> streamEntries(CatalogMap<K, V> map) {
+    return getMap(map).entrySet().stream()
+        .map(entry -> map.createEntry(entry.getKey(), entry.getValue()));
   }
 }

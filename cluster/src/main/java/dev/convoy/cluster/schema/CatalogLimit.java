@@ -1,88 +1,77 @@
 package dev.convoy.cluster.schema;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Maps;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the size of all definitions, which every node holds in memory and the metadata leader
- * sends as one message. The commit log replays this check, so the way of counting must never
- * change.
+ * sends to a new node as one message. The commit log replays this check, so the way of counting
+ * must never change.
  */
 public final class CatalogLimit {
   private static final long MAX_BYTES = 16 << 20;
   private static final long MAX_TRANSACTION_BYTES = 4 * MAX_BYTES;
-  private static final long MAX_SNAPSHOT_BYTES = 3 * MAX_BYTES;
+  private static final long MAX_SNAPSHOT_BYTES = 36 << 20;
   private static final int BYTES_PER_STRING = 8;
 
   /** A node holds several copies of the catalog while it encodes a snapshot or a message. */
   private static final long MAX_RAISED_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 12, 4 * MAX_BYTES, 12 * MAX_BYTES);
 
-  /** Smaller properties are always accepted, so that grants work at the limit. */
-  private static final int MIN_CHECKED_PROPERTY_BYTES = 4096;
+  /** Smaller entries are always accepted, so that grants work at the limit. */
+  private static final int MIN_CHECKED_ENTRY_BYTES = 4096;
 
   private static final int BYTES_PER_CHANGE = 128;
+  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 2;
   private static final long MAX_SMALL_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private CatalogLimit() {}
 
-  /** Returns the heap of {@code change} that {@link #appendCheck} does not count. */
-  public static long estimateSmallChangeBytes(SchemaChange change) {
-    return BYTES_PER_CHANGE
-        + (change instanceof SchemaChange.SetProperty(var key, var value)
-                && measureText(value) < MIN_CHECKED_PROPERTY_BYTES
-            ? measureText(key) + measureText(value)
-            : 0);
-  }
-
   /**
-   * Throws 54000 if one transaction may not hold {@code byteCount} such bytes. Only a gateway
-   * checks this.
-   */
-  public static void checkSmallChangeBytes(long byteCount) {
-    if (byteCount > MAX_SMALL_CHANGE_BYTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the changes of one transaction to roles, privileges and the schema exceed %d MiB, an eighth of the node's heap: commit more often"
-              .formatted(MAX_SMALL_CHANGE_BYTES >> 20));
-    }
-  }
-
-  /**
-   * Returns {@code changes}, followed by a check of the limit if they can add definitions.
+   * The size of the changes of one transaction. Only a gateway checks it.
    *
-   * @param isRaised whether the limit is the larger one for restoring a backup of version 0.1.0
+   * @param definitionBytes what can make the catalog exceed its limit
+   * @param smallChangeBytes the heap of everything else
    */
-  public static List<SchemaChange> appendCheck(List<SchemaChange> changes, boolean isRaised) {
-    long addedBytes = changes.stream().mapToLong(CatalogLimit::measureAddition).sum();
-    if (addedBytes > MAX_TRANSACTION_BYTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the schema changes of one transaction exceed the limit of %d MiB"
-              .formatted(MAX_TRANSACTION_BYTES >> 20));
+  public record ChangeSize(long definitionBytes, long smallChangeBytes) {
+    public static final ChangeSize ZERO = new ChangeSize(0, 0);
+
+    /** Throws 54000 if the transaction may not hold {@code change} too. */
+    public ChangeSize addChange(SchemaChange change) {
+      long byteCount = measureChange(change);
+      boolean isSmall = change instanceof SchemaChange.Put && byteCount < MIN_CHECKED_ENTRY_BYTES;
+      ChangeSize size =
+          new ChangeSize(
+              definitionBytes + (isSmall ? 0 : byteCount),
+              smallChangeBytes
+                  + BYTES_PER_CHANGE
+                  + (isSmall ? HEAP_BYTES_PER_ENCODED_BYTE * byteCount : 0));
+      if (size.smallChangeBytes > MAX_SMALL_CHANGE_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the changes of one transaction to roles, privileges and the schema exceed %d MiB, an eighth of the node's heap: commit more often"
+                .formatted(MAX_SMALL_CHANGE_BYTES >> 20));
+      }
+      if (size.definitionBytes > MAX_TRANSACTION_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the schema changes of one transaction exceed the limit of %d MiB"
+                .formatted(MAX_TRANSACTION_BYTES >> 20));
+      }
+      return size;
     }
-    return addedBytes == 0
-        ? changes
-        : Stream.concat(
-                changes.stream(),
-                Stream.of(
-                    new SchemaChange.RequireDefinitionSize(
-                        isRaised ? MAX_RAISED_BYTES : MAX_BYTES)))
-            .toList();
   }
 
-  /** Returns whether {@link #appendCheck} counts {@code change}. */
-  public static boolean addsDefinitions(SchemaChange change) {
-    return measureAddition(change) > 0;
+  /** {@code isRaised} selects the larger limit for restoring a backup. */
+  public static long getMaxBytes(boolean isRaised) {
+    return isRaised ? MAX_RAISED_BYTES : MAX_BYTES;
   }
 
   /**
@@ -90,9 +79,9 @@ public final class CatalogLimit {
    * definitions, and the first is always allowed.
    */
   public static void checkSnapshotCapacity(CatalogContents schema) {
-    Map<String, String> snapshots =
-        Maps.filterKeys(schema.properties(), RetainedSnapshot::isPropertyKey);
-    long byteCount = snapshots.values().stream().mapToLong(CatalogLimit::measureText).sum();
+    Map<Integer, RetainedSnapshot> snapshots = schema.getMap(CatalogMap.RETAINED_SNAPSHOTS);
+    long byteCount =
+        snapshots.values().stream().mapToLong(snapshot -> snapshot.encodedState().length).sum();
     if (byteCount > MAX_SNAPSHOT_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -101,10 +90,10 @@ public final class CatalogLimit {
     }
   }
 
-  /** A catalog of an earlier release may exceed the limit, as long as it does not grow. */
-  static void requireSize(CatalogContents previous, CatalogContents changed, long maxBytes) {
-    long byteCount = measureSchema(changed);
-    if (byteCount > maxBytes && byteCount > measureSchema(previous)) {
+  /** A catalog may exceed the limit, as long as it does not grow. */
+  public static void requireSize(CatalogContents previous, CatalogContents changed, long maxBytes) {
+    long byteCount = changed.getByteCount();
+    if (byteCount > maxBytes && byteCount > previous.getByteCount()) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the definitions of all tables, views, indexes and comments would take %d bytes, above the limit of %d MiB; drop some, or keep long lists of values in a table"
@@ -112,27 +101,28 @@ public final class CatalogLimit {
     }
   }
 
-  private static long measureAddition(SchemaChange change) {
+  private static long measureChange(SchemaChange change) {
     return switch (change) {
       case SchemaChange.CreateTable(var table) -> measureTable(table);
       case SchemaChange.AlterTable(_, var table) -> measureTable(table);
-      case SchemaChange.CreateView(var view, _) -> measureView(view);
+      case SchemaChange.ReplaceStorage replacement -> measureTable(replacement.table());
+      case SchemaChange.CreateView(var view) -> measureRelation(view);
+      case SchemaChange.ReplaceView(var view) -> measureRelation(view);
       case SchemaChange.CreateIndex(_, var index) -> measureIndex(index);
-      case SchemaChange.SetProperty(var key, var value)
-          when measureText(value) >= MIN_CHECKED_PROPERTY_BYTES
-              && !RetainedSnapshot.isPropertyKey(key) ->
-          measureText(value);
+      case SchemaChange.Put(var entry) -> measureEntry(entry);
       default -> 0;
     };
   }
 
-  private static long measureSchema(CatalogContents schema) {
-    return schema.tables().values().stream().mapToLong(CatalogLimit::measureTable).sum()
-        + schema.views().values().stream().mapToLong(CatalogLimit::measureView).sum()
-        + schema.indexes().values().stream()
-            .mapToLong(index -> measureIndex(index.descriptor()))
-            .sum()
-        + schema.properties().values().stream().mapToLong(CatalogLimit::measureText).sum();
+  static long measureEntry(CatalogEntry entry) {
+    return entry.value() == null ? 0 : entry.measureBytes();
+  }
+
+  static long measureRelation(RelationDescriptor relation) {
+    return switch (relation) {
+      case RelationDescriptor.Table table -> measureTable(table.descriptor());
+      case RelationDescriptor.View view -> measureView(view.descriptor());
+    };
   }
 
   private static long measureTable(TableDescriptor table) {
@@ -148,7 +138,7 @@ public final class CatalogLimit {
         + view.columnNames().stream().mapToLong(CatalogLimit::measureText).sum();
   }
 
-  private static long measureIndex(IndexDescriptor index) {
+  static long measureIndex(IndexDescriptor index) {
     return measureTable(index.storage()) + measureText(index.predicateSql());
   }
 

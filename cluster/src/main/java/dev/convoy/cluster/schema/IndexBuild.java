@@ -43,11 +43,11 @@ public record IndexBuild(long startVersion, @Nullable Units units, long[] copied
     return BitSet.valueOf(copiedUnitWords).get(unit);
   }
 
-  boolean isCopied() {
+  public boolean isCopied() {
     return units != null && BitSet.valueOf(copiedUnitWords).cardinality() == units.getUnitCount();
   }
 
-  IndexBuild withCopiedUnit(int unit) {
+  public IndexBuild withCopiedUnit(int unit) {
     BitSet copiedUnits = BitSet.valueOf(copiedUnitWords);
     copiedUnits.set(unit);
     return new IndexBuild(startVersion, units, copiedUnits.toLongArray());

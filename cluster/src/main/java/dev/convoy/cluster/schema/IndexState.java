@@ -3,6 +3,9 @@ package dev.convoy.cluster.schema;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An index, and the progress of its build, which is null once the index is ready. */
@@ -16,8 +19,59 @@ public record IndexState(IndexDescriptor descriptor, @Nullable IndexBuild build)
     return new IndexState(newDescriptor, build);
   }
 
-  /** Keeps the units of a running build on their column, whose ordinal DROP COLUMN may change. */
+  /**
+   * Gives the storage the new ordinals, names and nullability. A predicate is text, so its names
+   * must stay.
+   */
   IndexState withAlteredTable(TableDescriptor previous, TableDescriptor table) {
+    rejectRenaming(previous.name(), table.name());
+    for (int ordinal = 0; ordinal < previous.columns().size(); ordinal++) {
+      int newOrdinal = table.findOrdinal(previous, ordinal);
+      rejectRenaming(
+          previous.columns().get(ordinal).name(),
+          newOrdinal < 0 ? "" : table.columns().get(newOrdinal).name());
+    }
+    List<Integer> ordinals =
+        descriptor.tableOrdinals().stream()
+            .map(ordinal -> table.findOrdinal(previous, ordinal))
+            .toList();
+    // The statement has dropped the indexes on its dropped columns, unless they are newer.
+    CatalogEditor.requireUnchanged(!ordinals.contains(-1), table.name());
+    TableDescriptor storage = descriptor.storage();
+    return moveBuildUnits(previous, table)
+        .withDescriptor(
+            descriptor
+                .withTableOrdinals(ordinals)
+                .withStorage(
+                    table.tableId(),
+                    new TableDescriptor(
+                        storage.tableId(),
+                        storage.schema(),
+                        storage.name(),
+                        ordinals.stream().map(table.columns()::get).toList(),
+                        storage.distribution(),
+                        storage.shardKey(),
+                        storage.primaryKey(),
+                        storage.sortKey())));
+  }
+
+  private void rejectRenaming(String oldName, String newName) {
+    String predicateSql = descriptor.predicateSql();
+    if (predicateSql != null
+        && !oldName.equals(newName)
+        && Pattern.compile(
+                "(?i)(?<!\\w)" + Pattern.quote(oldName.replace("\"", "\"\"")) + "(?!\\w)")
+            .matcher(predicateSql)
+            .find()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "renaming or dropping \"%s\" is not supported while the predicate of index \"%s\" names it; drop the index and create it again"
+              .formatted(oldName, descriptor.storage().name()));
+    }
+  }
+
+  /** Keeps the units of a running build on their column, whose ordinal DROP COLUMN may change. */
+  private IndexState moveBuildUnits(TableDescriptor previous, TableDescriptor table) {
     if (build == null
         || !isCopying()
         || !(build.units() instanceof IndexBuild.RangeUnits(int ordinal, long[] bounds))

@@ -7,18 +7,21 @@ import java.util.List;
  * A column that is added to such a table would get the stored ordinal, and the values, of one.
  */
 public final class LostColumns {
-  /** Present until the NOT NULL columns of all tables have been compared with their rows. */
-  public static final String NULL_CHECK_KEY = "lost-columns-null-check";
+  /** Each applies to the tables whose ids are below its value. */
+  public enum Boundary {
+    LOST_COLUMNS,
 
-  private static final String PROPERTY_KEY = "lost-columns-below";
+    /** Present until the NOT NULL columns of all tables have been compared with their rows. */
+    NULL_CHECK
+  }
 
   private LostColumns() {}
 
   /** Returns the changes that mark every table whose id is below {@code tableId}. */
   public static List<SchemaChange> planBoundary(long tableId) {
     return List.of(
-        new SchemaChange.SetProperty(PROPERTY_KEY, Long.toString(tableId)),
-        new SchemaChange.SetProperty(NULL_CHECK_KEY, Long.toString(tableId)));
+        new SchemaChange.Put(CatalogMap.LOST_COLUMNS.createEntry(Boundary.LOST_COLUMNS, tableId)),
+        new SchemaChange.Put(CatalogMap.LOST_COLUMNS.createEntry(Boundary.NULL_CHECK, tableId)));
   }
 
   static boolean mayExistIn(CatalogContents schema, long tableId) {
@@ -27,6 +30,6 @@ public final class LostColumns {
 
   /** Returns a table id that rises with each accepted loss of metadata; 0 before the first. */
   public static long getBoundary(CatalogContents schema) {
-    return Long.parseLong(schema.properties().getOrDefault(PROPERTY_KEY, "0"));
+    return schema.find(CatalogMap.LOST_COLUMNS, Boundary.LOST_COLUMNS).orElse(0L);
   }
 }

@@ -1,31 +1,24 @@
 package dev.convoy.cluster.schema;
 
 import dev.convoy.storage.ShardCommand;
-import dev.convoy.types.io.RecordCodec;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * The consecutive rewrites of one table that {@code lostShardIds} may lack after an accepted loss.
- * They are a property of the catalog until the table is repaired, and no other commit may change
- * its rows meanwhile.
+ * They are in the catalog until the table is repaired, and no other commit may change its rows
+ * meanwhile.
  */
 public record LostRewrites(List<TableRewrite> rewrites, List<Integer> lostShardIds) {
-  private static final String PROPERTY_PREFIX = "lost-rewrites/";
-
-  public static String getPropertyKey(long tableId) {
-    return PROPERTY_PREFIX + tableId;
-  }
 
   public static boolean isRepairPending(CatalogContents schema, long tableId) {
-    return schema.properties().containsKey(getPropertyKey(tableId));
+    return findForTable(schema, tableId).isPresent();
   }
 
   public static Optional<LostRewrites> findForTable(CatalogContents schema, long tableId) {
-    return readProperty(schema, getPropertyKey(tableId));
+    return schema.find(CatalogMap.LOST_REWRITES, tableId);
   }
 
   /** Returns the ids of the sources whose repairs {@code changes} complete. */
@@ -33,10 +26,9 @@ public record LostRewrites(List<TableRewrite> rewrites, List<Integer> lostShardI
       CatalogContents schema, List<SchemaChange> changes) {
     List<Long> sourceIds = new ArrayList<>();
     for (SchemaChange change : changes) {
-      if (change instanceof SchemaChange.SetProperty(String key, String value)
-          && value == null
-          && key.startsWith(PROPERTY_PREFIX)) {
-        readProperty(schema, key).stream()
+      if (change instanceof SchemaChange.Put(CatalogEntry.PendingRewrites entry)
+          && entry.value() == null) {
+        findForTable(schema, entry.key()).stream()
             .flatMap(lost -> lost.rewrites().stream())
             .forEach(rewrite -> sourceIds.add(rewrite.source().tableId()));
       }
@@ -44,15 +36,8 @@ public record LostRewrites(List<TableRewrite> rewrites, List<Integer> lostShardI
     return sourceIds;
   }
 
-  private static Optional<LostRewrites> readProperty(CatalogContents schema, String key) {
-    return Optional.ofNullable(schema.properties().get(key))
-        .map(value -> RecordCodec.decode(Base64.getDecoder().decode(value), LostRewrites.class));
-  }
-
   public static List<LostRewrites> listAll(CatalogContents schema) {
-    return schema.tables().values().stream()
-        .flatMap(table -> findForTable(schema, table.tableId()).stream())
-        .toList();
+    return List.copyOf(schema.getMap(CatalogMap.LOST_REWRITES).values());
   }
 
   /** Returns the id that the table has in the catalog. */
@@ -83,8 +68,6 @@ public record LostRewrites(List<TableRewrite> rewrites, List<Integer> lostShardI
         new LostRewrites(
             rewrites,
             Stream.concat(lostShardIds.stream(), addedShardIds.stream()).distinct().toList());
-    return new SchemaChange.SetProperty(
-        getPropertyKey(getTableId()),
-        Base64.getEncoder().encodeToString(RecordCodec.encode(extended)));
+    return new SchemaChange.Put(CatalogMap.LOST_REWRITES.createEntry(getTableId(), extended));
   }
 }

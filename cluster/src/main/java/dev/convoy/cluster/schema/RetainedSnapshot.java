@@ -1,55 +1,34 @@
 package dev.convoy.cluster.schema;
 
-import com.google.common.collect.Maps;
 import dev.convoy.types.io.RecordCodec;
-import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 
 /**
- * A snapshot that any node can read until it is released or expires. It is a property of the
- * catalog, and holds back the horizon.
+ * A snapshot that any node can read until it is released or expires. It holds back the horizon.
  *
  * @param expiryMillis the time since 1970 after which the metadata leader releases it
- * @param storedSchema has the roles and privileges of {@code version}, and no retained snapshots
+ * @param encodedState a {@link State}, which takes several times less memory than when decoded
  */
-public record RetainedSnapshot(
-    long version,
-    long expiryMillis,
-    StoredSchema.IndexedSchema.Schema storedSchema,
-    Map<Long, Long> tableVersions) {
-  private static final String PROPERTY_PREFIX = "snapshot/";
+public record RetainedSnapshot(long version, long expiryMillis, byte[] encodedState) {
+  /** {@code entries} are the catalog of the snapshot, without retained snapshots. */
+  public record State(List<CatalogEntry> entries, Map<Long, Long> tableVersions) {}
 
-  public RetainedSnapshot(
+  public static RetainedSnapshot create(
       long version, long expiryMillis, CatalogContents contents, Map<Long, Long> tableVersions) {
-    this(version, expiryMillis, new StoredSchema.IndexedSchema(contents).schema(), tableVersions);
+    List<CatalogEntry> entries =
+        contents.listEntries().stream()
+            .filter(entry -> !(entry instanceof CatalogEntry.Retention))
+            .toList();
+    return new RetainedSnapshot(
+        version, expiryMillis, RecordCodec.encode(new State(entries, tableVersions)));
   }
 
-  public CatalogContents schema() {
-    return new StoredSchema.IndexedSchema(storedSchema).toSchema();
+  public RetainedSnapshot withExpiry(long newExpiryMillis) {
+    return new RetainedSnapshot(version, newExpiryMillis, encodedState);
   }
 
-  public static String getPropertyKey(int snapshotId) {
-    return PROPERTY_PREFIX + snapshotId;
-  }
-
-  static boolean isPropertyKey(String key) {
-    return key.startsWith(PROPERTY_PREFIX);
-  }
-
-  /** Returns the snapshots that {@code current} retains, by property key. */
-  public static Map<String, RetainedSnapshot> listAll(CatalogContents current) {
-    return Maps.transformValues(
-        Maps.filterKeys(current.properties(), RetainedSnapshot::isPropertyKey),
-        value -> RecordCodec.decode(Base64.getDecoder().decode(value), RetainedSnapshot.class));
-  }
-
-  /** Returns {@code current} without the snapshots that it retains. */
-  public static CatalogContents removeSnapshots(CatalogContents current) {
-    return current.withProperties(
-        Maps.filterKeys(current.properties(), key -> !isPropertyKey(key)));
-  }
-
-  public String toPropertyValue() {
-    return Base64.getEncoder().encodeToString(RecordCodec.encode(this));
+  public State decodeState() {
+    return RecordCodec.decode(encodedState, State.class);
   }
 }

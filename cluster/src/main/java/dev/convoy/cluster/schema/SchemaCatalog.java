@@ -21,8 +21,9 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
     if (schemaName.equals(IndexDescriptor.STORAGE_SCHEMA)) {
       return schema.findIndex(name).map(SchemaCatalog::describeContents);
     }
-    TableDescriptor table = schema.tables().get(new CatalogContents.Name(schemaName, name));
-    if (table != null && schema.properties().containsKey(DamagedCopies.getPropertyKey(table))) {
+    TableDescriptor table =
+        schema.findTable(new CatalogContents.Name(schemaName, name)).orElse(null);
+    if (table != null && schema.find(CatalogMap.DAMAGED_COPIES, table.tableId()).isPresent()) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
           "the copies of table \"" + name + "\" are being restored after a loss of data");
@@ -37,7 +38,7 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
 
   @Override
   public Optional<ViewDescriptor> findView(String schemaName, String name) {
-    return Optional.ofNullable(schema.views().get(new CatalogContents.Name(schemaName, name)));
+    return schema.findView(new CatalogContents.Name(schemaName, name));
   }
 
   @Override
@@ -52,17 +53,27 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
 
   @Override
   public List<TableDescriptor> getTables() {
-    return List.copyOf(schema.tables().values());
+    return schema.listTables();
   }
 
   @Override
   public List<ViewDescriptor> getViews() {
-    return List.copyOf(schema.views().values());
+    return schema.listViews();
   }
 
   @Override
   public List<IndexDescriptor> getIndexes(long tableId) {
     return schema.listIndexes(tableId).stream().map(IndexState::descriptor).toList();
+  }
+
+  @Override
+  public Optional<IndexDescriptor> findIndex(String name) {
+    return schema.findIndex(name);
+  }
+
+  @Override
+  public List<Long> listDependentIds(long relationId) {
+    return schema.listDependentIds(relationId);
   }
 
   @Override

@@ -1,49 +1,57 @@
 package dev.convoy.cluster.schema;
 
+import com.google.common.base.CaseFormat;
+import com.google.common.hash.Hashing;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
-import dev.convoy.types.io.Appended;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.RecordCodec;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One step of DDL. A gateway applies it to its snapshot, and the commit log applies it again. */
 public sealed interface SchemaChange {
-  /** Returns whether this step only compares the schema with what a statement has read. */
-  default boolean isPrecondition() {
-    return this instanceof RequireProperty
-        || this instanceof RequireRelation
-        || this instanceof RequireDependents;
-  }
+  /** Puts or removes an entry of a map that has no steps of its own below. */
+  record Put(CatalogEntry entry) implements SchemaChange {}
 
+  /** The table id also becomes the relation id. */
   record CreateTable(TableDescriptor table) implements SchemaChange {}
 
+  /** The indexes of {@code table} must have been dropped. */
+  record DropTable(TableDescriptor table) implements SchemaChange {}
+
   /**
-   * Fails if a commit above {@code maxVersion} has changed the table's rows.
+   * Gives a relation the new table id of {@code table}. The indexes of {@code previous} must have
+   * been dropped.
    *
-   * @param droppedOrdinals see {@link TableRewrite}; null without a rewrite, and in the entries of
-   *     earlier releases
+   * @param maxVersion the commit fails if one above this version has changed the rows of {@code
+   *     previous}
+   * @param droppedOrdinals the columns of {@code previous} that a rewrite omits; null for TRUNCATE
    */
-  record DropTable(
-      TableDescriptor table, long maxVersion, @Appended @Nullable List<Integer> droppedOrdinals)
-      implements SchemaChange {}
+  record ReplaceStorage(
+      TableDescriptor previous,
+      TableDescriptor table,
+      long maxVersion,
+      @Nullable List<Integer> droppedOrdinals)
+      implements SchemaChange {
+    public boolean isTruncation() {
+      return droppedOrdinals == null;
+    }
+  }
 
   /** {@code previous} detects a concurrent change of the same table. */
   record AlterTable(TableDescriptor previous, TableDescriptor table) implements SchemaChange {}
 
-  record CreateView(ViewDescriptor view, boolean isReplaceAllowed) implements SchemaChange {}
+  record CreateView(RelationDescriptor.View view) implements SchemaChange {}
 
-  record DropView(ViewDescriptor view) implements SchemaChange {
-    /** Keeps only the name, because the definition may be large. */
-    public DropView {
-      view = new ViewDescriptor(view.schema(), view.name(), List.of(), "", List.of());
-    }
-  }
+  record ReplaceView(RelationDescriptor.View view) implements SchemaChange {}
 
-  record SetProperty(String key, @Nullable String value) implements SchemaChange {
-    /** The properties that a node reads from its closed replica, to check passwords. */
-    public static final String ROLE_KEY_PREFIX = "role/";
-  }
+  record DropView(long relationId, String name) implements SchemaChange {}
 
   /**
    * {@code table} detects a concurrent change. An index that is not ready is built after the
@@ -53,9 +61,6 @@ public sealed interface SchemaChange {
 
   /** Fails if the changes of its list make the catalog grow beyond {@code maxBytes}. */
   record RequireDefinitionSize(long maxBytes) implements SchemaChange {}
-
-  /** The {@link RequireDefinitionSize} of earlier releases, which counts retained snapshots too. */
-  record RequireSize(long maxBytes) implements SchemaChange {}
 
   record DropIndex(long indexId) implements SchemaChange {}
 
@@ -82,22 +87,107 @@ public sealed interface SchemaChange {
   record RequireCopying(long indexId) implements SchemaChange {}
 
   /**
-   * Fails unless the property {@code key} has {@code value}, where null means that it is absent.
+   * Records that a role has become an owner, a grantee or a group. Two such steps do not conflict,
+   * but each fails a concurrent {@link Require} of the count.
    */
-  record RequireProperty(String key, @Nullable String value) implements SchemaChange {}
+  record CountRoleReference(String roleName) implements SchemaChange {}
 
-  /** Adds 1 to the property {@code key}, which counts as 0 if it is absent. */
-  record IncrementProperty(String key) implements SchemaChange {}
+  /** Compares the newest catalog with what a statement has read, and changes nothing. */
+  sealed interface Precondition extends SchemaChange {
+    /** Throws 40001 if they differ. */
+    void checkContents(CatalogContents contents);
+  }
+
+  /** Fails unless the key of {@code expected} has that value, or is absent if it has none. */
+  record Require(CatalogEntry expected) implements Precondition {
+    @Override
+    public void checkContents(CatalogContents contents) {
+      if (!Objects.equals(
+          contents.getMap(CatalogMap.of(expected)).get(expected.key()), expected.value())) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access due to a concurrent change of the %s of \"%s\""
+                .formatted(
+                    CaseFormat.UPPER_CAMEL
+                        .to(CaseFormat.LOWER_HYPHEN, expected.getClass().getSimpleName())
+                        .replace('-', ' '),
+                    describeKey(contents)));
+      }
+    }
+
+    private String describeKey(CatalogContents contents) {
+      return Optional.of(expected.key())
+          .filter(_ -> CatalogMap.RELATION_ATTRIBUTES.contains(CatalogMap.of(expected)))
+          .flatMap(relationId -> contents.findRelation((Long) relationId))
+          .map(RelationDescriptor::name)
+          .orElseGet(expected.key()::toString);
+    }
+  }
+
+  /** Fails unless {@code name} denotes {@code relationId}, or no table or view if that is null. */
+  record RequireName(CatalogContents.Name name, @Nullable Long relationId) implements Precondition {
+    public static RequireName of(RelationDescriptor relation) {
+      return new RequireName(CatalogContents.Name.of(relation), relation.relationId());
+    }
+
+    @Override
+    public void checkContents(CatalogContents contents) {
+      CatalogEditor.requireUnchanged(
+          contents
+              .findRelation(name)
+              .map(RelationDescriptor::relationId)
+              .equals(Optional.ofNullable(relationId)),
+          name.name());
+    }
+  }
 
   /**
-   * Fails unless a table or view has {@code name} and, unless it is null, the {@link
-   * CatalogContents#findDefinitionDigest digest} {@code definitionDigest}.
+   * Fails if the parts of a relation on which the meaning of a query depends have changed. The log
+   * replays the computation of {@code digest}.
    */
-  record RequireRelation(CatalogContents.Name name, @Nullable String definitionDigest)
-      implements SchemaChange {}
+  record RequireDefinition(long relationId, String name, String digest) implements Precondition {
+    private record TableSignature(
+        CatalogContents.Name name,
+        List<String> columnNames,
+        List<Integer> columnIds,
+        List<SqlType> columnTypes,
+        List<Integer> primaryKey) {}
+
+    public static RequireDefinition of(RelationDescriptor relation) {
+      Record definition =
+          switch (relation) {
+            case RelationDescriptor.Table table ->
+                new TableSignature(
+                    CatalogContents.Name.of(table),
+                    table.columnNames(),
+                    table.columnIds(),
+                    table.descriptor().getColumnTypes(),
+                    table.descriptor().primaryKey());
+            case RelationDescriptor.View view -> view;
+          };
+      return new RequireDefinition(
+          relation.relationId(),
+          relation.name(),
+          Hashing.sha256().hashBytes(RecordCodec.encode(definition)).toString());
+    }
+
+    @Override
+    public void checkContents(CatalogContents contents) {
+      CatalogEditor.requireUnchanged(
+          contents.findRelation(relationId).map(RequireDefinition::of).equals(Optional.of(this)),
+          name);
+    }
+  }
 
   /**
-   * Fails unless {@code viewNames} are the {@link CatalogContents#listDependentNames dependents}.
+   * Fails unless {@code viewIds} are the {@linkplain CatalogContents#listDependentIds dependents}
+   * of the relation.
    */
-  record RequireDependents(String relationName, List<String> viewNames) implements SchemaChange {}
+  record RequireDependents(long relationId, String name, List<Long> viewIds)
+      implements Precondition {
+    @Override
+    public void checkContents(CatalogContents contents) {
+      CatalogEditor.requireUnchanged(contents.listDependentIds(relationId).equals(viewIds), name);
+    }
+  }
 }

@@ -44,14 +44,17 @@ final class AmbiguousSnapshotTest {
         List.of(createRequest(epoch, 1, 4), createRequest(epoch, 2, lastIndex));
     var _ =
         epochs.commitOnce(
-            new MetadataCommand.CommitBatch(epoch, 1, requests),
+            epoch,
+            1,
+            requests,
+            CommitRequest::transaction,
             request -> {
               commitLog.commit(request, catalog.commit(request, commitLog.getVersion() + 1, 1), 1);
               archive.addCommit(request);
               return new MetadataReply.Committed(commitLog.getVersion());
             });
     List<String> images =
-        Stream.<Record>of(epochs.capture(), catalog.capture(), commitLog.capture())
+        Stream.<Record>of(epochs.capture(), catalog.captureImage(null), commitLog.capture())
             .map(image -> HexFormat.of().formatHex(RecordCodec.encode(image)))
             .toList();
 

@@ -6,6 +6,7 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -13,6 +14,8 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,18 +28,18 @@ final class RewriteArchiveTest {
   private static final ColumnDescriptor LARGE_COLUMN =
       new ColumnDescriptor("c".repeat(3 << 20), SqlType.BIGINT, true, null);
   private static final long TARGET_ID = 2;
-  private static final String KEY = LostRewrites.getPropertyKey(TARGET_ID);
+
   private static final MetadataCommand LOSS = new MetadataCommand.AcceptShardLoss(List.of(0));
 
   private MetadataState state = new MetadataState();
-  private boolean isEarlierRelease;
+
   private long index;
   private long epoch;
 
   @Test
   void rejectsWritesBetweenTheLossAndTheRepair(@TempDir Path directory) throws IOException {
     commitRewrite();
-    assertThat(state.getProperties()).isEmpty();
+    assertThat(readLostRewrites()).isEmpty();
     assertThat(commitWrite()).isEqualTo(new MetadataReply.Committed(2));
     var _ = state.capture().writeTo(directory);
     state = new MetadataState();
@@ -44,7 +47,9 @@ final class RewriteArchiveTest {
     applyCommand(LOSS);
 
     assertThat(commitWrite()).isInstanceOf(MetadataReply.Rejected.class);
-    assertThat(commitWrite(new SchemaChange.SetProperty(KEY, null)))
+    assertThat(
+            commitWrite(
+                new SchemaChange.Put(CatalogMap.LOST_REWRITES.createEntry(TARGET_ID, null))))
         .isInstanceOf(MetadataReply.Committed.class);
     assertThat(commitWrite()).isInstanceOf(MetadataReply.Committed.class);
   }
@@ -55,7 +60,7 @@ final class RewriteArchiveTest {
     applyCommand(new MetadataCommand.ReleaseOutcomes(Map.of(0, 1L)));
     applyCommand(LOSS);
 
-    assertThat(state.getProperties()).containsOnlyKeys(KEY);
+    assertThat(readLostRewrites()).containsOnlyKeys(TARGET_ID);
   }
 
   @Test
@@ -69,8 +74,11 @@ final class RewriteArchiveTest {
     }
     applyCommand(LOSS);
 
-    assertThat(state.getProperties().values().stream().mapToInt(String::length).sum())
-        .isBetween(1, 6 << 20);
+    assertThat(
+            readLostRewrites().values().stream()
+                .mapToInt(lost -> RecordCodec.encode(lost).length)
+                .sum())
+        .isBetween(1, 4 << 20);
   }
 
   @Test
@@ -81,13 +89,12 @@ final class RewriteArchiveTest {
     assertThat(
             commitWrite(
                 new SchemaChange.CreateTable(staged),
-                new SchemaChange.DropTable(staged, index, List.of()),
-                new SchemaChange.CreateTable(staged.withTableId(4)),
-                new SchemaChange.DropTable(staged.withTableId(4), index, null)))
+                new SchemaChange.ReplaceStorage(staged, staged.withTableId(4), index, List.of()),
+                new SchemaChange.DropTable(staged.withTableId(4))))
         .isInstanceOf(MetadataReply.Committed.class);
     applyCommand(LOSS);
 
-    assertThat(state.getProperties()).containsOnlyKeys(KEY);
+    assertThat(readLostRewrites()).containsOnlyKeys(TARGET_ID);
   }
 
   /** The known issue rebuild-2. */
@@ -98,24 +105,21 @@ final class RewriteArchiveTest {
     var _ = commitRewriteToColumn(large, LARGE_COLUMN);
     applyCommand(LOSS);
 
-    assertThat(state.getProperties()).isEmpty();
+    assertThat(readLostRewrites()).isEmpty();
   }
 
-  @Test
-  void addsNoVersionToTheLogOfAnEarlierRelease() {
-    isEarlierRelease = true;
-    commitRewrite();
-    applyCommand(LOSS);
-
-    assertThat(commitWrite()).isEqualTo(new MetadataReply.Committed(3));
+  private Map<Long, LostRewrites> readLostRewrites() {
+    return MetadataSnapshot.EMPTY
+        .applyUpdate(state.createUpdate(new MetadataUpdate.Request(0, 0, 0)))
+        .catalog()
+        .schema()
+        .getMap(CatalogMap.LOST_REWRITES);
   }
 
   private TableDescriptor commitRewriteToColumn(TableDescriptor source, ColumnDescriptor column) {
     TableDescriptor target = describeTable(source.tableId() + 1, "t", column);
     commitWrite(
-        target.tableId(),
-        new SchemaChange.DropTable(source, index, List.of()),
-        new SchemaChange.CreateTable(target));
+        target.tableId(), new SchemaChange.ReplaceStorage(source, target, index, List.of()));
     return target;
   }
 
@@ -136,13 +140,13 @@ final class RewriteArchiveTest {
     NodeDescriptor node = new NodeDescriptor(1, "host", 1, List.of(NodeRole.values()));
     applyCommand(
         new MetadataCommand.Initialize(InitialPlacement.createTopology(List.of(node), 2, 1)));
+    applyCommand(new MetadataCommand.BeginTerm(1, 1, 0, 0L, ClusterVersion.V4));
     epoch =
         ((MetadataReply.Registered) applyCommand(new MetadataCommand.RegisterGateway(node, 1)))
             .epoch();
     commitWrite(
         new SchemaChange.CreateTable(SOURCE),
-        new SchemaChange.DropTable(SOURCE, 0, isEarlierRelease ? null : List.of()),
-        new SchemaChange.CreateTable(SOURCE.withTableId(TARGET_ID)));
+        new SchemaChange.ReplaceStorage(SOURCE, SOURCE.withTableId(TARGET_ID), 0, List.of()));
   }
 
   private MetadataReply commitWrite(SchemaChange... changes) {
@@ -155,8 +159,7 @@ final class RewriteArchiveTest {
             new TransactionId(epoch, index),
             List.of(new CommitRequest.Participant(0, new LogPosition(1, index), 0)),
             List.of(new CommitRequest.TableChange(tableId, 1, 0)),
-            List.of(changes),
-            isEarlierRelease ? null : List.of());
+            List.of(changes));
     MetadataReply reply =
         applyCommand(new MetadataCommand.CommitBatch(epoch, index, List.of(request)));
     return ((MetadataReply.BatchResults) reply).results().getFirst();

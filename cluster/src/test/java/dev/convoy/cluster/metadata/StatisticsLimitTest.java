@@ -3,8 +3,6 @@ package dev.convoy.cluster.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import dev.convoy.cluster.schema.CatalogContents;
-import dev.convoy.cluster.schema.StoredSchema;
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.catalog.TableStatistics;
 import java.util.Collections;
@@ -35,17 +33,14 @@ final class StatisticsLimitTest {
   void boundsWhatAGatewayHoldsOfManyTables() {
     List<Long> tableIds = LongStream.rangeClosed(1, 20).boxed().toList();
     CatalogState catalog = new CatalogState();
-    catalog.restore(
+    catalog.restoreImage(
         new CatalogState.Image(
-            new StoredSchema.IndexedSchema(CatalogContents.EMPTY),
-            0,
-            0,
-            20,
-            Maps.toMap(tableIds, _ -> TableState.EMPTY)));
+            null, 0, 0, 20, Maps.toMap(tableIds, _ -> TableState.EMPTY), List.of()),
+        0);
     Map<Long, EncodedStatistics> received = new HashMap<>();
     for (long index : tableIds) {
       catalog.setStatistics(new MetadataCommand.SetStatistics(index, 0, encodeColumns(30)), index);
-      received.putAll(catalog.createUpdate(index - 1, 0, 0).statistics());
+      received.putAll(catalog.createUpdate(index - 1, 0).statistics());
     }
     assertThat(received.values().stream().mapToInt(EncodedStatistics::getByteCount).sum())
         .isBetween(28 << 20, 32 << 20);

@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,25 +30,27 @@ final class CatalogLimitTest {
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction first = accounts.begin(1);
           Transaction second = accounts.begin(1)) {
-        first.createView(describeView("first"), false);
-        second.createView(describeView("second"), false);
+        first.createView(describeView("first"), List.of());
+        second.createView(describeView("second"), List.of());
         first.commit();
         assertFailsWith(SqlState.PROGRAM_LIMIT_EXCEEDED, second::commit);
       }
       try (Transaction transaction = accounts.begin(1)) {
         assertFailsWith(
-            SqlState.PROGRAM_LIMIT_EXCEEDED, () -> transaction.setProperty("comment", LONG_TEXT));
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            () ->
+                transaction.putEntry(
+                    CatalogMap.DATABASE_SETTINGS, "convoy", Map.of("note", LONG_TEXT)));
         transaction.dropView(describeView("first"));
-        transaction.createView(describeView("third"), false);
+        transaction.createView(describeView("third"), List.of());
         transaction.commit();
       }
       try (Transaction transaction = accounts.begin(1)) {
         for (int count = 0; count < 7; count++) {
-          transaction.createView(describeView("third"), true);
+          replaceView(transaction, describeView("third"));
         }
         assertFailsWith(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            () -> transaction.createView(describeView("third"), true));
+            SqlState.PROGRAM_LIMIT_EXCEEDED, () -> replaceView(transaction, describeView("third")));
       }
       cluster.stop(1);
       cluster.start(1);
@@ -60,7 +67,7 @@ final class CatalogLimitTest {
     try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction transaction = accounts.begin(1)) {
-        transaction.createView(describeView("first"), false);
+        transaction.createView(describeView("first"), List.of());
         transaction.commit();
       }
       RetainedSnapshots snapshots = cluster.getNode(1).getRetainedSnapshots();
@@ -74,6 +81,17 @@ final class CatalogLimitTest {
         assertThat(snapshot.getCatalog().getTables()).hasSize(2);
       }
     }
+  }
+
+  private static void replaceView(Transaction transaction, ViewDescriptor view) {
+    long relationId =
+        transaction
+            .readLatestSchema()
+            .findRelation(CatalogContents.Name.of(view))
+            .orElseThrow()
+            .relationId();
+    transaction.changeSchema(
+        new SchemaChange.ReplaceView(new RelationDescriptor.View(relationId, view, List.of())));
   }
 
   private static ViewDescriptor describeView(String name) {

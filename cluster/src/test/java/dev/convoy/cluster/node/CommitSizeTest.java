@@ -4,6 +4,8 @@ import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
@@ -22,8 +24,11 @@ final class CommitSizeTest {
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction transaction = accounts.begin(1)) {
         accounts.insert(transaction, 0, 10, _ -> 1);
-        for (int count = 0; count < 6; count++) {
-          transaction.createView(view, true);
+        long relationId = transaction.createView(view, List.of());
+        for (int count = 1; count < 6; count++) {
+          transaction.changeSchema(
+              new SchemaChange.ReplaceView(
+                  new RelationDescriptor.View(relationId, view, List.of())));
         }
         assertFailsWith(SqlState.PROGRAM_LIMIT_EXCEEDED, transaction::commit);
       }

@@ -113,11 +113,12 @@ final class LostRewriteTest {
     Accounts original = createTable("accounts", TableDistribution.SHARDED);
     TableDescriptor source = original.table();
     try (Transaction transaction = original.begin(1)) {
-      transaction.dropUnchangedTable(source);
+
       Accounts target =
           new Accounts(
               cluster,
-              transaction.createTable(
+              transaction.rewriteTable(
+                  source,
                   new TableDescriptor(
                       0,
                       source.schema(),
@@ -126,7 +127,8 @@ final class LostRewriteTest {
                       source.distribution(),
                       1,
                       List.of(),
-                      List.of())));
+                      List.of()),
+                  List.of()));
       for (int shardId = 0; shardId < 2; shardId++) {
         for (long id = 0; id < ROW_COUNT; id++) {
           if (computeShardId(computeBalance(id)) == shardId) {
@@ -190,7 +192,7 @@ final class LostRewriteTest {
   /** All balances are 0, so a {@code shardKey} of 1 puts all rows on one shard. */
   private Accounts changeShardKey(Transaction transaction, Accounts accounts, int shardKey) {
     TableDescriptor source = accounts.table();
-    transaction.dropUnchangedTable(source);
+
     TableDescriptor draft =
         new TableDescriptor(
             0,
@@ -201,7 +203,7 @@ final class LostRewriteTest {
             shardKey,
             List.of(),
             List.of());
-    Accounts target = new Accounts(cluster, transaction.createTable(draft));
+    Accounts target = new Accounts(cluster, transaction.rewriteTable(source, draft, List.of()));
     target.insert(transaction, 0, ROW_COUNT, _ -> 0);
     return target;
   }
@@ -254,15 +256,13 @@ final class LostRewriteTest {
     Accounts accounts = createTable("accounts", TableDistribution.SHARDED);
     TableDescriptor table = accounts.table();
     TableRewrite rewrite = new TableRewrite(1, table, table, List.of(0), List.of());
-    var mark =
-        (SchemaChange.SetProperty)
-            new LostRewrites(List.of(rewrite), List.of()).planAddition(List.of(0));
+    SchemaChange mark = new LostRewrites(List.of(rewrite), List.of()).planAddition(List.of(0));
     // Without a shard leader, the repair cannot finish.
     cluster.stop(2);
     cluster.stop(3);
     cluster.stop(4);
     try (Transaction transaction = accounts.begin(1)) {
-      transaction.setProperty(mark.key(), mark.value());
+      transaction.changeSchema(mark);
       transaction.commit();
     }
 
@@ -279,10 +279,11 @@ final class LostRewriteTest {
     stopCurrentSurvivor(cluster);
     try (Transaction transaction = original.begin(1)) {
       original.delete(transaction, 1);
-      transaction.dropUnchangedTable(source);
+
       new Accounts(
               cluster,
-              transaction.createTable(
+              transaction.rewriteTable(
+                  source,
                   new TableDescriptor(
                       0,
                       source.schema(),
@@ -291,7 +292,8 @@ final class LostRewriteTest {
                       source.distribution(),
                       1,
                       List.of(1),
-                      List.of())))
+                      List.of()),
+                  List.of()))
           .insert(transaction, 0, 1, _ -> 0);
       transaction.commit();
     }
@@ -329,8 +331,10 @@ final class LostRewriteTest {
 
   private Accounts rewriteTable(Accounts source) {
     try (Transaction transaction = source.begin(1)) {
-      transaction.dropUnchangedTable(source.table());
-      Accounts target = new Accounts(cluster, transaction.createTable(source.table()));
+
+      Accounts target =
+          new Accounts(
+              cluster, transaction.rewriteTable(source.table(), source.table(), List.of()));
       target.insert(transaction, 0, ROW_COUNT, LostRewriteTest::computeBalance);
       transaction.commit();
       return target;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.CatalogMap;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,12 +22,13 @@ final class SchemaChangeMemoryTest {
       assertThatThrownBy(
               () -> {
                 for (long index = 0; index < changeCount; index++) {
-                  transaction.setProperty("note", value);
+                  transaction.putEntry(
+                      CatalogMap.DATABASE_SETTINGS, "convoy", Map.of("note", value));
                 }
               })
           .hasMessageContaining("commit more often");
       transaction.rollbackToSavepoint(savepoint);
-      transaction.setProperty("note", value);
+      transaction.putEntry(CatalogMap.DATABASE_SETTINGS, "convoy", Map.of("note", value));
       assertThat(transaction.commit()).isPresent();
     }
   }

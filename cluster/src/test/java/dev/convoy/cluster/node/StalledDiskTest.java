@@ -9,9 +9,11 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.metadata.MetadataUpdate;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.cluster.shard.ShardReply;
@@ -68,7 +70,7 @@ final class StalledDiskTest {
       Object replica = readField(cluster.getNode(stalledId), "metadataService.replica");
       ClusterNode gateway = cluster.getNode(stalledId % 3 + 1);
       try (Transaction transaction = gateway.beginTransaction(IsolationLevel.READ_COMMITTED)) {
-        transaction.setProperty("role/ann", "secret");
+        transaction.putEntry(CatalogMap.ROLES, "ann", Role.create("ann", 1));
         // The monitor blocks the writes to the log.
         synchronized (findLastLogFile(replica)) {
           assertThat(transaction.commit()).isPresent();

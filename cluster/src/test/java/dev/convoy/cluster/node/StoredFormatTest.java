@@ -8,8 +8,11 @@ import com.google.common.collect.Multisets;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -52,7 +55,13 @@ final class StoredFormatTest {
           new Accounts(
               cluster, snapshot.getCatalog().findTable("public", "accounts").orElseThrow());
       assertThat(snapshot.getCatalog().findView("public", "balances")).isPresent();
-      assertThat(snapshot.findProperty("role/ann")).contains("secret");
+      assertThat(
+              snapshot
+                  .getCatalog()
+                  .findRelation("public", "balances")
+                  .orElseThrow()
+                  .listDependencyIds())
+          .containsExactly(accounts.table().tableId());
       assertThat(accounts.read(snapshot))
           .hasSize((int) ROW_COUNT)
           .containsEntry(0L, 5L)
@@ -201,8 +210,8 @@ final class StoredFormatTest {
               List.of("balance"),
               "SELECT balance FROM accounts",
               List.of("accounts")),
-          false);
-      transaction.setProperty("role/ann", "secret");
+          List.of(new RelationDescriptor.Dependency(accounts.table().tableId(), List.of(2))));
+      transaction.putEntry(CatalogMap.ROLES, "ann", Role.create("ann", 1));
       transaction.dropTable(
           transaction.createTable(Accounts.describeTable("dropped", TableDistribution.REPLICATED)));
       transaction.commit();

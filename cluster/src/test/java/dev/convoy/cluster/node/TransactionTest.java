@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
@@ -210,14 +212,15 @@ final class TransactionTest {
         Snapshot before = cluster.getNode(3).acquireSnapshot()) {
       Accounts accounts = new Accounts(cluster, first.createTable(table));
       accounts.insert(first, 0, 10, _ -> 0);
-      first.setProperty("role/ann", "secret");
+      first.putEntry(CatalogMap.ROLES, "ann", Role.create("ann", 1));
       second.createTable(table);
       first.commit();
       assertFailsWith(SqlState.DUPLICATE_TABLE, second::commit);
       try (Snapshot after = cluster.getNode(3).acquireSnapshot()) {
         assertThat(before.getCatalog().findTable("public", "created")).isEmpty();
         assertThat(after.getCatalog().findTable("public", "created")).contains(accounts.table());
-        assertThat(after.getProperties("role/")).isEqualTo(Map.of("role/ann", "secret"));
+        assertThat(after.getContents().getMap(CatalogMap.ROLES))
+            .isEqualTo(Map.of("ann", Role.create("ann", 1)));
         assertThat(accounts.read(after)).hasSize(10);
       }
     }

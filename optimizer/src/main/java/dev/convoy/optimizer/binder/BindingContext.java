@@ -67,6 +67,9 @@ final class BindingContext {
   /** Those of {@link #dependencies} that the statement's own text names. */
   final Set<String> directDependencies = new LinkedHashSet<>();
 
+  /** Null except in CREATE VIEW. */
+  @Nullable ViewDependencies viewDependencies;
+
   /** The scans of the tables that FROM clauses name. */
   final List<Scan> scans = new ArrayList<>();
 

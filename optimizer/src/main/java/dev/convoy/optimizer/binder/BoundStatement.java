@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
@@ -105,7 +106,9 @@ public sealed interface BoundStatement
       implements BoundStatement {}
 
   /** CREATE VIEW. */
-  record CreateView(ViewDescriptor view, boolean orReplace) implements BoundStatement {}
+  record CreateView(
+      ViewDescriptor view, List<RelationDescriptor.Dependency> dependencies, boolean orReplace)
+      implements BoundStatement {}
 
   /** CREATE INDEX. */
   record CreateIndex(TableDescriptor table, IndexDescriptor index) implements BoundStatement {}

@@ -234,7 +234,7 @@ final class FromBinder {
                       new SortKey(scan.columns().get(columnNames.indexOf(column)), false, false))
               .toList();
     }
-    return Relation.create(scan, columnNames);
+    return recordReference(table.get().schema(), name.name(), Relation.create(scan, columnNames));
   }
 
   private void addDependency(String schema, String name) {
@@ -268,7 +268,13 @@ final class FromBinder {
 
   private Relation expandView(ViewDescriptor view) {
     addDependency(view.schema(), view.name());
-    return ViewBinder.bindStoredView(context, view);
+    return recordReference(view.schema(), view.name(), ViewBinder.bindStoredView(context, view));
+  }
+
+  private Relation recordReference(String schema, String name, Relation relation) {
+    return context.viewDependencies == null || context.enclosingView != null
+        ? relation
+        : context.viewDependencies.addReference(schema, name, relation);
   }
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {

@@ -1,6 +1,8 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.DependencyGraph;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
@@ -8,7 +10,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,8 +18,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Answers questions about the views of a catalog, by binding their text. An earlier release may
- * have left a view that is invalid, which means that its text no longer binds.
+ * Answers questions about the views of a catalog, by binding their text. A converted catalog may
+ * have a view that is invalid, which means that its text no longer binds.
  */
 public final class StoredViews {
   /** The SQLSTATE classes of errors that do not depend on a view's definition. */
@@ -64,20 +65,22 @@ public final class StoredViews {
 
   /** Returns the other views that read one of the named relations, directly or through views. */
   public List<ViewDescriptor> findDependentViews(Set<String> relationNames) {
-    Set<String> names = new HashSet<>(relationNames);
-    List<ViewDescriptor> dependents = new ArrayList<>();
-    for (int knownCount = -1; knownCount < dependents.size(); ) {
-      knownCount = dependents.size();
-      for (ViewDescriptor view : catalog.getViews()) {
-        if (!names.contains(view.name())
-            && !Collections.disjoint(view.dependencies(), names)
-            && !Collections.disjoint(listDependencies(view), names)) {
-          names.add(view.name());
-          dependents.add(view);
-        }
-      }
-    }
-    return dependents;
+    List<RelationDescriptor> roots =
+        relationNames.stream()
+            .flatMap(name -> catalog.findRelation(BindingContext.USER_SCHEMA, name).stream())
+            .toList();
+    return new DependencyGraph(catalog)
+            .addDependents(
+                roots,
+                (view, relation) -> listDependencies(getDescriptor(view)).contains(relation.name()))
+            .stream()
+            .skip(roots.size())
+            .map(StoredViews::getDescriptor)
+            .toList();
+  }
+
+  private static ViewDescriptor getDescriptor(RelationDescriptor view) {
+    return ((RelationDescriptor.View) view).descriptor();
   }
 
   /** Returns all views, each after those that it reads, unless it is part of a cycle. */
@@ -129,11 +132,18 @@ public final class StoredViews {
   }
 
   /**
-   * Returns the relations that {@code view} names. The list of an earlier release also has what its
+   * Returns the relations that {@code view} names. A converted catalog also has edges to what its
    * views read when it was created, which may have changed since.
    */
   private List<String> listDependencies(ViewDescriptor view) {
-    List<String> storedNames = view.dependencies();
+    List<Long> relationIds =
+        catalog
+            .findRelation(view.schema(), view.name())
+            .map(RelationDescriptor::listDependencyIds)
+            .orElse(List.of());
+    List<String> storedNames =
+        new DependencyGraph(catalog)
+            .findRelations(relationIds).stream().map(RelationDescriptor::name).toList();
     if (storedNames.size() < 2
         || storedNames.stream()
             .noneMatch(name -> catalog.findView(view.schema(), name).isPresent())) {

@@ -102,6 +102,8 @@ final class ViewBinder {
       throw SqlException.createUnsupported("a temporary view");
     }
     String name = create.name().name();
+    ViewDependencies dependencies = new ViewDependencies(context);
+    context.viewDependencies = dependencies;
     Relation relation =
         applyColumnNames(
             context,
@@ -123,7 +125,7 @@ final class ViewBinder {
     if (create.orReplace()) {
       context.catalog.findView(view.schema(), name).ifPresent(old -> checkReplacement(old, view));
     }
-    return new BoundStatement.CreateView(view, create.orReplace());
+    return new BoundStatement.CreateView(view, dependencies.listDependencies(), create.orReplace());
   }
 
   private void checkReplacement(ViewDescriptor oldView, ViewDescriptor view) {

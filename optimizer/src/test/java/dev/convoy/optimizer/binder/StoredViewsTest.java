@@ -2,17 +2,26 @@ package dev.convoy.optimizer.binder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Views that an earlier release could store, and that no statement can create any more. */
 class StoredViewsTest {
@@ -41,6 +50,42 @@ class StoredViewsTest {
       return views.stream()
           .filter(view -> view.schema().equals(schema) && view.name().equals(name))
           .findFirst();
+    }
+
+    /** The table has id 0, and the views follow. */
+    @Override
+    public Optional<RelationDescriptor> findRelation(long relationId) {
+      if (relationId == 0) {
+        return Optional.of(new RelationDescriptor.Table(0, STAFF, List.of()));
+      }
+      ViewDescriptor view = views.get((int) relationId - 1);
+      return Optional.of(
+          new RelationDescriptor.View(
+              relationId,
+              view,
+              view.dependencies().stream()
+                  .flatMap(name -> findRelationId(name).stream())
+                  .map(id -> new RelationDescriptor.Dependency(id, List.of()))
+                  .toList()));
+    }
+
+    @Override
+    public Optional<RelationDescriptor> findRelation(String schema, String name) {
+      return findRelationId(name).flatMap(this::findRelation);
+    }
+
+    @Override
+    public List<Long> listDependentIds(long relationId) {
+      return LongStream.rangeClosed(1, views.size())
+          .filter(id -> findRelation(id).orElseThrow().listDependencyIds().contains(relationId))
+          .boxed()
+          .toList();
+    }
+
+    private Optional<Long> findRelationId(String name) {
+      List<String> names =
+          Stream.concat(Stream.of(STAFF.name()), views.stream().map(ViewDescriptor::name)).toList();
+      return Optional.of((long) names.indexOf(name)).filter(id -> id >= 0);
     }
 
     @Override
@@ -108,6 +153,39 @@ class StoredViewsTest {
     assertThat(views.listInCreationOrder()).containsExactly(middle, top, bottom);
     assertThat(views.findDependentViews(Set.of("bottom"))).isEmpty();
     assertThat(views.findDependentViews(Set.of("staff"))).containsExactly(middle, top, bottom);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT count(*) FROM staff | [0=[]]
+          SELECT 1 AS one FROM staff WHERE salary > 0 | [0=[2]]
+          SELECT a.id FROM staff a, staff b WHERE b.salary > 0 | [0=[1, 2]]
+          SELECT salary FROM everyone | [1=[2]]
+          SELECT * FROM everyone WHERE id IN (SELECT id FROM staff TABLESAMPLE SYSTEM (5)) | [1=[1, 2], 0=[1]]
+          """)
+  void findsTheColumnsThatANewViewUses(String query, String expected) {
+    ViewDescriptor everyone =
+        new ViewDescriptor(
+            "public", "everyone", List.of("id", "salary"), "TABLE staff", List.of("staff"));
+    BoundStatement bound =
+        new Binder(
+                new FixedCatalog(List.of(everyone)),
+                EvaluationContext.DEFAULT,
+                SqlFunctionProvider.NONE)
+            .bind(
+                (Statement.Bindable)
+                    SqlParser.parseStatements("CREATE VIEW v AS " + query).getFirst().statement(),
+                List.of(),
+                (_, _, _) -> {});
+    assertThat(
+            ((BoundStatement.CreateView) bound)
+                .dependencies().stream()
+                    .map(edge -> Map.entry(edge.relationId(), edge.columnIds()))
+                    .toList())
+        .hasToString(expected);
   }
 
   /** The view reads the first of {@code dependencies}. */

@@ -26,6 +26,14 @@ public interface Catalog {
     return Optional.empty();
   }
 
+  /**
+   * Returns the ids of the views that have an edge to {@code relationId}. See {@link
+   * DependencyGraph}.
+   */
+  default List<Long> listDependentIds(long relationId) {
+    return List.of();
+  }
+
   List<TableDescriptor> getTables();
 
   List<ViewDescriptor> getViews();

@@ -28,6 +28,11 @@ public interface ForwardingCatalog extends Catalog {
   }
 
   @Override
+  default List<Long> listDependentIds(long relationId) {
+    return catalog().listDependentIds(relationId);
+  }
+
+  @Override
   default List<TableDescriptor> getTables() {
     return catalog().getTables();
   }

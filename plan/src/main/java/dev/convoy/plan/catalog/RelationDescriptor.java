@@ -22,6 +22,11 @@ public sealed interface RelationDescriptor {
 
   List<String> columnNames();
 
+  /** Returns the ids of the relations that the definition of this one names. */
+  default List<Long> listDependencyIds() {
+    return List.of();
+  }
+
   /** {@code droppedColumnIds} ascends. The current columns have the other ids. */
   record Table(long relationId, TableDescriptor descriptor, List<Integer> droppedColumnIds)
       implements RelationDescriptor {
@@ -83,6 +88,11 @@ public sealed interface RelationDescriptor {
     @Override
     public List<String> columnNames() {
       return descriptor.columnNames();
+    }
+
+    @Override
+    public List<Long> listDependencyIds() {
+      return dependencies.stream().map(Dependency::relationId).toList();
     }
   }
 

@@ -4,18 +4,17 @@ import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Role;
-import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogKey;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,19 +22,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/**
- * The roles, access control lists and default settings in one state of the cluster's key-value
- * area.
- */
-public record AccessCatalog(Map<String, String> properties) {
-  static final String ROLE_KEY_PREFIX = SchemaChange.SetProperty.ROLE_KEY_PREFIX;
-  static final String SETTINGS_KEY = "settings";
-
-  /** The parameter values of all roles, by name. Stored. */
-  record DefaultSettings(Map<String, String> values) {}
+/** The roles, access control lists and default settings in one version of the catalog. */
+public record AccessCatalog(CatalogContents contents) {
 
   public static AccessCatalog of(Snapshot snapshot) {
-    return new AccessCatalog(snapshot.getProperties(""));
+    return new AccessCatalog(snapshot.getContents());
   }
 
   public static AccessCatalog readLatest(Cluster cluster) {
@@ -46,8 +37,8 @@ public record AccessCatalog(Map<String, String> properties) {
 
   /** Returns a role that is not predefined. */
   public Optional<Role> findRole(String name) {
-    return Optional.ofNullable(properties.get(ROLE_KEY_PREFIX + name))
-        .map(RoleCodec::decodeRole)
+    return contents
+        .find(CatalogMap.ROLES, name)
         .or(() -> Optional.of(Role.ADMINISTRATOR).filter(role -> role.name().equals(name)));
   }
 
@@ -68,9 +59,7 @@ public record AccessCatalog(Map<String, String> properties) {
   public List<Role> listRoles() {
     return Stream.concat(
             Stream.of(Role.ADMINISTRATOR.name()),
-            properties.keySet().stream()
-                .filter(key -> key.startsWith(ROLE_KEY_PREFIX))
-                .map(key -> key.substring(ROLE_KEY_PREFIX.length())))
+            contents.getMap(CatalogMap.ROLES).keySet().stream())
         .distinct()
         .sorted()
         .flatMap(name -> findRole(name).stream())
@@ -108,12 +97,13 @@ public record AccessCatalog(Map<String, String> properties) {
   }
 
   public AccessControlList getList(Securable object) {
-    return decodeList(object, Optional.ofNullable(properties.get(getKey(object))));
+    return findKey(object)
+        .flatMap(key -> key.findValue(contents))
+        .orElseGet(object::createDefaultList);
   }
 
   public Map<String, String> getDefaultSettings() {
-    String text = properties.get(SETTINGS_KEY);
-    return text == null ? Map.of() : decodeRecord(text, DefaultSettings.class).values();
+    return contents.find(CatalogMap.DATABASE_SETTINGS, Securable.DATABASE.name()).orElse(Map.of());
   }
 
   /** Returns the settings that superusers have given {@code role}, which are also its limits. */
@@ -123,21 +113,19 @@ public record AccessCatalog(Map<String, String> properties) {
     return Settings.createAssigned(values);
   }
 
-  static String getKey(Securable object) {
-    return "privileges/" + object.kind().name().toLowerCase(Locale.ROOT) + "/" + object.name();
-  }
-
-  static AccessControlList decodeList(Securable object, Optional<String> property) {
-    return property
-        .map(text -> decodeRecord(text, AccessControlList.class))
-        .orElseGet(() -> object.createDefaultList());
-  }
-
-  static String encodeRecord(Record value) {
-    return Base64.getEncoder().encodeToString(RecordCodec.encode(value));
-  }
-
-  static <T> T decodeRecord(String text, Class<T> type) {
-    return RecordCodec.decode(Base64.getDecoder().decode(text), type);
+  /** Returns where the list of {@code object} is stored, or nothing for a missing relation. */
+  Optional<CatalogKey<?, AccessControlList>> findKey(Securable object) {
+    return switch (object.kind()) {
+      case RELATION ->
+          contents
+              .findRelation(object.getRelationName())
+              .map(
+                  relation ->
+                      new CatalogKey<>(CatalogMap.RELATION_PRIVILEGES, relation.relationId()));
+      case FUTURE_RELATIONS ->
+          Optional.of(new CatalogKey<>(CatalogMap.DEFAULT_PRIVILEGES, object.name()));
+      case SCHEMA -> Optional.of(new CatalogKey<>(CatalogMap.SCHEMA_PRIVILEGES, object.name()));
+      case DATABASE -> Optional.of(new CatalogKey<>(CatalogMap.DATABASE_PRIVILEGES, object.name()));
+    };
   }
 }

@@ -6,7 +6,10 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogKey;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaCatalog;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.Catalog;
 import java.util.Map;
 import java.util.Set;
@@ -17,12 +20,10 @@ import java.util.TreeSet;
  * 40001 if another one changes an entry that it has changed or relied on.
  */
 public record AccessStore(Transaction transaction) {
-  /** Increases whenever a role becomes an owner, a grantee or a group of another role. */
-  private static final String REFERENCE_COUNT_KEY_PREFIX = "references/";
 
   /** Returns the newest state, with the changes made so far. */
   public AccessCatalog readCatalog() {
-    return new AccessCatalog(transaction.readLatestSchema().properties());
+    return new AccessCatalog(transaction.readLatestSchema());
   }
 
   /** Returns the tables and views of the state of {@link #readCatalog}. */
@@ -34,21 +35,20 @@ public record AccessStore(Transaction transaction) {
     Set<String> oldGroupNames =
         readCatalog().findRole(role.name()).map(Role::groupNames).orElse(Set.of());
     Sets.difference(role.groupNames(), oldGroupNames).forEach(this::recordReference);
-    transaction.setProperty(
-        AccessCatalog.ROLE_KEY_PREFIX + role.name(), RoleCodec.encodeRole(role));
+    transaction.putEntry(CatalogMap.ROLES, role.name(), role);
   }
 
   /** Implies {@link #requireNoNewReference}. */
   public void removeRole(String name) {
-    transaction.setProperty(AccessCatalog.ROLE_KEY_PREFIX + name, null);
-    transaction.setProperty(REFERENCE_COUNT_KEY_PREFIX + name, null);
-    removeList(Securable.ofFutureRelations(name));
+    transaction.putEntry(CatalogMap.ROLES, name, null);
+    transaction.putEntry(CatalogMap.ROLE_REFERENCES, name, null);
+    transaction.putEntry(CatalogMap.DEFAULT_PRIVILEGES, name, null);
   }
 
   /** The administrator is exempt, because it can neither be dropped nor lose a privilege. */
   public void requireUnchangedRole(String name) {
     if (!name.equals(Role.ADMINISTRATOR.name())) {
-      transaction.requireUnchangedProperty(AccessCatalog.ROLE_KEY_PREFIX + name);
+      transaction.requireUnchangedEntry(CatalogMap.ROLES, name);
     }
   }
 
@@ -60,7 +60,7 @@ public record AccessStore(Transaction transaction) {
   /** Fails the commit if another transaction makes the role an owner, a grantee or a group. */
   public void requireNoNewReference(String roleName) {
     requireUnchangedRole(roleName);
-    transaction.requireUnchangedProperty(REFERENCE_COUNT_KEY_PREFIX + roleName);
+    transaction.requireUnchangedEntry(CatalogMap.ROLE_REFERENCES, roleName);
   }
 
   /**
@@ -68,93 +68,69 @@ public record AccessStore(Transaction transaction) {
    * relation that it denotes in {@code snapshot}.
    */
   public void requireSameRelation(Securable relation, Snapshot snapshot) {
-    if (!RelationIdentity.read(snapshot, relation.name())
-        .equals(RelationIdentity.read(transaction.readLatestSchema(), relation.name()))) {
-      throw CatalogContents.createConcurrentChangeFailure(relation.name());
-    }
-    requireSameRelation(relation);
+    requireSameRelation(relation, snapshot.getContents());
   }
 
-  /**
-   * Fails the commit if another transaction creates a relation with the name of {@code relation}.
-   */
-  public void requireUnusedName(Securable relation) {
-    if (transaction.readLatestSchema().containsRelation(relation.getRelationName())) {
-      throw CatalogContents.createConcurrentChangeFailure(relation.name());
-    }
-    transaction.requireUnchangedProperty(RelationIdentity.getKey(relation.name()));
-  }
-
-  /** Gives a new relation its identity, and the default privileges of its owner. */
-  public void addRelation(Securable relation, long uniqueId, String ownerName) {
+  /** Gives a new relation the default privileges of its owner. */
+  public void addRelation(long relationId, String ownerName) {
     Securable defaults = Securable.ofFutureRelations(ownerName);
     requireUnchangedList(defaults);
-    putRelation(
-        relation,
-        RelationIdentity.create(uniqueId),
-        readCatalog().getList(defaults).createRelationList());
-  }
-
-  public void renameRelation(Securable relation, String newName) {
-    putRelation(
-        Securable.ofRelation(newName),
-        RelationIdentity.read(transaction.readLatestSchema(), relation.name()),
-        readCatalog().getList(relation));
-    removeRelation(relation);
-  }
-
-  public void removeRelation(Securable relation) {
-    transaction.setProperty(RelationIdentity.getKey(relation.name()), null);
-    removeList(relation);
+    AccessControlList list = readCatalog().getList(defaults).createRelationList();
+    Set<String> roleNames = new TreeSet<>(list.grants().keySet());
+    roleNames.add(list.ownerName());
+    roleNames.forEach(this::recordReference);
+    transaction.changeSchema(
+        new SchemaChange.Put(CatalogMap.RELATION_PRIVILEGES.createEntry(relationId, list)));
   }
 
   /** Replaces the list of an object of the newest state. */
   public void putList(Securable object, AccessControlList list) {
     AccessControlList oldList = readCatalog().getList(object);
     if (object.kind() == Securable.Kind.RELATION) {
-      requireSameRelation(object);
+      requireSameRelation(object, transaction.readLatestSchema());
     }
     if (!list.ownerName().equals(oldList.ownerName())) {
       recordReference(list.ownerName());
     }
     Sets.difference(list.grants().keySet(), oldList.grants().keySet())
         .forEach(this::recordReference);
-    writeList(object, list);
+    writeList(getKey(object), list);
   }
 
   public void requireUnchangedList(Securable object) {
-    transaction.requireUnchangedProperty(AccessCatalog.getKey(object));
+    requireUnchangedList(getKey(object));
   }
 
   public void putDefaultSettings(Map<String, String> values) {
-    transaction.setProperty(
-        AccessCatalog.SETTINGS_KEY,
-        AccessCatalog.encodeRecord(new AccessCatalog.DefaultSettings(values)));
+    transaction.putEntry(CatalogMap.DATABASE_SETTINGS, Securable.DATABASE.name(), values);
   }
 
-  private void requireSameRelation(Securable relation) {
-    transaction.requireRelation(relation.getRelationName());
-    transaction.requireUnchangedProperty(RelationIdentity.getKey(relation.name()));
-  }
-
-  private void putRelation(Securable relation, RelationIdentity identity, AccessControlList list) {
-    transaction.setProperty(RelationIdentity.getKey(relation.name()), identity.value());
-    Set<String> roleNames = new TreeSet<>(list.grants().keySet());
-    roleNames.add(list.ownerName());
-    roleNames.forEach(this::recordReference);
-    writeList(relation, list);
+  private void requireSameRelation(Securable relation, CatalogContents contents) {
+    transaction.addPrecondition(
+        contents
+            .findRelation(relation.getRelationName())
+            .map(SchemaChange.RequireName::of)
+            .orElseThrow(() -> CatalogContents.createConcurrentChangeFailure(relation.name())));
   }
 
   private void recordReference(String roleName) {
     requireUnchangedRole(roleName);
-    transaction.incrementProperty(REFERENCE_COUNT_KEY_PREFIX + roleName);
+    transaction.changeSchema(new SchemaChange.CountRoleReference(roleName));
   }
 
-  private void writeList(Securable object, AccessControlList list) {
-    transaction.setProperty(AccessCatalog.getKey(object), AccessCatalog.encodeRecord(list));
+  private CatalogKey<?, AccessControlList> getKey(Securable object) {
+    return readCatalog()
+        .findKey(object)
+        .orElseThrow(() -> CatalogContents.createConcurrentChangeFailure(object.name()));
   }
 
-  private void removeList(Securable object) {
-    transaction.setProperty(AccessCatalog.getKey(object), null);
+  private <K extends Comparable<K>> void requireUnchangedList(
+      CatalogKey<K, AccessControlList> key) {
+    transaction.requireUnchangedEntry(key.map(), key.key());
+  }
+
+  private <K extends Comparable<K>> void writeList(
+      CatalogKey<K, AccessControlList> key, AccessControlList list) {
+    transaction.putEntry(key.map(), key.key(), list);
   }
 }

@@ -11,7 +11,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -90,7 +89,7 @@ public final class Authorizer {
 
   public boolean hasPrivilege(Securable object, Privilege privilege) {
     return hasGlobalPrivilege(object.kind(), privilege)
-        || (isGranted(object, privilege) && findLatestObject(object).isPresent());
+        || (isGranted(object, privilege) && !isDropped(object));
   }
 
   /**
@@ -158,7 +157,7 @@ public final class Authorizer {
 
   /** The list of a dropped relation is gone, and with it the revocations since the snapshot. */
   private void checkNotDropped(Securable object) {
-    if (!isSuperuserSession && findLatestObject(object).isEmpty()) {
+    if (!isSuperuserSession && isDropped(object)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access: %s has been dropped since the transaction began"
@@ -166,23 +165,28 @@ public final class Authorizer {
     }
   }
 
-  /** Returns {@code object} under its name in the newest state, unless it has been dropped. */
-  private Optional<Securable> findLatestObject(Securable object) {
-    return snapshot == null || object.kind() != Securable.Kind.RELATION
-        ? Optional.of(object)
-        : RelationIdentity.read(snapshot, object.name()).findRelation(latest.get(), object.name());
+  private boolean isDropped(Securable object) {
+    return object.kind() == Securable.Kind.RELATION
+        && getResolvingCatalog()
+            .findRelation(object.getRelationName())
+            .flatMap(relation -> latest.get().findRelation(relation.relationId()))
+            .isEmpty();
+  }
+
+  private CatalogContents getResolvingCatalog() {
+    return snapshot == null ? latest.get() : snapshot.getContents();
   }
 
   /** Returns the distinct lists of {@code object} in the snapshot and in the newest state. */
   private List<AccessControlList> getLists(Securable object) {
-    return Stream.concat(
-            Stream.ofNullable(snapshot)
-                .map(state -> state.findProperty(AccessCatalog.getKey(object))),
-            findLatestObject(object).stream()
-                .map(AccessCatalog::getKey)
-                .map(key -> Optional.ofNullable(latest.get().properties().get(key))))
+    var key = new AccessCatalog(getResolvingCatalog()).findKey(object);
+    return Stream.of(
+            getResolvingCatalog(), isDropped(object) ? getResolvingCatalog() : latest.get())
+        .map(
+            contents ->
+                key.flatMap(found -> found.findValue(contents))
+                    .orElseGet(object::createDefaultList))
         .distinct()
-        .map(property -> AccessCatalog.decodeList(object, property))
         .toList();
   }
 
@@ -190,14 +194,11 @@ public final class Authorizer {
     if (object.kind() != Securable.Kind.RELATION) {
       return object.toString();
     }
-    boolean isView =
-        snapshot == null
-            ? latest.get().views().containsKey(object.getRelationName())
-            : snapshot.getCatalog().findView(Securable.SCHEMA.name(), object.name()).isPresent();
+    boolean isView = getResolvingCatalog().findView(object.getRelationName()).isPresent();
     return (isView ? "view " : "table ") + object.name();
   }
 
   private static AccessCatalog getCatalog(Supplier<CatalogContents> schema) {
-    return new AccessCatalog(schema.get().properties());
+    return new AccessCatalog(schema.get());
   }
 }

@@ -13,7 +13,6 @@ import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.ErrorRedaction;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.NodeServices;
-import dev.convoy.server.statement.OwnershipWriter;
 import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.RemotePlanning;
 import dev.convoy.server.statement.ResultColumns;
@@ -166,8 +165,8 @@ final class DataStatementRunner {
       resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
     }
     StatementResult result = runBound(bound, context);
-    new OwnershipWriter(context).recordChange(bound);
     transactions.getTemporaryTables().recordChange(statement, bound, context);
+
     return result;
   }
 

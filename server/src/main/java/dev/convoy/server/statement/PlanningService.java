@@ -182,7 +182,7 @@ public final class PlanningService implements AutoCloseable {
     byte[] bytes =
         RecordCodec.encodeSharing(
             new RemotePlan(
-                SchemaDigests.getDigest(current.catalog()),
+                RemotePlan.computeDigest(List.copyOf(reads), current.catalog()),
                 List.copyOf(reads),
                 ResultColumns.of(query),
                 entry));

@@ -67,7 +67,7 @@ record PrivilegeChecker(
       case BoundStatement.Truncate truncate ->
           truncate.tables().forEach(table -> checkTable(table, Privilege.TRUNCATE));
       case BoundStatement.Analyze analyze -> analyze.tables().forEach(this::checkAnalyze);
-      case BoundStatement.CreateTable create when !OwnershipWriter.isPermanent(create.table()) ->
+      case BoundStatement.CreateTable create when !isPermanent(create.table()) ->
           authorizer.checkPrivilege(Securable.DATABASE, Privilege.TEMPORARY);
       case BoundStatement.CreateView create
           when create.orReplace()
@@ -88,8 +88,7 @@ record PrivilegeChecker(
   }
 
   private void checkAnalyze(TableDescriptor table) {
-    if (OwnershipWriter.isPermanent(table)
-        && authorizer.isOwner(Securable.ofRelation(table.name()))) {
+    if (isPermanent(table) && authorizer.isOwner(Securable.ofRelation(table.name()))) {
       authorizer.checkPrivilege(Securable.SCHEMA, Privilege.USAGE);
       checkOwner(table);
     } else {
@@ -163,6 +162,10 @@ record PrivilegeChecker(
     return readsTarget ? EnumSet.of(privilege, Privilege.SELECT) : EnumSet.of(privilege);
   }
 
+  private static boolean isPermanent(TableDescriptor table) {
+    return table.schema().equals(Securable.SCHEMA.name());
+  }
+
   private void checkSchema(String schema) {
     if (!OPEN_SCHEMAS.contains(schema) && !TemporarySchema.isTemporary(schema)) {
       authorizer.checkSuperuser("use the schema " + schema);
@@ -171,20 +174,20 @@ record PrivilegeChecker(
 
   private void checkOwner(TableDescriptor table) {
     checkSchema(table.schema());
-    if (OwnershipWriter.isPermanent(table)) {
+    if (isPermanent(table)) {
       authorizer.checkOwner(Securable.ofRelation(table.name()));
     }
   }
 
   private void checkTable(TableDescriptor table, Privilege privilege) {
     checkSchema(table.schema());
-    if (OwnershipWriter.isPermanent(table)) {
+    if (isPermanent(table)) {
       checkRelation(table.name(), privilege);
     }
   }
 
   private void hideValuesUnlessSelectable(TableDescriptor target) {
-    if (OwnershipWriter.isPermanent(target) && !isSelectable(target.name())) {
+    if (isPermanent(target) && !isSelectable(target.name())) {
       trace.hideKeyValues();
     }
   }

@@ -108,7 +108,6 @@ record PrivilegeWriter(
     owned.forEach(relation -> store.requireSameRelation(relation, context.snapshot()));
     BoundStatement.Drop bound = bindDrop(owned, drop.isCascade());
     var _ = new SchemaWriter(context).dropRelations(bound);
-    new OwnershipWriter(context).recordChange(bound);
   }
 
   private BoundStatement.Drop bindDrop(List<Securable> relations, boolean isCascade) {

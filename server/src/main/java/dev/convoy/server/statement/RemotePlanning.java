@@ -46,11 +46,11 @@ public final class RemotePlanning {
 
     /** Waits for the plan. Returns nothing if there is none for the schema of {@code catalog}. */
     Optional<RemotePlan> awaitPlan(Catalog catalog) {
-      String schemaDigest = SchemaDigests.getDigest(catalog);
+
       return reply
           .join()
           .map(encoded -> RecordCodec.decode(encoded.bytes(), RemotePlan.class))
-          .filter(plan -> plan.schemaDigest().equals(schemaDigest));
+          .filter(plan -> plan.isValidFor(catalog));
     }
   }
 

@@ -1,16 +1,14 @@
 package dev.convoy.server.statement;
 
-import com.google.common.graph.Traverser;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.catalog.DependencyGraph;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessStore;
-import dev.convoy.server.security.Securable;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Makes a schema change fail with 40001, at the latest when it commits, if another transaction has
@@ -19,68 +17,61 @@ import java.util.stream.Collectors;
 final class SchemaPreconditions {
   private final StatementContext context;
   private final Catalog catalog;
-  private final AccessStore store;
+  private final DependencyGraph graph;
 
   SchemaPreconditions(StatementContext context) {
     this.context = context;
     catalog = context.snapshot().getCatalog();
-    store = new AccessStore(context.transaction());
+    graph = new DependencyGraph(catalog);
   }
 
   /** For a change of tables or views that may affect the views that read them. */
-  void prepareChange(Collection<String> relationNames) {
-    if (relationNames.isEmpty()) {
+  void prepareChange(List<CatalogContents.Name> names) {
+    List<RelationDescriptor> relations =
+        names.stream()
+            .filter(name -> !TemporarySchema.isTemporary(name.schema()))
+            .flatMap(name -> catalog.findRelation(name.schema(), name.name()).stream())
+            .toList();
+    if (relations.isEmpty()) {
       return;
     }
     // The change must not commit after its author has lost the right to make it.
-    store.requireUnchangedMemberships(context.authorizer().getRoleName());
+    new AccessStore(context.transaction())
+        .requireUnchangedMemberships(context.authorizer().getRoleName());
     if (!context.authorizer().isSuperuser()) {
-      relationNames.stream().map(Securable::ofRelation).forEach(store::requireUnchangedList);
+      relations.forEach(
+          relation ->
+              context
+                  .transaction()
+                  .requireUnchangedEntry(CatalogMap.RELATION_PRIVILEGES, relation.relationId()));
     }
-    Set<String> affectedNames = new HashSet<>();
-    Traverser.forGraph(this::listDependentNames)
-        .breadthFirst(relationNames)
-        .forEach(affectedNames::add);
-    affectedNames.forEach(context.transaction()::requireUnchangedDependents);
-    prepareRead(affectedNames);
+    List<RelationDescriptor> affected = graph.addDependents(relations);
+    for (RelationDescriptor relation : affected) {
+      long relationId = relation.relationId();
+      context
+          .transaction()
+          .addPrecondition(
+              new SchemaChange.RequireDependents(
+                  relationId, relation.name(), catalog.listDependentIds(relationId)));
+    }
+    requireDefinitions(affected);
   }
 
   /** For a definition that names tables or views, and so relies on all that those views read. */
-  void prepareRead(Collection<String> relationNames) {
-    // A view of an earlier release may list relations that no longer exist.
-    Set<Securable> existingRelations = Set.copyOf(Securable.listRelations(catalog));
-    for (String name : Traverser.forGraph(this::listDependencies).breadthFirst(relationNames)) {
-      Securable relation = Securable.ofRelation(name);
-      if (existingRelations.contains(relation)) {
-        store.requireSameRelation(relation, context.snapshot());
-        context.transaction().requireUnchangedDefinition(relation.getRelationName());
-      }
-    }
+  void prepareRead(List<RelationDescriptor.Dependency> dependencies) {
+    requireDefinitions(
+        graph.findRelations(
+            dependencies.stream().map(RelationDescriptor.Dependency::relationId).toList()));
   }
 
   /** For a statement that would have had another effect if {@code name} had been in use. */
-  void prepareCreation(String name) {
-    store.requireUnusedName(Securable.ofRelation(name));
+  void prepareCreation(CatalogContents.Name name) {
+    context.transaction().addPrecondition(new SchemaChange.RequireName(name, null));
   }
 
-  static Set<String> getPermanentNames(List<TableDescriptor> tables) {
-    return tables.stream()
-        .filter(OwnershipWriter::isPermanent)
-        .map(TableDescriptor::name)
-        .collect(Collectors.toSet());
-  }
-
-  private List<String> listDependentNames(String relationName) {
-    return catalog.getViews().stream()
-        .filter(view -> view.dependencies().contains(relationName))
-        .map(ViewDescriptor::name)
-        .toList();
-  }
-
-  private List<String> listDependencies(String relationName) {
-    return catalog
-        .findView(Securable.SCHEMA.name(), relationName)
-        .map(ViewDescriptor::dependencies)
-        .orElse(List.of());
+  private void requireDefinitions(List<RelationDescriptor> relations) {
+    graph.addDependencies(relations).stream()
+        .map(SchemaChange.RequireDefinition::of)
+        .forEach(context.transaction()::addPrecondition);
   }
 }

@@ -1,18 +1,22 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
+import dev.convoy.server.security.AccessStore;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** Runs the statements that change tables and views. */
 public record SchemaWriter(StatementContext context) {
@@ -24,6 +28,9 @@ public record SchemaWriter(StatementContext context) {
               "CREATE TABLE", "relation \"" + table.name() + "\" already exists, skipping"));
     }
     TableDescriptor created = context.transaction().createTable(table);
+    if (!TemporarySchema.isTemporary(table.schema())) {
+      assignOwner(created.tableId());
+    }
     BoundQuery rows = create.rows();
     if (rows != null) {
       context.transaction().recordInsert(created.tableId());
@@ -40,12 +47,22 @@ public record SchemaWriter(StatementContext context) {
     boolean isReplacement =
         create.orReplace() && context.getCatalog().findView(view.schema(), view.name()).isPresent();
     if (isReplacement) {
-      preconditions.prepareChange(Set.of(view.name()));
+      preconditions.prepareChange(List.of(CatalogContents.Name.of(view)));
     } else if (create.orReplace() && !isNameInUse(view.schema(), view.name())) {
-      preconditions.prepareCreation(view.name());
+      preconditions.prepareCreation(CatalogContents.Name.of(view));
     }
-    preconditions.prepareRead(view.dependencies());
-    context.transaction().createView(view, isReplacement);
+    preconditions.prepareRead(create.dependencies());
+    if (isReplacement) {
+      long relationId =
+          context.getCatalog().findRelation(view.schema(), view.name()).orElseThrow().relationId();
+      context
+          .transaction()
+          .changeSchema(
+              new SchemaChange.ReplaceView(
+                  new RelationDescriptor.View(relationId, view, create.dependencies())));
+    } else {
+      assignOwner(context.transaction().createView(view, create.dependencies()));
+    }
     return new StatementResult.Command("CREATE VIEW");
   }
 
@@ -62,9 +79,12 @@ public record SchemaWriter(StatementContext context) {
 
   public StatementResult dropRelations(BoundStatement.Drop drop) {
     drop.notices().forEach(context::sendNotice);
-    Set<String> names = new HashSet<>(SchemaPreconditions.getPermanentNames(drop.tables()));
-    drop.views().forEach(view -> names.add(view.name()));
-    new SchemaPreconditions(context).prepareChange(names);
+    new SchemaPreconditions(context)
+        .prepareChange(
+            Stream.concat(
+                    drop.tables().stream().map(CatalogContents.Name::of),
+                    drop.views().stream().map(CatalogContents.Name::of))
+                .toList());
     drop.views().forEach(context.transaction()::dropView);
     drop.tables().forEach(context.transaction()::dropTable);
     return new StatementResult.Command(drop.commandTag());
@@ -78,12 +98,12 @@ public record SchemaWriter(StatementContext context) {
   public StatementResult alterTable(BoundStatement.AlterTable alter) {
     Transaction transaction = context.transaction();
     new SchemaPreconditions(context)
-        .prepareChange(SchemaPreconditions.getPermanentNames(List.of(alter.oldTable())));
+        .prepareChange(List.of(CatalogContents.Name.of(alter.oldTable())));
     if (!alter.droppedOrdinals().isEmpty()) {
       transaction.recordColumnDrop(alter.oldTable().tableId());
     }
     BoundQuery rows = alter.rows();
-    // Binding the predicates fails if an earlier release has stored an invalid one.
+    // Binding the predicates fails if a stored one is invalid.
     List<IndexDescriptor> remainingIndexes =
         rows == null && alter.droppedOrdinals().isEmpty()
             ? List.of()
@@ -93,9 +113,9 @@ public record SchemaWriter(StatementContext context) {
     } else {
       // The snapshot still holds the old table. A concurrent write to it fails one of the two
       // transactions.
-      transaction.dropUnchangedTable(alter.oldTable(), List.copyOf(alter.droppedOrdinals()));
-      TableDescriptor table = transaction.createTable(alter.newTable());
-      transaction.recordRewrite(alter.oldTable().tableId(), table.tableId());
+      TableDescriptor table =
+          transaction.rewriteTable(
+              alter.oldTable(), alter.newTable(), List.copyOf(alter.droppedOrdinals()));
       for (IndexDescriptor index : remainingIndexes) {
         var _ = transaction.createIndex(table, IndexBinder.rebindIndex(index, table));
       }
@@ -122,6 +142,11 @@ public record SchemaWriter(StatementContext context) {
   public StatementResult skipStatement(BoundStatement.Skipped skipped) {
     context.sendNotice(skipped.notice());
     return new StatementResult.Command(skipped.commandTag());
+  }
+
+  private void assignOwner(long relationId) {
+    new AccessStore(context.transaction())
+        .addRelation(relationId, context.authorizer().getRoleName());
   }
 
   private boolean isNameInUse(String schema, String name) {

@@ -103,6 +103,16 @@ public final class SystemCatalog implements Catalog {
   }
 
   @Override
+  public List<Long> listDependentIds(long relationId) {
+    return userCatalog.listDependentIds(relationId);
+  }
+
+  @Override
+  public Optional<IndexDescriptor> findIndex(String name) {
+    return userCatalog.findIndex(name);
+  }
+
+  @Override
   public List<TableDescriptor> getTables() {
     return userCatalog.getTables().stream().filter(this::isVisible).toList();
   }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SchemaChange;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class PropertyCounterTest {
+final class RoleReferenceCountTest {
   @TempDir Path directory;
 
   @Test
@@ -17,17 +19,17 @@ final class PropertyCounterTest {
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction first = accounts.begin(1);
           Transaction second = accounts.begin(1)) {
-        first.incrementProperty("count");
-        first.incrementProperty("count");
+        first.changeSchema(new SchemaChange.CountRoleReference("ann"));
+        first.changeSchema(new SchemaChange.CountRoleReference("ann"));
         Transaction.Savepoint savepoint = second.createSavepoint();
-        second.incrementProperty("count");
+        second.changeSchema(new SchemaChange.CountRoleReference("ann"));
         second.rollbackToSavepoint(savepoint);
-        second.incrementProperty("count");
+        second.changeSchema(new SchemaChange.CountRoleReference("ann"));
         first.commit();
         second.commit();
       }
       try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
-        assertThat(snapshot.findProperty("count")).contains("2");
+        assertThat(snapshot.getContents().find(CatalogMap.ROLE_REFERENCES, "ann")).contains(2L);
       }
     }
   }

@@ -1,4 +1,4 @@
-package dev.convoy.server.security;
+package dev.convoy.cluster.migration.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,10 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class RoleCodecTest {
+class LegacyPropertiesTest {
   @Test
   void keepsTheAccessOfRolesInFormat1() {
-    Role reader = RoleCodec.decodeRole("AZb0JgABBm9sZAEAAAABAgEic3RhdGVtZW50X3RpbWVvdXQBBDVz");
+    Role reader =
+        LegacyProperties.decodeRole("AZb0JgABBm9sZAEAAAABAgEic3RhdGVtZW50X3RpbWVvdXQBBDVz");
     assertThat(reader)
         .isEqualTo(
             new Role(
@@ -24,9 +25,9 @@ class RoleCodecTest {
                 null,
                 Map.of("statement_timeout", "5s"),
                 Map.of()));
-    Role writer = RoleCodec.decodeRole("AZb0JgABBm9sZAEAAQABAgEic3RhdGVtZW50X3RpbWVvdXQBBDVz");
+    Role writer =
+        LegacyProperties.decodeRole("AZb0JgABBm9sZAEAAQABAgEic3RhdGVtZW50X3RpbWVvdXQBBDVz");
     assertThat(writer.groupNames())
         .containsOnly("pg_read_all_data", "pg_write_all_data", "convoy_own_all_tables");
-    assertThat(RoleCodec.decodeRole(RoleCodec.encodeRole(writer))).isEqualTo(writer);
   }
 }

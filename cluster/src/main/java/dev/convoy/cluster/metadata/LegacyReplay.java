@@ -1,0 +1,84 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.migration.catalog.LegacyCatalog;
+import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Applies the entries below cluster version 4 whose results depend on the {@link LegacyCatalog}.
+ */
+record LegacyReplay(
+    LegacyCatalog catalog,
+    EpochTable epochs,
+    TermState terms,
+    TopologyState topology,
+    CommitState commits,
+    CommitLog commitLog,
+    OutcomeArchive archive) {
+  /** Passes what does not depend on that catalog to {@code currentRules}. */
+  MetadataReply executeCommand(
+      MetadataCommand command, long index, Function<MetadataCommand, MetadataReply> currentRules) {
+    return switch (command) {
+      case MetadataCommand.LegacyCommitBatch(long epoch, long batchNumber, var requests) ->
+          epochs.commitOnce(
+              epoch,
+              batchNumber,
+              requests,
+              LegacyCommitRequest::transaction,
+              request -> MetadataState.rejectOnFailure(() -> commitTransaction(request)));
+      case MetadataCommand.LegacyCommitGroup(var batches) ->
+          new MetadataReply.BatchResults(
+              batches.stream().map(batch -> executeCommand(batch, index, currentRules)).toList());
+      case MetadataCommand.RecordProgress(long horizon, var shards) ->
+          currentRules.apply(
+              new MetadataCommand.RecordProgress(catalog.limitHorizon(horizon), shards));
+      case MetadataCommand.ReleaseOutcomes(var resolvedVersions) -> {
+        catalog.releaseRewrites(resolvedVersions);
+        yield currentRules.apply(command);
+      }
+      case MetadataCommand.AcceptShardLoss(List<Integer> shardIds) -> {
+        acceptLoss(shardIds, index);
+        yield new MetadataReply.Done();
+      }
+      case MetadataCommand.BeginTerm term when term.minClusterVersion() == null -> {
+        beginTerm(term, index);
+        yield new MetadataReply.Done();
+      }
+      default -> currentRules.apply(command);
+    };
+  }
+
+  private void beginTerm(MetadataCommand.BeginTerm command, long index) {
+    if (!terms.beginTerm(command)) {
+      return;
+    }
+    if (command.registrationNumber() != null) {
+      epochs.listLiveEpochs().forEach(epochs::expire);
+      catalog.recordMetadataLoss(this::commitTransaction);
+    }
+    acceptLoss(IntStream.range(0, topology.getTopology().getShardCount()).boxed().toList(), index);
+  }
+
+  private void acceptLoss(List<Integer> shardIds, long index) {
+    archive.acceptLoss(shardIds.stream().filter(id -> !commitLog.isLossPending(id)).toList());
+    commitLog.acceptLoss(shardIds, index);
+    catalog.recordShardLoss(shardIds, this::commitTransaction);
+  }
+
+  private MetadataReply commitTransaction(LegacyCommitRequest request) {
+    return commits.publishCommit(
+        new CommitRequest(
+            request.transaction(),
+            request.participants().stream()
+                .map(
+                    shard ->
+                        new CommitRequest.Participant(
+                            shard.shardId(), shard.position(), shard.resolvedVersion()))
+                .toList(),
+            List.of(),
+            List.of()),
+        (version, index) -> catalog.commit(request, version, index));
+  }
+}

@@ -1,0 +1,19 @@
+package dev.convoy.cluster.migration.catalog;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.io.Tag;
+import java.util.Map;
+
+/** The catalog in a snapshot of the metadata group below cluster version 4. */
+public sealed interface StoredSchema {
+  /** Format 1, which has no indexes. */
+  @Tag("Schema")
+  record UnindexedSchema(
+      Map<LegacySchema.Name, TableDescriptor> tables,
+      Map<LegacySchema.Name, ViewDescriptor> views,
+      Map<String, String> properties)
+      implements StoredSchema {}
+
+  record IndexedSchema(LegacySchema schema) implements StoredSchema {}
+}

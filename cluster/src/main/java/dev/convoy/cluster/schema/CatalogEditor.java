@@ -1,0 +1,213 @@
+package dev.convoy.cluster.schema;
+
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the {@link SchemaChange}s of one transaction, and records what they affect. */
+public final class CatalogEditor {
+  private final CatalogContents original;
+  private final long commitVersion;
+  private final Set<CatalogKey<?, ?>> changedKeys = new LinkedHashSet<>();
+  private final List<Long> createdTableIds = new ArrayList<>();
+  private final List<Long> droppedTableIds = new ArrayList<>();
+  private CatalogContents contents;
+
+  /** {@code commitVersion} is 0 for changes that are not committed. */
+  public CatalogEditor(CatalogContents original, long commitVersion) {
+    this.original = original;
+    this.commitVersion = commitVersion;
+    contents = original;
+  }
+
+  /**
+   * Throws 42P07 for a name in use, 54000 above the size limit, and 40001 for an object that
+   * another transaction has changed.
+   */
+  public CatalogContents applyChanges(List<SchemaChange> changes) {
+    changes.forEach(this::applyChange);
+    return contents;
+  }
+
+  public Set<CatalogKey<?, ?>> getChangedKeys() {
+    return changedKeys;
+  }
+
+  /** Includes the ids of indexes. */
+  public List<Long> getCreatedTableIds() {
+    return createdTableIds;
+  }
+
+  /** Includes the ids of indexes, and those that the changes have created before. */
+  public List<Long> getDroppedTableIds() {
+    return droppedTableIds;
+  }
+
+  private void applyChange(SchemaChange change) {
+    switch (change) {
+      case SchemaChange.Precondition precondition -> precondition.checkContents(contents);
+      case SchemaChange.RequireDefinitionSize(long maxBytes) ->
+          CatalogLimit.requireSize(original, contents, maxBytes);
+      case SchemaChange.Put(CatalogEntry entry) -> putEntry(CatalogMap.of(entry), entry);
+      case SchemaChange.CountRoleReference(String roleName) ->
+          putValue(
+              CatalogMap.ROLE_REFERENCES,
+              roleName,
+              contents.find(CatalogMap.ROLE_REFERENCES, roleName).orElse(0L) + 1);
+      case SchemaChange.CreateTable(TableDescriptor table) -> {
+        putRelation(new RelationDescriptor.Table(table.tableId(), table, List.of()));
+        createdTableIds.add(table.tableId());
+      }
+      case SchemaChange.DropTable(TableDescriptor table) ->
+          removeRelation(dropStorage(table).relationId());
+      case SchemaChange.ReplaceStorage(var previous, var table, _, var droppedOrdinals) -> {
+        putRelation(
+            dropStorage(previous)
+                .withDescriptor(table, Objects.requireNonNullElse(droppedOrdinals, List.of())));
+        createdTableIds.add(table.tableId());
+      }
+      case SchemaChange.AlterTable(var previous, var table) -> alterTable(previous, table);
+      case SchemaChange.CreateView(RelationDescriptor.View view) -> putRelation(view);
+      case SchemaChange.ReplaceView(RelationDescriptor.View view) -> {
+        requireUnchanged(contents.findRelation(view.relationId()).isPresent(), view.name());
+        putRelation(view);
+      }
+      case SchemaChange.DropView(long relationId, String name) -> {
+        requireUnchanged(contents.findRelation(relationId).isPresent(), name);
+        removeRelation(relationId);
+      }
+      case SchemaChange.CreateIndex(TableDescriptor table, IndexDescriptor index) -> {
+        requireUnused(
+            new CatalogContents.Name(getUnchangedTable(table).schema(), index.storage().name()),
+            index.getIndexId());
+        putIndex(
+            new IndexState(
+                index, index.isReady() ? null : new IndexBuild(commitVersion, null, new long[0])));
+        createdTableIds.add(index.getIndexId());
+      }
+      case SchemaChange.DropIndex(long indexId) -> {
+        putValue(CatalogMap.INDEXES, getIndex(indexId).descriptor().getIndexId(), null);
+        droppedTableIds.add(indexId);
+      }
+      case SchemaChange.SpreadKeys spread ->
+          contents.findIndex(spread.indexId()).ifPresent(index -> spreadKeys(index, spread));
+      case SchemaChange.PlanIndexBuild(long indexId, IndexBuild.Units units) ->
+          updateBuild(
+              indexId,
+              build -> build.units() == null,
+              build -> new IndexBuild(build.startVersion(), units, new long[0]));
+      case SchemaChange.FinishBuildUnit(long indexId, int unit) ->
+          updateBuild(
+              indexId, build -> !build.isUnitCopied(unit), build -> build.withCopiedUnit(unit));
+      case SchemaChange.FinishIndexBuild(long indexId) ->
+          putIndex(new IndexState(getIndex(indexId).descriptor().withReadiness(true), null));
+      case SchemaChange.RequireCopying(long indexId) ->
+          requireUnchanged(
+              getIndex(indexId).isCopying(), getIndex(indexId).descriptor().storage().name());
+    }
+  }
+
+  private IndexState getIndex(long indexId) {
+    return contents
+        .findIndex(indexId)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent DROP INDEX"));
+  }
+
+  private void putIndex(IndexState index) {
+    putValue(CatalogMap.INDEXES, index.descriptor().getIndexId(), index);
+  }
+
+  private void spreadKeys(IndexState index, SchemaChange.SpreadKeys spread) {
+    List<@Nullable Object> keys = new ArrayList<>(index.descriptor().spreadKeys());
+    if (keys.size() == spread.expectedCount()) {
+      keys.addAll(spread.keys());
+      putIndex(index.withDescriptor(index.descriptor().withSpreadKeys(keys)));
+    }
+  }
+
+  private void updateBuild(
+      long indexId, Predicate<IndexBuild> precondition, UnaryOperator<IndexBuild> update) {
+    IndexState index = getIndex(indexId);
+    IndexBuild build = index.build();
+    if (build == null || !precondition.test(build)) {
+      throw CatalogContents.createConcurrentChangeFailure(index.descriptor().storage().name());
+    }
+    putIndex(new IndexState(index.descriptor(), update.apply(build)));
+  }
+
+  private void alterTable(TableDescriptor previous, TableDescriptor table) {
+    List<Integer> droppedOrdinals =
+        IntStream.range(0, previous.columns().size())
+            .filter(ordinal -> table.findOrdinal(previous, ordinal) < 0)
+            .boxed()
+            .toList();
+    putRelation(getUnchangedTable(previous).withDescriptor(table, droppedOrdinals));
+    contents
+        .listIndexes(table.tableId())
+        .forEach(index -> putIndex(index.withAlteredTable(previous, table)));
+  }
+
+  /** The statement has dropped the indexes that it knows. */
+  private RelationDescriptor.Table dropStorage(TableDescriptor table) {
+    requireUnchanged(contents.listIndexes(table.tableId()).isEmpty(), table.name());
+    droppedTableIds.add(table.tableId());
+    return getUnchangedTable(table);
+  }
+
+  private RelationDescriptor.Table getUnchangedTable(TableDescriptor expected) {
+    return contents
+        .findRelationOfTable(expected.tableId())
+        .filter(table -> table.descriptor().equals(expected))
+        .orElseThrow(() -> CatalogContents.createConcurrentChangeFailure(expected.name()));
+  }
+
+  private void putRelation(RelationDescriptor relation) {
+    requireUnused(CatalogContents.Name.of(relation), relation.relationId());
+    putValue(CatalogMap.RELATIONS, relation.relationId(), relation);
+  }
+
+  private void removeRelation(long relationId) {
+    putValue(CatalogMap.RELATIONS, relationId, null);
+    CatalogMap.RELATION_ATTRIBUTES.forEach(map -> putValue(map, relationId, null));
+  }
+
+  private <K extends Comparable<K>, V> void putEntry(CatalogMap<K, V> map, CatalogEntry entry) {
+    contents = contents.withEntry(entry);
+    changedKeys.add(new CatalogKey<>(map, map.getKey(entry)));
+  }
+
+  private <K extends Comparable<K>, V> void putValue(
+      CatalogMap<K, V> map, K key, @Nullable V value) {
+    putEntry(map, map.createEntry(key, value));
+  }
+
+  /** Only the relation {@code ownId} may have {@code name}. */
+  private void requireUnused(CatalogContents.Name name, long ownId) {
+    if (contents.findRelation(name).filter(other -> other.relationId() != ownId).isPresent()
+        || contents.findIndex(name.name()).isPresent()) {
+      throw new SqlException(
+          SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
+    }
+  }
+
+  static void requireUnchanged(boolean isUnchanged, String relationName) {
+    if (!isUnchanged) {
+      throw CatalogContents.createConcurrentChangeFailure(relationName);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.convoy.cluster.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.types.io.RecordCodec;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a {@link CatalogMap}: the unit in which the catalog is changed, compared, sent and
+ * stored.
+ */
+public sealed interface CatalogEntry {
+  Object key();
+
+  /** Returns null if the map has no such entry, or loses it. */
+  @Nullable Object value();
+
+  /**
+   * Returns what an entry with a value counts against the {@link CatalogLimit}. The log replays
+   * this.
+   */
+  default long measureBytes() {
+    return RecordCodec.encode(this).length;
+  }
+
+  record Relation(Long key, @Nullable RelationDescriptor value) implements CatalogEntry {
+    @Override
+    public long measureBytes() {
+      return CatalogLimit.measureRelation(requireNonNull(value));
+    }
+  }
+
+  record Index(Long key, @Nullable IndexState value) implements CatalogEntry {
+    @Override
+    public long measureBytes() {
+      return CatalogLimit.measureIndex(requireNonNull(value).descriptor());
+    }
+  }
+
+  record RoleDefinition(String key, @Nullable Role value) implements CatalogEntry {}
+
+  record RoleReferences(String key, @Nullable Long value) implements CatalogEntry {}
+
+  record RelationPrivileges(Long key, @Nullable AccessControlList value) implements CatalogEntry {}
+
+  record DefaultPrivileges(String key, @Nullable AccessControlList value) implements CatalogEntry {}
+
+  record SchemaPrivileges(String key, @Nullable AccessControlList value) implements CatalogEntry {}
+
+  record DatabasePrivileges(String key, @Nullable AccessControlList value)
+      implements CatalogEntry {}
+
+  record DatabaseSettings(String key, @Nullable Map<String, String> value)
+      implements CatalogEntry {}
+
+  record Retention(Integer key, @Nullable RetainedSnapshot value) implements CatalogEntry {
+    /** Retained snapshots have a limit of their own. */
+    @Override
+    public long measureBytes() {
+      return 0;
+    }
+  }
+
+  record Reservation(Long key, @Nullable Integer value) implements CatalogEntry {}
+
+  record DamagedShards(Long key, @Nullable List<Integer> value) implements CatalogEntry {}
+
+  record PendingRewrites(Long key, @Nullable LostRewrites value) implements CatalogEntry {}
+
+  record LossBoundary(LostColumns.Boundary key, @Nullable Long value) implements CatalogEntry {}
+}

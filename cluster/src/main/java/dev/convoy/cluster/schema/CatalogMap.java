@@ -1,0 +1,114 @@
+package dev.convoy.cluster.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names one typed map of the {@link CatalogContents}. A new map needs a record in {@link
+ * CatalogEntry} and a constant here, and nothing else. Its values must be immutable, and {@link
+ * SchemaChange.Require} compares them with {@code equals}.
+ */
+public final class CatalogMap<K extends Comparable<K>, V> {
+  private static final Map<Class<?>, CatalogMap<?, ?>> MAPS_BY_ENTRY_TYPE = new LinkedHashMap<>();
+
+  /** Tables and views, by relation id. */
+  public static final CatalogMap<Long, RelationDescriptor> RELATIONS =
+      new CatalogMap<>(CatalogEntry.Relation.class, CatalogEntry.Relation::new);
+
+  /** By index id. */
+  public static final CatalogMap<Long, IndexState> INDEXES =
+      new CatalogMap<>(CatalogEntry.Index.class, CatalogEntry.Index::new);
+
+  /** By name. */
+  public static final CatalogMap<String, Role> ROLES =
+      new CatalogMap<>(CatalogEntry.RoleDefinition.class, CatalogEntry.RoleDefinition::new);
+
+  /** By role name: see {@link SchemaChange.CountRoleReference}. */
+  public static final CatalogMap<String, Long> ROLE_REFERENCES =
+      new CatalogMap<>(CatalogEntry.RoleReferences.class, CatalogEntry.RoleReferences::new);
+
+  /** By relation id. */
+  public static final CatalogMap<Long, AccessControlList> RELATION_PRIVILEGES =
+      new CatalogMap<>(CatalogEntry.RelationPrivileges.class, CatalogEntry.RelationPrivileges::new);
+
+  /** For the relations that a role creates, by its name. */
+  public static final CatalogMap<String, AccessControlList> DEFAULT_PRIVILEGES =
+      new CatalogMap<>(CatalogEntry.DefaultPrivileges.class, CatalogEntry.DefaultPrivileges::new);
+
+  /** By schema name. */
+  public static final CatalogMap<String, AccessControlList> SCHEMA_PRIVILEGES =
+      new CatalogMap<>(CatalogEntry.SchemaPrivileges.class, CatalogEntry.SchemaPrivileges::new);
+
+  /** By database name. */
+  public static final CatalogMap<String, AccessControlList> DATABASE_PRIVILEGES =
+      new CatalogMap<>(CatalogEntry.DatabasePrivileges.class, CatalogEntry.DatabasePrivileges::new);
+
+  /** The parameter values for all roles, by database name. */
+  public static final CatalogMap<String, Map<String, String>> DATABASE_SETTINGS =
+      new CatalogMap<>(CatalogEntry.DatabaseSettings.class, CatalogEntry.DatabaseSettings::new);
+
+  /** By snapshot id. */
+  public static final CatalogMap<Integer, RetainedSnapshot> RETAINED_SNAPSHOTS =
+      new CatalogMap<>(CatalogEntry.Retention.class, CatalogEntry.Retention::new);
+
+  /** The id of the node that has reserved rows, by table id. */
+  public static final CatalogMap<Long, Integer> ROW_RESERVATIONS =
+      new CatalogMap<>(CatalogEntry.Reservation.class, CatalogEntry.Reservation::new);
+
+  /** The shard ids of {@link DamagedCopies}, by table id. */
+  public static final CatalogMap<Long, List<Integer>> DAMAGED_COPIES =
+      new CatalogMap<>(CatalogEntry.DamagedShards.class, CatalogEntry.DamagedShards::new);
+
+  /** By table id. */
+  public static final CatalogMap<Long, LostRewrites> LOST_REWRITES =
+      new CatalogMap<>(CatalogEntry.PendingRewrites.class, CatalogEntry.PendingRewrites::new);
+
+  /** Table ids: see {@link LostColumns}. */
+  public static final CatalogMap<LostColumns.Boundary, Long> LOST_COLUMNS =
+      new CatalogMap<>(CatalogEntry.LossBoundary.class, CatalogEntry.LossBoundary::new);
+
+  /** The maps by relation id whose entries are dropped with their relation. */
+  static final List<CatalogMap<Long, ?>> RELATION_ATTRIBUTES = List.of(RELATION_PRIVILEGES);
+
+  private final EntryFactory<K, V> entryFactory;
+
+  private interface EntryFactory<K, V> {
+    CatalogEntry createEntry(K key, @Nullable V value);
+  }
+
+  private CatalogMap(Class<? extends CatalogEntry> entryType, EntryFactory<K, V> entryFactory) {
+    this.entryFactory = entryFactory;
+    MAPS_BY_ENTRY_TYPE.put(entryType, this);
+  }
+
+  static Collection<CatalogMap<?, ?>> listAll() {
+    return MAPS_BY_ENTRY_TYPE.values();
+  }
+
+  static CatalogMap<?, ?> of(CatalogEntry entry) {
+    return requireNonNull(MAPS_BY_ENTRY_TYPE.get(entry.getClass()));
+  }
+
+  /** A null {@code value} stands for the absence of {@code key}. */
+  public CatalogEntry createEntry(K key, @Nullable V value) {
+    return entryFactory.createEntry(key, value);
+  }
+
+  @SuppressWarnings("unchecked") // The entry is one of this map.
+  K getKey(CatalogEntry entry) {
+    return (K) entry.key();
+  }
+
+  @SuppressWarnings("unchecked") // The entry is one of this map.
+  @Nullable V getValue(CatalogEntry entry) {
+    return (V) entry.value();
+  }
+}
