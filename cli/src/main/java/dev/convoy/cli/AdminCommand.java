@@ -2,7 +2,7 @@ package dev.convoy.cli;
 
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
-import dev.convoy.cli.transfer.Client;
+import dev.convoy.cli.transfer.client.Client;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -2,9 +2,9 @@ package dev.convoy.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.cli.transfer.BackupCommand;
 import dev.convoy.cli.transfer.ImportCommand;
-import dev.convoy.cli.transfer.RestoreCommand;
+import dev.convoy.cli.transfer.backup.BackupCommand;
+import dev.convoy.cli.transfer.backup.RestoreCommand;
 import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.sql.SQLException;

@@ -2,7 +2,7 @@ package dev.convoy.cli;
 
 import dev.convoy.bench.BenchMain;
 import dev.convoy.bench.client.ConnectionOptions;
-import dev.convoy.cli.transfer.Client;
+import dev.convoy.cli.transfer.client.Client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

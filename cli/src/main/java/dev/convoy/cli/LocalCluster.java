@@ -3,7 +3,7 @@ package dev.convoy.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.bench.client.ConnectionOptions;
-import dev.convoy.cli.transfer.Client;
+import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.NodePorts;

@@ -244,7 +244,7 @@ class DumpImportTest {
                     ALTER TABLE ONLY public.dumped_1
                         ADD CONSTRAINT dumped_1_pkey PRIMARY KEY (id);
                     """)
-            .getCheckedOutput();
+            .output();
     assertThat(output)
         .contains(
             "left out: dumped: the primary key [id] of its partition dumped_1",
@@ -264,7 +264,9 @@ class DumpImportTest {
                         "types regtype[]")
                     + "INSERT INTO public.dumped VALUES ('v', 'public.lanes', '{integer}');\n")
             .getCheckedOutput();
-    assertThat(output).contains("the type \"char\"", "the type regclass", "the type regtype[]");
+    assertThat(output)
+        .contains("the type regclass", "the type regtype[]")
+        .doesNotContain("the type \"char\"");
     client.execute("INSERT INTO dumped (types) VALUES ('{}')");
     assertThat(client.queryRows("TABLE dumped"))
         .containsExactlyInAnyOrder("v|public.lanes|{integer}", "r|pg_class|{}");
@@ -334,6 +336,10 @@ class DumpImportTest {
 
   private CommandResult importDump(String dump) throws IOException {
     return TransferCommands.runCommand(
-        cluster, "import", "--jobs=1", Files.writeString(directory.resolve("dump.sql"), dump));
+        cluster,
+        "import",
+        "--jobs=1",
+        "--text=*",
+        Files.writeString(directory.resolve("dump.sql"), dump));
   }
 }

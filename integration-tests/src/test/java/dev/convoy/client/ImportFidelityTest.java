@@ -52,7 +52,8 @@ class ImportFidelityTest {
     importFiles(
             List.of(
                 "amount,arrived,zip,seen\n1.5,2026-01-01,10115,2026-01-01 10:00\n",
-                "zip;arrived;amount;seen\n01067;2026-01-02 18:30:00;0.04;2026-01-01 10:00+05\n"))
+                "zip;arrived;amount;seen\n01067;2026-01-02 18:30:00;0.04;2026-01-01 10:00+05\n"),
+            "--text=seen")
         .getCheckedOutput();
     assertThat(client.queryRows("SELECT * FROM fidelity ORDER BY amount"))
         .containsExactly(

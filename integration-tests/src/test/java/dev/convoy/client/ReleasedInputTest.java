@@ -50,7 +50,10 @@ final class ReleasedInputTest {
     }
     Files.writeString(directory.resolve("manifest.properties"), manifest);
     assertThat(runCommand(cluster, "restore", "--directory", directory).output())
-        .containsOnlyOnce("left out: ")
+        .contains(
+            "as listed above: 3.",
+            "superuser ran ALTER ROLE \"packer\" SET statement_timeout = '5min'",
+            "superuser ran ALTER ROLE \"analyst\"")
         .contains("left out: ALTER ROLE \"clerk\" SET statement_timeout = '0'");
     assertTimeoutLimit("clerk", "10min", 10);
     assertTimeoutLimit("packer", "5min", 5);

@@ -9,8 +9,11 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.InputStream;
 import java.net.URI;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +53,23 @@ class RoleTest {
     administrator.execute("DROP ROLE " + role);
     user.assertFails("40001", "COMMIT");
     assertThatThrownBy(this::connectUser).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void takesItsSearchPathFromItsDefaultsOrTheStartupPacket() throws SQLException {
+    user.execute("ALTER ROLE " + role + " SET search_path = staging");
+    try (SqlClient session = connectUser()) {
+      session.assertFails("42P01", "DELETE FROM " + table);
+    }
+    String url = cluster.getJdbcUrl(1);
+    Properties properties = new Properties();
+    properties.putAll(Map.of("user", "convoy", "currentSchema", "staging"));
+    try (SqlClient session = new SqlClient(DriverManager.getConnection(url, properties))) {
+      session.assertFails("42P01", "DELETE FROM " + table);
+    }
+    properties.put("currentSchema", "staging public");
+    assertThatThrownBy(() -> DriverManager.getConnection(url, properties))
+        .hasMessageContaining("list syntax is invalid");
   }
 
   @Test

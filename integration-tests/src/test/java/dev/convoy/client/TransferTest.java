@@ -173,7 +173,13 @@ class TransferTest {
 
   @Test
   void importsADumpOfInsertStatements() throws SQLException {
-    runCommand(cluster, "import", "src/test/resources/clients/dump_inserts.sql").getCheckedOutput();
+    runCommand(
+            cluster,
+            "import",
+            "src/test/resources/clients/dump_inserts.sql",
+            "--omit-generated-columns",
+            "--text=*")
+        .getCheckedOutput();
     try {
       assertThat(client.queryRows("SELECT a, b FROM dump_parent")).containsExactly("1|2");
       assertThat(client.queryRows("TABLE dump_counts")).containsExactly("1|x, DEFAULT|1");
@@ -224,17 +230,37 @@ class TransferTest {
   }
 
   @Test
+  void refusesAColumnWhoseOrderWouldChangeAsText() throws Exception {
+    assertThat(
+            importFile(
+                    "import_new.csv",
+                    "id,seen\n1,2026-01-01 10:00+02\n2,2026-01-01 9:00\n".getBytes(UTF_8))
+                .output())
+        .contains("with and without an offset", "--text seen");
+    Path file = directory.resolve("import_new.parquet");
+    try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:")) {
+      new SqlClient(duckdb).execute("COPY (SELECT TIME '09:00' AS cutoff) TO '" + file + "'");
+    }
+    assertThat(runCommand(cluster, "import", file.toString()).output()).contains("--text cutoff");
+    runCommand(cluster, "import", "--text=cutoff", file.toString()).getCheckedOutput();
+    assertThat(client.queryRows("TABLE import_new")).containsExactly("09:00:00");
+  }
+
+  @Test
   void importsADump() throws SQLException {
     String output =
         runCommand(
                 cluster,
                 "import",
                 "src/test/resources/clients/dump.sql",
+                "--text=import_orders.details",
                 "--replicate=Import Notes")
-            .getCheckedOutput();
+            .output();
     assertThat(output)
         .contains(
             "table import_orders: shard key order_id, sort key placed_on",
+            "All rows are loaded.",
+            "left out: import_orders.updated_at: the precision",
             "left out: CREATE SEQUENCE",
             "left out: CREATE INDEX",
             "FOREIGN KEY",

@@ -1,6 +1,20 @@
 package dev.convoy.cli.transfer;
 
 import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.ParallelLoader;
+import dev.convoy.cli.transfer.csv.CsvFile;
+import dev.convoy.cli.transfer.csv.CsvOptions;
+import dev.convoy.cli.transfer.dump.DumpImporter;
+import dev.convoy.cli.transfer.dump.DumpOptions;
+import dev.convoy.cli.transfer.parquet.ParquetFile;
+import dev.convoy.cli.transfer.table.CopyRowWriter;
+import dev.convoy.cli.transfer.table.KeyOptions;
+import dev.convoy.cli.transfer.table.NewTablePlanner;
+import dev.convoy.cli.transfer.table.TableColumn;
+import dev.convoy.cli.transfer.table.TableFile;
+import dev.convoy.cli.transfer.table.UpsertTarget;
+import dev.convoy.cli.transfer.table.ValueOptions;
 import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,8 +73,18 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Update the rows whose primary key exists, in the columns that the file has.")
   private boolean updatesRows;
 
+  @Option(
+      names = "--text",
+      split = ",",
+      paramLabel = "COLUMN",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Columns of a new table that are text, whatever their values look like. For a dump: those that may lose an unsupported type or collation, as COLUMN, TABLE.COLUMN or '*'.")
+  private List<String> textColumnNames = List.of();
+
   @Mixin private KeyOptions keys = new KeyOptions();
   @Mixin private CsvOptions csvOptions = new CsvOptions();
+  @Mixin private DumpOptions dumpOptions = new DumpOptions();
   @Mixin private ValueOptions valueOptions = new ValueOptions();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
@@ -87,13 +111,15 @@ public final class ImportCommand implements Callable<Integer> {
       } else if (updatesRows) {
         throw new IllegalArgumentException("--upsert does not apply to a pg_dump file");
       } else if (files.size() == 1) {
-        new DumpImporter(files.getFirst(), client)
-            .importDump(
-                keys,
-                valueOptions,
-                new ParallelLoader(
-                    hostIndex -> Client.connectInDefaultZone(connection, hostIndex, true),
-                    jobCount));
+        boolean isComplete =
+            new DumpImporter(files.getFirst(), client, dumpOptions, textColumnNames)
+                .importDump(
+                    keys,
+                    valueOptions,
+                    new ParallelLoader(
+                        hostIndex -> Client.connectInDefaultZone(connection, hostIndex, true),
+                        jobCount));
+        return isComplete ? 0 : ParallelLoader.INCOMPLETE_EXIT_STATUS;
       } else {
         throw new IllegalArgumentException("a pg_dump file must be the only FILE");
       }
@@ -159,7 +185,7 @@ public final class ImportCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--upsert needs an existing table " + table);
     }
     List<TableColumn> columns =
-        new NewTablePlanner(jobCount, csvOptions.textColumnNames, ignoresExtraColumns)
+        new NewTablePlanner(jobCount, textColumnNames, ignoresExtraColumns)
             .planColumns(tableFiles, columnsByFile);
     System.out.printf(
         "table %s: columns %s%n",

@@ -132,11 +132,11 @@ final class BinaryCopyReader {
         rows.getFieldVectors()[field].appendNull();
       } else if (length < 0) {
         throw createFormatError("invalid field size " + length);
-      } else if (length > ChunkReader.MAX_ROW_BYTES - fieldBytes.getSize()) {
+      } else if (length > memory.getMaxInputRowBytes() - fieldBytes.getSize()) {
         throw createError(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             null,
-            "the row exceeds " + ChunkReader.MAX_ROW_BYTES + " bytes");
+            "the row exceeds " + memory.getMaxInputRowBytes() + " bytes");
       } else {
         readValue(field, length);
       }

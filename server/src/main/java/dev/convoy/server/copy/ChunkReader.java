@@ -8,8 +8,6 @@ import java.util.Arrays;
 
 /** Cuts an input stream at row boundaries. */
 final class ChunkReader {
-  /** Holds the text of any stored row: a backslash in an array element takes four bytes. */
-  static final int MAX_ROW_BYTES = 4 * CopyMemory.MAX_STORED_ROW_BYTES + (1 << 20);
 
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
@@ -57,14 +55,15 @@ final class ChunkReader {
   private void growChunk(Chunk chunk) {
     int size = chunk.getCapacity();
     String hint = options.isCsv() ? "; check for an unterminated quote" : "";
-    if (size >= MAX_ROW_BYTES) {
+    if (size >= memory.getMaxInputRowBytes()) {
       throw new CopyException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           1,
           null,
-          "row is longer than " + MAX_ROW_BYTES + " bytes" + hint);
+          "row is longer than " + memory.getMaxInputRowBytes() + " bytes" + hint);
     }
-    int capacity = Math.min(MAX_ROW_BYTES, size + (chunk.isLarge() ? size / 4 : size));
+    int capacity =
+        Math.min(memory.getMaxInputRowBytes(), size + (chunk.isLarge() ? size / 4 : size));
     try {
       memory.reserveInput(capacity);
     } catch (SqlException failure) {

@@ -62,9 +62,9 @@ public final class CopyLoader {
   /**
    * Returns the row count. Of several bad rows, the first is reported. No task outlives the call.
    */
-  public long loadRows(InputStream input) throws IOException {
+  public long loadRows(InputStream input, int maxStoredRowBytes) throws IOException {
     try (QueryResources query = openQuery(resources)) {
-      CopyMemory memory = new CopyMemory(query.createReservation());
+      CopyMemory memory = new CopyMemory(query.createReservation(), maxStoredRowBytes);
       return isBinary()
           ? new BinaryCopyReader(copy, context, input, query.createTask(), memory).readRows(sink)
           : loadText(new ChunkReader(input, options, memory), query);

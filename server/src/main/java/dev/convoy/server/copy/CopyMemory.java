@@ -4,8 +4,6 @@ import dev.convoy.types.MemoryReservation;
 
 /** Reserves the buffers of one COPY FROM, which grow with its widest row and do not shrink. */
 final class CopyMemory {
-  /** The limit of a written row. */
-  static final int MAX_STORED_ROW_BYTES = 64 << 20;
 
   // Several small chunks are parsed at once.
   private static final int SMALL_INPUT_COPY_COUNT = 8;
@@ -13,10 +11,20 @@ final class CopyMemory {
   private static final int VALUE_COPY_COUNT = 2;
 
   private final MemoryReservation reservation;
+  private final int maxStoredRowBytes;
   private int maxByteCount;
 
-  CopyMemory(MemoryReservation reservation) {
+  CopyMemory(MemoryReservation reservation, int maxStoredRowBytes) {
     this.reservation = reservation;
+    this.maxStoredRowBytes = maxStoredRowBytes;
+  }
+
+  /**
+   * Returns a size that holds the text of any stored row: a backslash in an array element takes
+   * four bytes.
+   */
+  int getMaxInputRowBytes() {
+    return 4 * maxStoredRowBytes + (1 << 20);
   }
 
   /** Call before buffering {@code byteCount} bytes of input. Raises 53200. */
@@ -25,7 +33,7 @@ final class CopyMemory {
       reservation.resize(
           Math.max(
               (long) SMALL_INPUT_COPY_COUNT * Math.min(byteCount, Chunk.MAX_SMALL_CAPACITY),
-              byteCount + (long) VALUE_COPY_COUNT * Math.min(byteCount, MAX_STORED_ROW_BYTES)));
+              byteCount + (long) VALUE_COPY_COUNT * Math.min(byteCount, maxStoredRowBytes)));
       maxByteCount = byteCount;
     }
   }

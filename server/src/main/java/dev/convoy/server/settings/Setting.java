@@ -27,6 +27,7 @@ public enum Setting {
       Integer.toString(OptimizerSettings.DEFAULT_TASK_BUDGET),
       Units.COUNT::normalize),
   ALLOW_LARGE_CATALOG("convoy.allow_large_catalog", "off", Setting::normalizeBoolean),
+  ALLOW_LARGE_ROWS("convoy.allow_large_rows", "off", Setting::normalizeBoolean),
   RESTORE_OWN_SETTINGS("convoy.restore_own_settings", "off", Setting::normalizeBoolean),
   SNAPSHOT_ID("convoy.snapshot_id", "0", Units.COUNT::normalize),
   REPLAN_ROW_COUNT("convoy.replan_row_count", "250000", Units.COUNT::normalize),

@@ -33,6 +33,7 @@ public final class Settings {
   private static final Set<Setting> SUPERUSER_SETTINGS =
       Set.of(
           Setting.ALLOW_LARGE_CATALOG,
+          Setting.ALLOW_LARGE_ROWS,
           Setting.RESTORE_OWN_SETTINGS,
           Setting.REPLAN_ROW_COUNT,
           Setting.FALSE_DISTINCT_COUNT,

@@ -12,6 +12,7 @@ import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.copy.CopyLoader;
 import dev.convoy.server.copy.NotNullConstraint;
+import dev.convoy.server.settings.RowSizeLimit;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
@@ -40,9 +41,6 @@ public record RowWriter(StatementContext context) {
       Set.of(SqlState.CONNECTION_FAILURE, SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN);
 
   private static final long MAX_RETURNING_BYTES = 64 << 20;
-  // Every replica holds several copies of a row while it logs or compacts it, and cannot refuse to.
-  private static final long MAX_ROW_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
 
   public StatementResult runWrite(BoundStatement.Write write) {
     QueryResources resources = context.node().resources().openQuery(0);
@@ -151,7 +149,8 @@ public record RowWriter(StatementContext context) {
     try {
       long rowCount =
           loader.loadRows(
-              context.client().openCopyInput(copy.ordinals().size(), loader.isBinary()));
+              context.client().openCopyInput(copy.ordinals().size(), loader.isBinary()),
+              RowSizeLimit.getLimit(context.settings()));
       context.trace().setRowCount(rowCount);
       return new StatementResult.Command("COPY " + rowCount);
     } catch (IOException exception) {
@@ -261,19 +260,26 @@ public record RowWriter(StatementContext context) {
     context.transaction().reinsertRows(table, rows);
   }
 
-  private static void checkRows(TableDescriptor table, Batch rows) {
+  private void checkRows(TableDescriptor table, Batch rows) {
     NotNullConstraint.checkRows(table, rows);
     TimeRanges.checkRows(rows, index -> table.columns().get(index).name());
-    if (rows.getRetainedBytes() <= MAX_ROW_BYTES) {
+    long maxRowBytes = RowSizeLimit.getNodeLimit(context.settings());
+    if (rows.getRetainedBytes() <= maxRowBytes) {
       return;
     }
     for (int row = 0; row < rows.getRowCount(); row++) {
       long byteCount = BatchSizes.measureRows(rows, row, row + 1);
-      if (byteCount > MAX_ROW_BYTES) {
+      if (byteCount > maxRowBytes) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "row is too big for table \"%s\": size %d, maximum size %d"
-                .formatted(table.name(), byteCount, MAX_ROW_BYTES));
+            "row is too big for table \"%s\": size %d, maximum size %d%s"
+                .formatted(
+                    table.name(),
+                    byteCount,
+                    maxRowBytes,
+                    byteCount > RowSizeLimit.getLimit(context.settings())
+                        ? ""
+                        : " on this node; raise its --memory"));
       }
     }
   }

@@ -12,6 +12,7 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
+import dev.convoy.server.settings.RowSizeLimit;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -282,7 +283,7 @@ class CopyLoaderTest {
             new NodeResources(4, memoryBytes, spillDirectory, 0),
             batch ->
                 IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add));
-    assertThat(loader.loadRows(input)).isEqualTo(rows.size());
+    assertThat(loader.loadRows(input, RowSizeLimit.DEFAULT_BYTES)).isEqualTo(rows.size());
     return rows.stream().sorted(Comparator.comparing(row -> (Long) row.getFirst())).toList();
   }
 

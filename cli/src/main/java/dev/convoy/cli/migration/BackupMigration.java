@@ -1,0 +1,159 @@
+package dev.convoy.cli.migration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Converts a backup of any release to what this release restores. */
+public final class BackupMigration {
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final byte[] REPLACEMENT_CHARACTER = "\uFFFD".getBytes(UTF_8);
+  private static final Pattern PREDICATE_OVERFLOW =
+      Pattern.compile(
+          "(?:date|timestamp) out of range[^\"\\n]* in the predicate of index \"(.*)\"");
+
+  /** An index that cannot hold a row of its table. */
+  public record InvalidIndex(String name, String reason) {}
+
+  private BackupMigration() {}
+
+  public static BackupManifest loadManifest(Path file) throws IOException {
+    Properties properties = new Properties();
+    try (Reader reader = Files.newBufferedReader(file)) {
+      properties.load(reader);
+    }
+    String format = String.valueOf(properties.getProperty("format"));
+    if (!Set.of("1", "2", BackupManifest.FORMAT_VERSION).contains(format)) {
+      throw new IOException(
+          "the backup has format %s, but this version reads the formats 1 to %s"
+              .formatted(format, BackupManifest.FORMAT_VERSION));
+    }
+    if (format.equals("1")) {
+      upgradeFirstFormat(properties);
+    }
+    BackupManifest manifest = BackupManifest.parse(properties);
+    List<Definition> definitions = manifest.definitions();
+    if (!format.equals(BackupManifest.FORMAT_VERSION)) {
+      // Build 8e48acdc was the first to write checksums, and the key about settings.
+      if (!properties.containsKey("part.0.sha256")) {
+        definitions = definitions.stream().map(BackupMigration::upgradeSyntax).toList();
+        if (!properties.containsKey("separates_own_settings")) {
+          definitions = RoleSettingsUpgrade.separateOwnSettings(definitions, !format.equals("1"));
+        }
+      }
+      definitions =
+          definitions.stream()
+              .map(
+                  definition ->
+                      definition.withSql(DefinitionUpgrade.upgradeSearchPaths(definition.sql())))
+              .toList();
+    }
+    // An upgraded cluster keeps such definitions, so any backup can have them.
+    definitions =
+        definitions.stream()
+            .map(BackupMigration::upgradeSchemas)
+            .map(RoleUpgrade::omitReservedRole)
+            .toList();
+    return new BackupManifest(
+        manifest.snapshotId(), manifest.snapshotVersion(), definitions, manifest.parts());
+  }
+
+  /**
+   * Returns CREATE TABLE without defaults, which only an earlier release may have accepted,
+   * followed by an ALTER TABLE for each of them.
+   */
+  public static List<String> separateDefaults(String sql, String tableName) {
+    return DefinitionUpgrade.separateDefaults(sql, tableName);
+  }
+
+  /**
+   * Returns the index whose predicate overflowed in a load. Earlier releases did not check the
+   * range of date arithmetic, and stored such rows.
+   */
+  public static Optional<InvalidIndex> findInvalidIndex(IOException failure) {
+    return PREDICATE_OVERFLOW
+        .matcher(String.valueOf(failure.getMessage()))
+        .results()
+        .findFirst()
+        .map(overflow -> new InvalidIndex(overflow.group(1), overflow.group()));
+  }
+
+  /** Version 0.1.0 could store a zero byte in text, which is invalid. Returns their count. */
+  public static long copyReplacingZeros(InputStream input, OutputStream output) throws IOException {
+    long zeroCount = 0;
+    byte[] buffer = new byte[BUFFER_BYTES];
+    for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+      int start = 0;
+      for (int position = 0; position < length; position++) {
+        if (buffer[position] == 0) {
+          output.write(buffer, start, position - start);
+          output.write(REPLACEMENT_CHARACTER);
+          start = position + 1;
+          zeroCount++;
+        }
+      }
+      output.write(buffer, start, length - start);
+    }
+    return zeroCount;
+  }
+
+  /**
+   * Format 1 has one part for each table, and statements without a kind, of which the tables come
+   * first.
+   */
+  private static void upgradeFirstFormat(Properties properties) {
+    int tableCount = Integer.parseInt(properties.getProperty("table_count"));
+    properties.setProperty("part_count", Integer.toString(tableCount));
+    for (int index = 0;
+        index < Integer.parseInt(properties.getProperty("statement_count"));
+        index++) {
+      String key = "statement." + index;
+      String sql = properties.getProperty(key);
+      String table = properties.getProperty("table." + index + ".name", "");
+      properties.setProperty(key, RoleUpgrade.upgradeDefinition(sql));
+      properties.setProperty(key + ".table", table);
+      properties.setProperty(
+          key + ".kind",
+          index < tableCount
+              ? "table"
+              : sql.startsWith("CREATE VIEW ")
+                  ? "view"
+                  : sql.startsWith("CREATE ROLE ") ? "role" : "other");
+      if (index < tableCount) {
+        properties.setProperty("part." + index + ".name", table);
+        properties.setProperty("part." + index + ".file", "table-" + index + ".copy.gz");
+        properties.setProperty(
+            "part." + index + ".row_count",
+            properties.getProperty("table." + index + ".row_count"));
+      }
+    }
+  }
+
+  private static Definition upgradeSyntax(Definition definition) {
+    return switch (definition.kind()) {
+      case "table" -> definition.withSql(DefinitionUpgrade.upgradeTable(definition.sql()));
+      case "privileges" ->
+          definition.withSql(
+              DefinitionUpgrade.upgradePrivileges(definition.sql(), definition.table()));
+      default -> definition;
+    };
+  }
+
+  private static Definition upgradeSchemas(Definition definition) {
+    return Set.of("table", "view", "index").contains(definition.kind())
+        ? definition.withSql(DefinitionUpgrade.upgradeSchemas(definition.sql()))
+        : definition;
+  }
+}

@@ -1,0 +1,171 @@
+package dev.convoy.cli.migration;
+
+import static dev.convoy.cli.transfer.client.SqlText.QUOTED_NAME;
+import static dev.convoy.server.system.SchemaFormatter.quoteName;
+
+import dev.convoy.cli.transfer.client.SqlText;
+import dev.convoy.parser.NameLists;
+import dev.convoy.parser.NumberSuffixes;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Repairs the definitions that earlier releases wrote into backups, but could not read back. */
+final class DefinitionUpgrade {
+
+  private static final Pattern CREATE_TABLE =
+      Pattern.compile("(?s)(CREATE TABLE %s \\()(.*)(\\) WITH \\(.*\\))".formatted(QUOTED_NAME));
+  private static final Pattern COLUMN =
+      Pattern.compile("(?s)(%s)(.*?)(?: DEFAULT (.*))?".formatted(QUOTED_NAME));
+
+  private static final Pattern SORT_KEY = Pattern.compile("sort_key = '((?:[^']++|'')*+)'\\)$");
+
+  private static final Pattern SEARCH_PATH =
+      Pattern.compile(
+          "(?s)(ALTER ROLE (?:ALL|%s) SET search_path = )'(.*)'".formatted(QUOTED_NAME));
+
+  private DefinitionUpgrade() {}
+
+  /** Adds the schema, without which a system table of the same name would be meant. */
+  static String upgradePrivileges(String sql, String relation) {
+    String name = quoteName(relation);
+    String qualifiedName = SchemaFormatter.qualifyName(relation);
+    return sql.replace("ALTER TABLE " + name + " OWNER", "ALTER TABLE " + qualifiedName + " OWNER")
+        .replace(" ON " + name + " TO ", " ON " + qualifiedName + " TO ");
+  }
+
+  /**
+   * Puts the defaults in parentheses if they need them, and separates the names of the sort key.
+   */
+  static String upgradeTable(String sql) {
+    Matcher table = CREATE_TABLE.matcher(sql);
+    if (!table.matches()) {
+      return sql;
+    }
+    boolean needsParentheses = !isValid(sql);
+    List<String> elements = new ArrayList<>();
+    List<String> columnNames = new ArrayList<>();
+    for (String element : SqlText.splitElements(table.group(2), ",")) {
+      Matcher column = COLUMN.matcher(element);
+      boolean isColumn = column.matches();
+      if (isColumn) {
+        columnNames.add(SqlText.unquoteName(column.group(1)));
+      }
+      elements.add(
+          isColumn && needsParentheses && column.group(3) != null
+              ? column.group(1) + column.group(2) + " DEFAULT (" + column.group(3) + ")"
+              : element);
+    }
+    return table.group(1)
+        + String.join(", ", elements)
+        + upgradeOptions(table.group(3), columnNames);
+  }
+
+  /** Returns CREATE TABLE without defaults, followed by an ALTER TABLE for each of them. */
+  static List<String> separateDefaults(String sql, String tableName) {
+    List<String> statements = new ArrayList<>(SqlText.splitStatements(sql));
+    Matcher table = CREATE_TABLE.matcher(statements.getFirst());
+    if (table.matches()) {
+      List<String> elements = new ArrayList<>();
+      for (String element : SqlText.splitElements(table.group(2), ",")) {
+        Matcher column = COLUMN.matcher(element);
+        boolean hasDefault = column.matches() && column.group(3) != null;
+        elements.add(hasDefault ? column.group(1) + column.group(2) : element);
+        if (hasDefault) {
+          statements.add(
+              "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
+                  .formatted(
+                      SchemaFormatter.qualifyName(tableName), column.group(1), column.group(3)));
+        }
+      }
+      statements.set(0, table.group(1) + String.join(", ", elements) + table.group(3));
+    }
+    return statements;
+  }
+
+  /** See {@link SqlParser#replaceInvalidSchemas} and {@link NumberSuffixes#separateSuffixes}. */
+  static String upgradeSchemas(String sql) {
+    List<String> statements = SqlText.splitStatements(sql);
+    try {
+      List<String> upgraded =
+          statements.stream()
+              .map(SqlParser::replaceInvalidSchemas)
+              .map(NumberSuffixes::separateSuffixes)
+              .toList();
+      return upgraded.equals(statements) ? sql : String.join("\n;", upgraded);
+    } catch (SqlException _) {
+      // The restore reports this definition when the server refuses it.
+      return sql;
+    }
+  }
+
+  /** Makes a list of each {@code search_path} that formats 1 and 2 have as one literal. */
+  static String upgradeSearchPaths(String sql) {
+    return !sql.contains("search_path")
+        ? sql
+        : SqlText.splitStatements(sql).stream()
+            .map(
+                statement -> {
+                  Matcher assignment = SEARCH_PATH.matcher(statement);
+                  List<String> names =
+                      assignment.matches()
+                          ? NameLists.parseNames(assignment.group(2).replace("''", "'"))
+                          : List.of();
+                  return names.isEmpty()
+                      ? statement
+                      : names.stream()
+                          .map(SchemaFormatter::quoteLiteral)
+                          .collect(Collectors.joining(", ", assignment.group(1), ""));
+                })
+            .collect(Collectors.joining("; "));
+  }
+
+  private static String upgradeOptions(String options, List<String> columnNames) {
+    Matcher sortKey = SORT_KEY.matcher(options);
+    if (!sortKey.find()) {
+      return options;
+    }
+    return splitNames(sortKey.group(1).replace("''", "'"), columnNames)
+        .map(
+            names ->
+                options.substring(0, sortKey.start())
+                    + names.stream()
+                        .map(SchemaFormatter::quoteLiteral)
+                        .collect(Collectors.joining(", ", "sort_key = (", "))")))
+        .orElse(options);
+  }
+
+  /** Returns the distinct {@code columnNames} that were joined to {@code text}. */
+  private static Optional<List<String>> splitNames(String text, List<String> columnNames) {
+    if (columnNames.contains(text)) {
+      return Optional.of(List.of(text));
+    }
+    for (String name : columnNames) {
+      if (text.startsWith(name + ", ")) {
+        List<String> otherNames = new ArrayList<>(columnNames);
+        otherNames.remove(name);
+        Optional<List<String>> rest = splitNames(text.substring(name.length() + 2), otherNames);
+        if (rest.isPresent()) {
+          List<String> names = new ArrayList<>(List.of(name));
+          names.addAll(rest.get());
+          return Optional.of(names);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isValid(String sql) {
+    try {
+      return !SqlParser.parseStatements(sql).isEmpty();
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+}

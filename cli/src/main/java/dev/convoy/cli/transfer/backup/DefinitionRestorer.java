@@ -1,0 +1,220 @@
+package dev.convoy.cli.transfer.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import dev.convoy.cli.migration.BackupMigration;
+import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.SqlState;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Runs the definitions of a backup: all of them, or those of the tables in {@code tableNames}. */
+final class DefinitionRestorer {
+  private static final int MAX_TRANSACTION_BYTES = 24 << 20;
+  private static final int MAX_REPORTED_LENGTH = 10_000;
+  private static final Pattern CREATE_RELATION =
+      Pattern.compile("CREATE (?:TABLE|VIEW) ((?:\"[^\"]*+\")++)");
+
+  /** The limit of all definitions for a superuser, on nodes with enough memory. */
+  private static final int MAX_CATALOG_MEBIBYTES = 192;
+
+  private static final Pattern CATALOG_LIMIT =
+      Pattern.compile("the definitions of all tables.* above the limit of (\\d+) MiB");
+
+  private static final Pattern OMITTED_VIEW = Pattern.compile(SqlState.UNDEFINED_TABLE.getCode());
+  private static final Pattern MISSING_ROLE = Pattern.compile(SqlState.UNDEFINED_OBJECT.getCode());
+
+  /**
+   * The errors of a definition that the backed-up cluster stored, but that is invalid. They exclude
+   * a missing privilege, a name in use and every failure of the cluster.
+   */
+  private static final Pattern INVALID_DEFINITION =
+      Pattern.compile("42(?!501|P07)...|(?:0A|22|3F|54)...");
+
+  private final List<BackupManifest.Definition> definitions;
+  private final List<String> tableNames;
+  private final List<String> omissions = new ArrayList<>();
+
+  DefinitionRestorer(List<BackupManifest.Definition> definitions, List<String> tableNames) {
+    this.definitions = definitions;
+    this.tableNames = tableNames;
+  }
+
+  /**
+   * Creates all remaining objects but the default settings, in one transaction unless they are too
+   * large for that. Call it in an open transaction, which it commits.
+   */
+  void createObjects(Client client, RestoreProgress progress) throws SQLException {
+    int index = progress.readNextDefinitionIndex(client);
+    if (index < definitions.size()) {
+      createObjects(client, progress, index);
+    }
+    client.execute("COMMIT");
+  }
+
+  private void createObjects(Client client, RestoreProgress progress, int firstIndex)
+      throws SQLException {
+    DefaultPrivileges defaults = readDefaultPrivileges(client, progress.tableName() + "_probe");
+    resetPrivileges(client, progress.tableName(), defaults);
+    long byteCount = 0;
+    for (int index = firstIndex; index < definitions.size(); index++) {
+      long definitionBytes = estimateLoggedBytes(definitions.get(index));
+      if (byteCount > 0 && byteCount + definitionBytes > MAX_TRANSACTION_BYTES) {
+        progress.recordDefinitions(client, index, omissions);
+        client.execute("COMMIT; BEGIN");
+        omissions.clear();
+        byteCount = 0;
+      }
+      createObject(client, definitions.get(index), defaults);
+      byteCount += definitionBytes;
+    }
+    progress.recordDefinitions(client, definitions.size(), omissions);
+  }
+
+  private void createObject(
+      Client client, BackupManifest.Definition definition, DefaultPrivileges defaults)
+      throws SQLException {
+    if (tableNames.isEmpty()
+        ? definition.isDefaultSettings()
+        : !tableNames.contains(definition.table())) {
+      return;
+    }
+
+    Matcher relation = CREATE_RELATION.matcher(definition.sql());
+    if (definition.isPrivileges() && tableNames.isEmpty()) {
+      var _ = tryStatement(client, String.join("; ", listStatements(definition)), OMITTED_VIEW);
+    } else if (definition.isPrivileges()) {
+      List<List<String>> roles = client.queryRows("SELECT rolname FROM pg_catalog.pg_roles");
+      for (String statement :
+          GrantMerger.mergeGrants(definition.sql(), name -> roles.contains(List.of(name)))) {
+        var _ = tryStatement(client, statement, MISSING_ROLE);
+      }
+    } else if (definition.kind().equals(BackupManifest.Definition.OMISSION_KIND)) {
+      omissions.add(definition.sql());
+
+    } else if (definition.kind().equals("index")) {
+      var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
+    } else if (!relation.lookingAt()) {
+      client.execute(String.join("; ", listStatements(definition)));
+    } else if (definition.kind().equals("table")) {
+      createTable(client, definition);
+      resetPrivileges(client, relation.group(1), defaults);
+    } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
+      resetPrivileges(client, relation.group(1), defaults);
+    }
+  }
+
+  private static List<String> listStatements(BackupManifest.Definition definition) {
+    return definition.isPrivileges() || definition.kind().equals("configuration")
+        ? GrantMerger.mergeGrants(definition.sql(), _ -> true)
+        : List.of(definition.sql());
+  }
+
+  /** Each statement logs the whole object. */
+  private static long estimateLoggedBytes(BackupManifest.Definition definition) {
+    return (long) listStatements(definition).size() * definition.sql().getBytes(UTF_8).length;
+  }
+
+  /** Leaves out each default that this release refuses. */
+  private void createTable(Client client, BackupManifest.Definition table) throws SQLException {
+    if (findFailure(client, table.sql(), INVALID_DEFINITION).isPresent()) {
+      List<String> statements = BackupMigration.separateDefaults(table.sql(), table.table());
+      client.execute(statements.getFirst());
+      for (String alteration : statements.subList(1, statements.size())) {
+        var _ = tryStatement(client, alteration, INVALID_DEFINITION);
+      }
+    }
+  }
+
+  /** Call this last: the settings would also bind the connections of the restore. */
+  void applyDefaultSettings(Client client) throws SQLException {
+    for (BackupManifest.Definition definition : definitions) {
+      if (tableNames.isEmpty() && definition.isDefaultSettings()) {
+        client.execute(definition.sql());
+      }
+    }
+  }
+
+  /** How the cluster's default privileges change the list of each new relation. */
+  private record DefaultPrivileges(String grantees, boolean isOwnerRestricted) {}
+
+  private static DefaultPrivileges readDefaultPrivileges(Client client, String unusedName)
+      throws SQLException {
+    client.execute("SAVEPOINT before_probe; CREATE VIEW " + unusedName + " AS SELECT 1");
+    String grantees = readGrantees(client, unusedName);
+    boolean isOwnerRestricted =
+        !client
+            .queryRows(
+                """
+ SELECT 1 FROM convoy.privileges WHERE object_kind = 'relation' AND grantee_name = owner_name AND object_name = %s
+   AND NOT privileges @> '{INSERT,SELECT,UPDATE,DELETE,TRUNCATE,REFERENCES,TRIGGER}'"""
+                    .formatted(SchemaFormatter.quoteLiteral(unusedName)))
+            .isEmpty();
+    client.execute("ROLLBACK TO before_probe; RELEASE before_probe");
+    return new DefaultPrivileges(grantees, isOwnerRestricted);
+  }
+
+  private static String readGrantees(Client client, String table) throws SQLException {
+    return client
+        .queryRows(
+            """
+            SELECT DISTINCT grantee_name FROM convoy.privileges JOIN pg_catalog.pg_class ON relname::text = object_name
+            WHERE object_kind = 'relation' AND relacl IS NOT NULL AND grantee_name <> owner_name AND object_name = %s"""
+                .formatted(SchemaFormatter.quoteLiteral(table)))
+        .stream()
+        .map(row -> SchemaFormatter.quoteName(row.getFirst()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static void resetPrivileges(Client client, String quotedName, DefaultPrivileges defaults)
+      throws SQLException {
+    if (defaults.isOwnerRestricted()) {
+      client.execute("GRANT ALL ON public." + quotedName + " TO CURRENT_USER");
+    }
+    if (!defaults.grantees().isEmpty()) {
+      client.execute("REVOKE ALL ON public." + quotedName + " FROM " + defaults.grantees());
+    }
+  }
+
+  /** Records an omission and returns false if {@code sql} fails with {@code toleratedStates}. */
+  private boolean tryStatement(Client client, String sql, Pattern toleratedStates)
+      throws SQLException {
+    Optional<String> failure = findFailure(client, sql, toleratedStates);
+    failure.ifPresent(
+        message ->
+            omissions.add(Ascii.truncate(sql, MAX_REPORTED_LENGTH, "...") + " (" + message + ")"));
+    return failure.isEmpty();
+  }
+
+  private static Optional<String> findFailure(Client client, String sql, Pattern toleratedStates)
+      throws SQLException {
+    client.execute("SAVEPOINT before_statement");
+    try {
+      client.execute(sql);
+    } catch (SQLException failure) {
+      Matcher limit = CATALOG_LIMIT.matcher(String.valueOf(failure.getMessage()));
+      if (limit.find() && Integer.parseInt(limit.group(1)) < MAX_CATALOG_MEBIBYTES) {
+        throw new SQLException(
+            "the backup's definitions exceed the limit of %s MiB; restore them as a superuser, on nodes with more --memory"
+                .formatted(limit.group(1)),
+            failure.getSQLState(),
+            failure);
+      }
+      if (!toleratedStates.matcher(String.valueOf(failure.getSQLState())).matches()) {
+        throw failure;
+      }
+      client.execute("ROLLBACK TO before_statement; RELEASE before_statement");
+      return Optional.of(String.valueOf(failure.getMessage()).replaceAll("\\R *", "; "));
+    }
+    client.execute("RELEASE before_statement");
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,307 @@
+package dev.convoy.cli.transfer.csv;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cli.transfer.client.ProgressBar;
+import dev.convoy.cli.transfer.table.CopyRowWriter;
+import dev.convoy.cli.transfer.table.DateNormalizer;
+import dev.convoy.cli.transfer.table.TableColumn;
+import dev.convoy.cli.transfer.table.TableFile;
+import dev.convoy.cli.transfer.table.TypeInference;
+import dev.convoy.cli.transfer.table.ValueOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CSV file as people save it: with any common separator, a title above the header, and empty
+ * rows.
+ */
+public final class CsvFile implements TableFile {
+  private final Path path;
+  private final CsvOptions options;
+  private final ValueOptions valueOptions;
+  private @Nullable CsvHeader header;
+
+  /** Whether the header was chosen by its width, and not by the names of a table. */
+  private boolean namesNewTable;
+
+  public CsvFile(Path path, CsvOptions options, ValueOptions valueOptions) {
+    this.path = path;
+    this.options = options;
+    this.valueOptions = valueOptions;
+  }
+
+  @Override
+  public Path path() {
+    return path;
+  }
+
+  @Override
+  public List<String> readColumnNames() throws IOException {
+    // The header is the first row that is as wide as any.
+    CsvHeader found =
+        CsvHeader.findHeader(path, options, List::size, CsvHeader.BY_FIT)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "no header in the first "
+                            + CsvHeader.SAMPLE_ROW_COUNT
+                            + " rows; use --skip-lines or --no-header"));
+    header = found;
+    namesNewTable = true;
+    if (options.hasNoHeader) {
+      return IntStream.rangeClosed(1, found.row().fields().length)
+          .mapToObj(number -> "column" + number)
+          .toList();
+    }
+    found.checkPrecedingRows(CsvHeader.Evidence.TYPES);
+    List<String> names = found.row().getNames().stream().map(TableColumn::normalizeName).toList();
+    if (names.stream().anyMatch(name -> !name.matches(".*\\p{L}.*"))
+        || Set.copyOf(names).size() < names.size()) {
+      throw new IllegalArgumentException(
+          "line "
+              + found.row().line()
+              + " is not a header with distinct names: "
+              + found.row().getNames()
+              + "; give every column a name, or use --skip-lines or --no-header");
+    }
+    found.checkBooleanNames();
+    return names;
+  }
+
+  @Override
+  public List<TableColumn> matchColumns(List<TableColumn> tableColumns, boolean ignoresExtraColumns)
+      throws IOException {
+    if (!namesNewTable) {
+      header = findHeaderOfTable(tableColumns);
+    }
+    CsvHeader found = requireNonNull(header);
+    if (options.hasNoHeader) {
+      return tableColumns;
+    }
+    found.checkPrecedingRows(CsvHeader.Evidence.TABLE_NAMES);
+    if (!found.precedingRows().isEmpty()) {
+      System.out.println(
+          path
+              + ": the header is on line "
+              + found.row().line()
+              + "; the lines above it are ignored");
+    }
+    return TableColumn.resolveNames(tableColumns, found.row().getNames(), ignoresExtraColumns);
+  }
+
+  private CsvHeader findHeaderOfTable(List<TableColumn> tableColumns) throws IOException {
+    ToLongFunction<List<String>> matchCounter =
+        names ->
+            names.stream()
+                .filter(name -> !TableColumn.listMatches(tableColumns, name).isEmpty())
+                .count();
+    CsvHeader found =
+        (options.hasNoHeader
+                ? CsvHeader.findHeader(path, options, List::size, CsvHeader.BY_FIT)
+                : CsvHeader.findHeader(
+                    path, options, matchCounter, Comparator.comparingLong(CsvHeader::score)))
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "none of the first %d rows names a column of %s; if the file has no header, use --no-header"
+                            .formatted(
+                                CsvHeader.SAMPLE_ROW_COUNT,
+                                tableColumns.stream().map(TableColumn::name).toList())));
+    for (CsvRecords.Row row : found.precedingRows()) {
+      if (!options.hasNoHeader && matchCounter.applyAsLong(row.getNames()) > 1) {
+        throw new IllegalArgumentException(
+            "lines %d and %d both name columns; split the file, or use --skip-lines %d"
+                .formatted(row.line(), found.row().line(), found.row().line() - 1));
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public List<TypeInference> inferTypes(List<TableColumn> columns) throws IOException {
+    List<TypeInference> inferences = columns.stream().map(_ -> new TypeInference()).toList();
+    try (CsvRecords records = openRecords(input -> input)) {
+      for (CsvRecords.Row row = readDataRow(records, columns.size());
+          row != null;
+          row = readDataRow(records, columns.size())) {
+        for (int index = 0; index < columns.size(); index++) {
+          String field = row.fields()[index];
+          if (field != null && !field.isBlank() && inferences.get(index).needsValues()) {
+            String text = field.strip();
+            inferences
+                .get(index)
+                .addValue(
+                    text, normalizeUntypedValue(text), path, row.line(), columns.get(index).name());
+          }
+        }
+      }
+    }
+    return inferences;
+  }
+
+  /**
+   * An ambiguous value counts as a number or a date, so that loading it names the option that is
+   * needed.
+   */
+  private String normalizeUntypedValue(String value) {
+    boolean isDate = DateNormalizer.isYearLastDate(value);
+    try {
+      if (isDate) {
+        return DateNormalizer.normalizeDate(value, valueOptions.dateOrder).toString();
+      }
+      return CsvOptions.isNumberWithComma(value)
+          ? options.normalizeNumber(value, isPointAmbiguous())
+          : value;
+    } catch (IllegalArgumentException _) {
+      return isDate ? "2000-01-01" : "0.5";
+    }
+  }
+
+  @Override
+  public void checkInferredColumns(List<TableColumn> columns) throws IOException {
+    if (namesNewTable && !options.hasNoHeader && columns.stream().allMatch(TableColumn::isText)) {
+      requireNonNull(header).checkPrecedingRows(CsvHeader.Evidence.NONE);
+    }
+    writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream(), columns), input -> input);
+  }
+
+  @Override
+  public void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress)
+      throws IOException {
+    writeRows(columns, writer, progress::trackInput);
+  }
+
+  private void writeRows(
+      List<TableColumn> columns, CopyRowWriter writer, UnaryOperator<InputStream> tracker)
+      throws IOException {
+    List<Function<String, @Nullable String>> converters =
+        columns.stream().map(this::createConverter).toList();
+    @Nullable String[] values = new String[columns.size()];
+    try (CsvRecords records = openRecords(tracker)) {
+      for (CsvRecords.Row row = readDataRow(records, values.length);
+          row != null;
+          row = readDataRow(records, values.length)) {
+        if (isQuotedEmptyRow(row, columns)) {
+          continue;
+        }
+        for (int index = 0; index < values.length; index++) {
+          String field = row.fields()[index];
+          try {
+            values[index] = field == null ? null : converters.get(index).apply(field);
+          } catch (IllegalArgumentException failure) {
+            throw new IllegalArgumentException(
+                CopyRowWriter.formatLocation(
+                        row.line(), columns.get(index).name(), String.valueOf(field))
+                    + ": "
+                    + failure.getMessage(),
+                failure);
+          }
+        }
+        writer.writeRow(values, row.line());
+      }
+    }
+  }
+
+  /**
+   * Only text can be an empty string. If a row without values has one in another column, its writer
+   * quotes every field, and the row is empty.
+   */
+  private static boolean isQuotedEmptyRow(CsvRecords.Row row, List<TableColumn> columns) {
+    return !row.hasValue()
+        && IntStream.range(0, columns.size())
+            .anyMatch(index -> "".equals(row.fields()[index]) && !columns.get(index).isText());
+  }
+
+  private Function<String, @Nullable String> createConverter(TableColumn column) {
+    if (column.isText()) {
+      return value -> value;
+    }
+    boolean isPointAmbiguous = isPointAmbiguous();
+    UnaryOperator<String> normalizer =
+        column.isInteger()
+            ? options::normalizeInteger
+            : column.isNumber()
+                ? value -> options.normalizeNumber(value, isPointAmbiguous)
+                : value -> value;
+    UnaryOperator<String> converter = valueOptions.createConverter(column);
+    return value -> value.isBlank() ? null : converter.apply(normalizer.apply(value.strip()));
+  }
+
+  private boolean isPointAmbiguous() {
+    return requireNonNull(header).delimiter().startsWith(";");
+  }
+
+  private CsvRecords openRecords(UnaryOperator<InputStream> tracker) throws IOException {
+    return new CsvRecords(path, options, requireNonNull(header).delimiter(), tracker);
+  }
+
+  private CsvRecords.@Nullable Row readDataRow(CsvRecords records, int fieldCount) {
+    CsvRecords.Row headerRow = requireNonNull(header).row();
+    CsvRecords.Row row = records.readRowWithEmptyStrings();
+    while (row != null
+        && ((!options.hasNoHeader && row.line() <= headerRow.line())
+            || (row.fields().length < fieldCount && row.getNames().isEmpty()))) {
+      row = records.readRowWithEmptyStrings();
+    }
+    if (row == null) {
+      return null;
+    }
+    if (row.hasByteOrderMark()) {
+      throw new IllegalArgumentException(
+          "line %d starts with a byte-order mark, as where files were joined; import them separately"
+              .formatted(row.line()));
+    }
+    // In a file of one column, a trailing comma may be a part of the value.
+    boolean isDelimiterKnown = fieldCount > 1 || options.delimiter != null;
+    if (isDelimiterKnown ? !row.hasFieldCount(fieldCount) : row.fields().length > 1) {
+      throw new IllegalArgumentException(
+          "line %d has %d fields, but %d are expected: %s; check --delimiter, and that values with a separator are quoted"
+              .formatted(row.line(), row.fields().length, fieldCount, row.getNames()));
+    }
+    if (!options.hasNoHeader && repeatsHeader(row, headerRow)) {
+      throw new IllegalArgumentException("line " + row.line() + " repeats the header; remove it");
+    }
+    return row;
+  }
+
+  /** The names may have another order or letter case; with only two columns, not both. */
+  private static boolean repeatsHeader(CsvRecords.Row row, CsvRecords.Row headerRow) {
+    if (headerRow.fields().length == 1) {
+      return Arrays.equals(row.fields(), headerRow.fields());
+    }
+    String firstName = headerRow.fields()[0];
+    if (headerRow.fields().length == 2
+        && firstName != null
+        && !firstName.equalsIgnoreCase(row.fields()[0])
+        && !firstName.equals(row.fields()[1])) {
+      return false;
+    }
+    for (String name : headerRow.fields()) {
+      if (name != null && !containsName(row, name)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean containsName(CsvRecords.Row row, String name) {
+    for (String field : row.fields()) {
+      if (name.equalsIgnoreCase(field)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

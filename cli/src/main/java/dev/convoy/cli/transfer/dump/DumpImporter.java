@@ -1,0 +1,347 @@
+package dev.convoy.cli.transfer.dump;
+
+import static dev.convoy.cli.transfer.client.SqlText.unquoteName;
+import static dev.convoy.cli.transfer.dump.DumpReport.printOmission;
+import static dev.convoy.cli.transfer.dump.DumpSyntax.NAME;
+import static dev.convoy.cli.transfer.dump.DumpSyntax.QUALIFIED_NAME;
+import static dev.convoy.cli.transfer.dump.DumpSyntax.compilePattern;
+
+import com.google.common.collect.Sets;
+import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.ParallelLoader;
+import dev.convoy.cli.transfer.table.KeyOptions;
+import dev.convoy.cli.transfer.table.TableColumn;
+import dev.convoy.cli.transfer.table.ValueOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Imports a plain pg_dump file. The whole file is read first, because a primary key follows the
+ * data and decides the shard key. Tables of all schemas go into {@code public}.
+ */
+public final class DumpImporter {
+  private static final Pattern PRIMARY_KEY =
+      compilePattern(
+          "ALTER TABLE (?:ONLY )?"
+              + QUALIFIED_NAME
+              + "\\s+ADD CONSTRAINT "
+              + NAME
+              + " PRIMARY KEY \\(((?:\"[^\"]*+\"|[^\")]++)*+)\\).*");
+  private static final Pattern ATTACH_PARTITION =
+      compilePattern(
+          "ALTER TABLE (?:ONLY )?"
+              + QUALIFIED_NAME
+              + " ATTACH PARTITION "
+              + QUALIFIED_NAME
+              + " .*");
+  private static final Pattern CREATE_VIEW =
+      compilePattern("CREATE (?:OR REPLACE )?VIEW " + QUALIFIED_NAME + " (.*)");
+  private static final Pattern ALTER_OWNER = compilePattern("ALTER .* OWNER TO .*");
+
+  private static final Pattern SET_DEFAULT =
+      compilePattern(
+          "ALTER TABLE (?:ONLY )?"
+              + QUALIFIED_NAME
+              + " ALTER COLUMN ("
+              + NAME
+              + ") SET DEFAULT (.*)");
+  private static final Pattern ENABLE_ROW_SECURITY =
+      compilePattern("ALTER TABLE (?:ONLY )?" + QUALIFIED_NAME + " ENABLE ROW LEVEL SECURITY");
+  private static final Pattern CREATE_FOREIGN_TABLE =
+      compilePattern(
+          "CREATE FOREIGN TABLE " + QUALIFIED_NAME + " .*?(?:\\R\\)\\RINHERITS \\((.*?)\\)\\R.*)?");
+
+  /** Definitions that decide what a write stores. A unique key does so for ON CONFLICT. */
+  private static final Pattern WRITE_DEFINITION =
+      compilePattern(
+          "CREATE (?:UNIQUE INDEX|(?:CONSTRAINT )?TRIGGER|RULE) .*|ALTER TABLE .*?\\sADD CONSTRAINT "
+              + NAME
+              + " (?:UNIQUE|EXCLUDE) .*");
+
+  private final Path path;
+  private final Client client;
+  private final DumpSession session = new DumpSession();
+  private final Map<String, DumpSession.Namespace> namespaces = new HashMap<>();
+  private final Map<String, DumpedTable> definitions = new LinkedHashMap<>();
+  private final Map<String, List<TableColumn>> tables = new LinkedHashMap<>();
+  private final Map<String, List<String>> primaryKeys = new HashMap<>();
+  private final Map<String, String> parentByPartition = new LinkedHashMap<>();
+  private final List<DumpedRows.Section> sections = new ArrayList<>();
+  private final DumpedViews views = new DumpedViews(namespaces);
+  private final DumpedTypes types = new DumpedTypes();
+  private final DumpedDomains domains = new DumpedDomains();
+  private final Set<String> foreignTables = new HashSet<>();
+  private final DumpReport report = new DumpReport();
+  private final DumpOptions options;
+  private final ColumnConverter converter;
+  private boolean hasOwners;
+
+  public DumpImporter(Path path, Client client, DumpOptions options, List<String> textColumnNames) {
+    this.options = options;
+    converter = new ColumnConverter(client, textColumnNames, views, report);
+    this.path = path;
+    this.client = client;
+  }
+
+  /** Returns false if a definition was left out that decides what later writes store. */
+  public boolean importDump(KeyOptions keys, ValueOptions valueOptions, ParallelLoader loader)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    try (DumpScanner scanner = new DumpScanner(path)) {
+      for (var statement = scanner.readStatement();
+          statement != null;
+          statement = scanner.readStatement()) {
+        collectStatement(statement);
+      }
+      session.checkEncoding(scanner.isAscii());
+    } catch (java.nio.charset.CharacterCodingException failure) {
+      throw new IllegalArgumentException(
+          path + " is not UTF-8 text; write it with pg_dump --format=plain --encoding=UTF8",
+          failure);
+    }
+    if (definitions.isEmpty() && sections.isEmpty()) {
+      throw new IllegalArgumentException(
+          path + " has no table and no data in the form that pg_dump writes");
+    }
+    if (hasOwners) {
+      printOmission("the owners of all objects");
+    }
+    for (DumpedTable table : definitions.values()) {
+      convertTable(table);
+    }
+    checkForeignPartitions();
+    report.checkRefusals();
+    keys.checkTableNames(tables.keySet());
+    Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
+    client.execute(
+        tables.entrySet().stream()
+            .map(
+                table ->
+                    keys.planTable(
+                        table.getKey(),
+                        table.getValue(),
+                        primaryKeys.getOrDefault(table.getKey(), List.of())))
+            .collect(Collectors.joining(";\n")));
+    parentByPartition.values().forEach(views::addPartitionedTable);
+    views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
+    loader.runLoads(
+        sections.stream()
+            .filter(section -> hasColumns(section.dumpedTable()))
+            .collect(
+                Collectors.groupingBy(
+                    section -> getRootTable(section.dumpedTable()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .entrySet()
+            .stream()
+            .map(
+                rows ->
+                    new DumpedRows(
+                            path,
+                            rows.getKey(),
+                            rows.getValue(),
+                            definitions,
+                            existingTables.getOrDefault(rows.getKey(), List.of()),
+                            valueOptions)
+                        .createLoad())
+            .toList());
+    if (tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
+      System.out.println(
+          "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was.");
+    }
+    return !report.printWriteDifferences();
+  }
+
+  private void checkForeignPartitions() {
+    for (String partition : Sets.intersection(parentByPartition.keySet(), foreignTables)) {
+      if (sections.stream().noneMatch(section -> section.dumpedTable().equals(partition))) {
+        report.addRefusal(
+            "%s: the dump lacks the rows of its foreign partition %s; use pg_dump --include-foreign-data"
+                .formatted(getRootTable(partition), partition));
+      }
+    }
+  }
+
+  private void reportPartitionOmissions(DumpedTable partition) {
+    String name = partition.name();
+    String root = getRootTable(name);
+    if (primaryKeys.containsKey(name) && !primaryKeys.containsKey(root)) {
+      report.addWriteDifference(
+          "%s: the primary key %s of its partition %s"
+              .formatted(root, primaryKeys.get(name), name));
+    }
+    List<DumpedTable.Column> rootColumns = definitions.getOrDefault(root, partition).columns();
+    for (DumpedTable.Column column : partition.listStoredColumns()) {
+      String constraints =
+          (column.isNullable() ? "" : " NOT NULL")
+              + (column.defaultSql() == null ? "" : " DEFAULT " + column.defaultSql());
+      if (!constraints.isEmpty() && !rootColumns.contains(column)) {
+        printOmission(
+            "%s.%s:%s in its partition %s".formatted(root, column.name(), constraints, name));
+      }
+    }
+  }
+
+  private boolean hasColumns(String table) {
+    DumpedTable definition = definitions.get(table);
+    return definition == null || !definition.listStoredColumns().isEmpty();
+  }
+
+  private void collectStatement(DumpScanner.DumpStatement statement) throws SQLException {
+    String sql = types.expandStatement(statement.sql());
+    Optional<DumpedTable> table = DumpedTable.parseStatement(sql);
+    Matcher matcher = PRIMARY_KEY.matcher(sql);
+    if (table.isPresent()) {
+      session.checkLiterals(sql);
+      collectTable(table.get());
+    } else if (matcher.matches()) {
+      primaryKeys.put(
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))),
+          Pattern.compile(NAME)
+              .matcher(matcher.group(3))
+              .results()
+              .map(name -> unquoteName(name.group()))
+              .toList());
+    } else if (matcher.usePattern(ATTACH_PARTITION).matches()) {
+      parentByPartition.put(
+          registerRelation(matcher.group(3), unquoteName(matcher.group(4))),
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))));
+    } else if (matcher.usePattern(DumpSyntax.COPY).matches()) {
+      addSection(
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))),
+          matcher.group(3),
+          statement);
+    } else if (matcher.usePattern(DumpSyntax.INSERT).matches()) {
+      session.checkLiterals(sql);
+      addSection(
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))), null, statement);
+    } else if (matcher.usePattern(CREATE_VIEW).matches()) {
+      session.checkLiterals(sql);
+      views.addView(
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))),
+          domains.expandCasts(matcher.group(3)));
+    } else if (matcher.usePattern(SET_DEFAULT).matches()
+        && isDumpedTable(matcher.group(1), unquoteName(matcher.group(2)))) {
+      session.checkLiterals(sql);
+      definitions.computeIfPresent(
+          unquoteName(matcher.group(2)),
+          (_, definition) ->
+              definition.withDefault(unquoteName(matcher.group(3)), matcher.group(4)));
+    } else if (matcher.usePattern(ALTER_OWNER).matches()) {
+      hasOwners = true;
+    } else if (!session.applyStatement(sql) && !domains.collectStatement(sql)) {
+      omitStatement(sql);
+    }
+  }
+
+  private boolean isDumpedTable(@Nullable String schema, String name) {
+    return definitions.containsKey(name)
+        && session.getNamespace(schema).equals(namespaces.get(name));
+  }
+
+  private void omitStatement(String sql) {
+    Matcher matcher = ENABLE_ROW_SECURITY.matcher(sql);
+    if (matcher.matches() && !options.omitsRowSecurity) {
+      report.addRefusal(
+          unquoteName(matcher.group(2))
+              + ": row security is not supported; to show all rows to each role that may read the table, use --omit-row-security");
+    } else if (matcher.usePattern(CREATE_FOREIGN_TABLE).matches()) {
+      foreignTables.add(unquoteName(matcher.group(2)));
+      if (matcher.group(3) != null) {
+        report.addRefusal(
+            "%s: the foreign table %s inherits from it; exclude that with pg_dump --exclude-table"
+                .formatted(matcher.group(3), matcher.group(2)));
+      }
+    }
+    if (WRITE_DEFINITION.matcher(sql).matches()) {
+      report.addWriteDifference(sql);
+    } else {
+      printOmission(sql);
+    }
+  }
+
+  /** Consecutive INSERT statements for one table share a section. */
+  private void addSection(
+      String table, @Nullable String copyClause, DumpScanner.DumpStatement statement) {
+    long offset = statement.dataOffset();
+    long endOffset = offset + statement.dataLength();
+    if (copyClause == null && !sections.isEmpty()) {
+      DumpedRows.Section last = sections.getLast();
+      if (last.dumpedTable().equals(table) && last.offset() + last.length() == offset) {
+        offset = sections.removeLast().offset();
+      }
+    }
+    sections.add(new DumpedRows.Section(table, copyClause, offset, endOffset - offset));
+  }
+
+  /** Returns {@code name}, unless a relation of another schema or database has it too. */
+  private String registerRelation(@Nullable String schema, String name) {
+    DumpSession.Namespace namespace = session.getNamespace(schema);
+    DumpSession.Namespace other = namespaces.put(name, namespace);
+    if (other != null && !other.equals(namespace)) {
+      throw new IllegalArgumentException(
+          "%s and %s both have a table or view %s; rename one, or dump one schema with pg_dump --schema"
+              .formatted(other, namespace, name));
+    }
+    return name;
+  }
+
+  private void collectTable(DumpedTable table) {
+    if (definitions.containsKey(registerRelation(table.schema(), table.name()))) {
+      throw new IllegalArgumentException(
+          "the file creates the table " + table.name() + " twice; import one dump at a time");
+    }
+    definitions.put(table.name(), table);
+    table.constraints().forEach(constraint -> printOmission(table.name() + ": " + constraint));
+  }
+
+  private void convertTable(DumpedTable table) throws SQLException {
+    table.columns().stream()
+        .filter(DumpedTable.Column::isGenerated)
+        .forEach(column -> omitGeneratedColumn(table.name(), column.name()));
+    if (parentByPartition.containsKey(table.name())) {
+      reportPartitionOmissions(table);
+    } else if (hasColumns(table.name())) {
+      List<TableColumn> columns = new ArrayList<>();
+      for (DumpedTable.Column column : table.listStoredColumns()) {
+        columns.add(converter.convertColumn(table.name(), domains.expandColumn(column)));
+      }
+      tables.put(table.name(), columns);
+    } else {
+      printOmission(table.name() + ": a table without columns");
+    }
+  }
+
+  private void omitGeneratedColumn(String table, String column) {
+    views.addChangedColumn(table, column);
+    if (options.omitsGeneratedColumns) {
+      printOmission(table + ": the generated column " + column);
+    } else {
+      report.addRefusal(
+          "%s.%s: the dump has no values of a generated column; to leave it out, use --omit-generated-columns"
+              .formatted(table, column));
+    }
+  }
+
+  /** Returns the table that takes the rows of {@code table}, which may be a partition. */
+  private String getRootTable(String table) {
+    String root = table;
+    while (parentByPartition.containsKey(root)) {
+      root = parentByPartition.get(root);
+    }
+    return root;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.convoy.cli.transfer.dump;
+
+import static dev.convoy.cli.transfer.client.SqlText.unquoteName;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.SqlException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Creates the views of a dump, except for those that would not mean what they meant. */
+final class DumpedViews {
+  private static final Pattern NAME_OR_LITERAL = Pattern.compile("'[^']*+'|" + DumpSyntax.NAME);
+
+  private static final Pattern ONLY_TABLE = Pattern.compile("\\bONLY " + DumpSyntax.QUALIFIED_NAME);
+
+  private final Map<String, DumpSession.Namespace> namespaces;
+
+  /**
+   * The last definition of each view: pg_dump writes a placeholder first to break a dependency
+   * cycle.
+   */
+  private final Map<String, String> definitions = new LinkedHashMap<>();
+
+  private final Map<String, Set<String>> changedColumnsByTable = new HashMap<>();
+  private final Set<String> partitionedTables = new HashSet<>();
+
+  /** {@code namespaces} is where each relation of the dump was, once all of it has been read. */
+  DumpedViews(Map<String, DumpSession.Namespace> namespaces) {
+    this.namespaces = namespaces;
+  }
+
+  /** {@code definition} is what follows the view's name. */
+  void addView(String name, String definition) {
+    definitions.put(name, definition);
+  }
+
+  /** Records a column that is left out, or has lost its type or collation. */
+  void addChangedColumn(String table, String column) {
+    changedColumnsByTable.computeIfAbsent(table, _ -> new HashSet<>()).add(column);
+  }
+
+  /** Records a table that takes the rows of its partitions. */
+  void addPartitionedTable(String table) {
+    partitionedTables.add(table);
+  }
+
+  /**
+   * Repeats the views that fail while others succeed, because a view may read a later one. {@code
+   * omittedTables} are the tables of the dump that were not created.
+   */
+  void createViews(Client client, Set<String> omittedTables) throws SQLException {
+    Map<String, String> failures = new LinkedHashMap<>();
+    definitions.keySet().forEach(view -> failures.put(view, ""));
+    int remainingCount;
+    do {
+      remainingCount = failures.size();
+      for (String view : List.copyOf(failures.keySet())) {
+        tryCreateView(client, view, Sets.union(omittedTables, failures.keySet()))
+            .ifPresentOrElse(failure -> failures.put(view, failure), () -> failures.remove(view));
+      }
+    } while (failures.size() < remainingCount);
+    failures.forEach(
+        (view, failure) -> DumpReport.printOmission("CREATE VIEW " + view + " (" + failure + ")"));
+  }
+
+  /** Returns why the view was not created. */
+  private Optional<String> tryCreateView(Client client, String view, Set<String> missingRelations)
+      throws SQLException {
+    String sql = "CREATE VIEW " + SchemaFormatter.quoteName(view) + " " + definitions.get(view);
+    List<String> readRelations = new ArrayList<>();
+    try {
+      String converted =
+          SqlParser.replaceRelationNames(
+              sql,
+              name -> {
+                // The cluster may have another relation of that name.
+                if (name.schema() != null && missingRelations.contains(name.name())) {
+                  throw new IllegalArgumentException("it reads " + name + ", which is left out");
+                }
+                readRelations.add(name.name());
+                return convertName(name, requireNonNull(namespaces.get(view)));
+              });
+      checkColumnTypes(sql, readRelations);
+      if (ONLY_TABLE
+          .matcher(sql)
+          .results()
+          .anyMatch(table -> partitionedTables.contains(unquoteName(table.group(2))))) {
+        return Optional.of("it reads a partitioned table without its partitions");
+      }
+      return client.tryExecute(converted);
+    } catch (SqlException | IllegalArgumentException failure) {
+      return Optional.of(String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private String convertName(QualifiedName name, DumpSession.Namespace viewNamespace) {
+    String schema = name.schema();
+    DumpSession.Namespace dumped = namespaces.get(name.name());
+    if (schema == null) {
+      return SchemaFormatter.quoteName(name.name());
+    }
+    if (new DumpSession.Namespace(viewNamespace.database(), schema).equals(dumped)) {
+      return SchemaFormatter.qualifyName(name.name());
+    }
+    if (dumped != null && schema.equals("public")) {
+      throw new IllegalArgumentException(
+          "it reads " + name + ", but that name is now the relation of " + dumped);
+    }
+    return SchemaFormatter.quoteName(schema) + "." + SchemaFormatter.quoteName(name.name());
+  }
+
+  private void checkColumnTypes(String sql, List<String> readRelations) {
+    Set<String> names =
+        NAME_OR_LITERAL
+            .matcher(sql)
+            .results()
+            .map(token -> unquoteName(token.group()))
+            .collect(Collectors.toSet());
+    for (String table : readRelations) {
+      for (String column : changedColumnsByTable.getOrDefault(table, Set.of())) {
+        if (names.contains(column) || sql.contains(".*")) {
+          throw new IllegalArgumentException(
+              "it reads " + table + "." + column + ", which the import has changed");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.convoy.cli.transfer.dump;
+
+import static dev.convoy.server.system.SchemaFormatter.qualifyName;
+import static dev.convoy.server.system.SchemaFormatter.quoteLiteral;
+import static dev.convoy.server.system.SchemaFormatter.quoteName;
+
+import dev.convoy.bench.client.Sql;
+import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.SqlText;
+import dev.convoy.cli.transfer.table.TableColumn;
+import dev.convoy.types.SqlState;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A temporary table with the defaults and keys of {@code targetName}. It collects the rows of many
+ * transactions, which the target then receives in one. The target computes the defaults again,
+ * because they can depend on the transaction.
+ */
+record StagingTable(String targetName, SuppliedColumns suppliedColumns) {
+  String getQuotedName() {
+    return quoteName("convoy_staging_" + targetName);
+  }
+
+  void createTable(Client client) throws SQLException {
+    List<List<String>> definitions =
+        client.queryRows(
+            "SELECT definition FROM convoy.definitions WHERE kind = 'table' AND name = "
+                + quoteLiteral(targetName));
+    if (definitions.isEmpty()) {
+      throw new SQLException(
+          "table " + targetName + " was dropped", SqlState.UNDEFINED_TABLE.getCode());
+    }
+    List<String> statements = SqlText.splitStatements(definitions.getFirst().getFirst());
+    client.execute(
+        "CREATE TEMPORARY TABLE "
+            + getQuotedName()
+            + statements.getFirst().substring(("CREATE TABLE " + quoteName(targetName)).length()));
+    for (String alteration : statements.subList(1, statements.size())) {
+      client.execute(
+          "ALTER TABLE "
+              + getQuotedName()
+              + alteration.substring(("ALTER TABLE " + qualifyName(targetName)).length()));
+    }
+  }
+
+  /** Also rolls back a failed {@link #copyToTarget}. */
+  void dropTable(Client client) throws SQLException {
+    client.execute("ROLLBACK");
+    client.execute("DISCARD TEMP");
+  }
+
+  /** Copies the rows to the target in a transaction that stays open, and returns their count. */
+  long copyToTarget(Client client, boolean skipsExistingKeys) throws SQLException {
+    List<String> keyNames =
+        skipsExistingKeys ? TableColumn.readKeyNames(client, targetName) : List.of();
+    // ON CONFLICT needs more memory, and writes in batches that may be small writes again.
+    String filter =
+        keyNames.isEmpty()
+            ? ""
+            : keyNames.stream()
+                .map(name -> "stored.%1$s = staged.%1$s".formatted(quoteName(name)))
+                .collect(
+                    Collectors.joining(
+                        " AND ",
+                        " WHERE NOT EXISTS (SELECT 1 FROM "
+                            + qualifyName(targetName)
+                            + " stored WHERE ",
+                        ")"));
+    String columns =
+        suppliedColumns.getNames().stream()
+            .map(name -> quoteName(name))
+            .collect(Collectors.joining(", "));
+    client.execute("BEGIN");
+    return Sql.executeStatement(
+        client.connection(),
+        "INSERT INTO %s (%s) SELECT %s FROM %s staged%s"
+            .formatted(qualifyName(targetName), columns, columns, getQuotedName(), filter));
+  }
+}

@@ -1,0 +1,2 @@
+/** Reads flat Parquet files. */
+package dev.convoy.cli.transfer.parquet;

@@ -1,0 +1,126 @@
+package dev.convoy.cli.transfer.table;
+
+import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.server.system.SchemaFormatter;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A column of a table to be loaded. {@code constraints} is the rest of its definition, as SQL. */
+public record TableColumn(String name, String type, String constraints) {
+  /** Stands for a column of a file that is not loaded. */
+  public static final TableColumn IGNORED = new TableColumn("", "text");
+
+  public TableColumn(String name, String type) {
+    this(name, type, "");
+  }
+
+  /** Returns the names of the primary-key columns of {@code table}. */
+  public static List<String> readKeyNames(Client client, String table) throws SQLException {
+    return client
+        .queryRows(
+            "SELECT column_name FROM information_schema.key_column_usage WHERE table_schema = 'public' AND table_name::text = "
+                + SchemaFormatter.quoteLiteral(table))
+        .stream()
+        .map(List::getFirst)
+        .toList();
+  }
+
+  /**
+   * Returns the form in which names are compared, and in which new tables and columns are named.
+   */
+  public static String normalizeName(String name) {
+    return name.toLowerCase(Locale.ROOT)
+        .replaceAll("[^\\p{L}\\p{N}]+", "_")
+        .replaceAll("^_|_$", "");
+  }
+
+  /**
+   * Returns the columns that a header cell can name: by its exact spelling, else apart from letter
+   * case, else apart from symbols too.
+   */
+  public static List<TableColumn> listMatches(List<TableColumn> columns, String name) {
+    String normalizedName = normalizeName(name);
+    return Stream.<Predicate<String>>of(
+            name::equals,
+            name::equalsIgnoreCase,
+            other -> !normalizedName.isEmpty() && normalizedName.equals(normalizeName(other)))
+        .map(matcher -> columns.stream().filter(column -> matcher.test(column.name())).toList())
+        .filter(matches -> !matches.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /**
+   * Returns the column for each of {@code names}: {@link #IGNORED} for an unknown one, if that is
+   * allowed.
+   */
+  public static List<TableColumn> resolveNames(
+      List<TableColumn> columns, List<String> names, boolean ignoresUnknownNames) {
+    List<TableColumn> resolved = new ArrayList<>();
+    for (String name : names) {
+      List<TableColumn> matches = listMatches(columns, name);
+      if (matches.size() > 1) {
+        throw new IllegalArgumentException(
+            "the name \"%s\" fits each of the columns %s; spell it exactly as in the table"
+                .formatted(name, matches.stream().map(TableColumn::name).toList()));
+      }
+      TableColumn column =
+          matches.stream()
+              .findFirst()
+              .or(() -> Optional.of(IGNORED).filter(_ -> ignoresUnknownNames))
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "the table has no column \""
+                              + name
+                              + "\"; its columns are "
+                              + columns.stream().map(TableColumn::name).toList()
+                              + "; to load the others, use --ignore-extra-columns"));
+      if (!column.equals(IGNORED) && resolved.contains(column)) {
+        throw new IllegalArgumentException("the column \"" + name + "\" occurs twice");
+      }
+      resolved.add(column);
+    }
+    return resolved;
+  }
+
+  /** Returns the columns of the users' tables and views, by their names. */
+  public static Map<String, List<TableColumn>> readTables(Client client) throws SQLException {
+    Map<String, List<TableColumn>> tables = new HashMap<>();
+    for (List<String> row :
+        client.queryRows(
+            """
+            SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod)
+            FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
+              JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+            WHERE n.nspname = 'public' AND c.relkind <> 'i' ORDER BY a.attnum""")) {
+      tables
+          .computeIfAbsent(row.get(0), _ -> new ArrayList<>())
+          .add(new TableColumn(row.get(1), row.get(2)));
+    }
+    return tables;
+  }
+
+  public boolean isInteger() {
+    return type.equals("smallint") || type.equals("integer") || type.equals("bigint");
+  }
+
+  public boolean isNumber() {
+    return type.matches("(smallint|integer|bigint|numeric|real|double)[^\\[]*");
+  }
+
+  boolean isDateOrTimestamp() {
+    return type.matches("(date|timestamp)[^\\[]*");
+  }
+
+  public boolean isText() {
+    return type.matches("(text|character)[^\\[]*");
+  }
+}

@@ -1,0 +1,134 @@
+package dev.convoy.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.ReferenceServer;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import of the output of pg_dump gives PostgreSQL's answers, or is refused. */
+class PostgresDumpTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private SqlClient postgres;
+  private SqlClient convoy;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createSchema() throws Exception {
+    convoy = new SqlClient(cluster.connect(1));
+    postgres = new SqlClient(ReferenceServer.getShared().connect());
+    postgres.execute("CREATE SCHEMA dump_source; SET search_path = dump_source");
+  }
+
+  @AfterEach
+  void dropSchema() throws Exception {
+    postgres.execute("DROP SCHEMA dump_source CASCADE");
+    postgres.close();
+    convoy.execute("DROP TABLE IF EXISTS dumped_loads CASCADE");
+    convoy.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--format=plain", "--inserts", "--quote-all-identifiers"})
+  void givesADomainItsBaseType(String dumpOption) throws Exception {
+    postgres.execute(
+        """
+        CREATE DOMAIN amount AS numeric(12, 2) DEFAULT 7 CHECK (VALUE >= 0);
+        CREATE DOMAIN "Price" AS amount NOT NULL;
+        CREATE DOMAIN stops AS integer[];
+        CREATE DOMAIN code AS varchar(20) COLLATE "C" DEFAULT ' NOT NULL' CHECK (VALUE IS NOT NULL);
+        CREATE TABLE dumped_loads (id integer PRIMARY KEY, cost "Price", fee amount DEFAULT NULL,
+          tolls "Price"[] DEFAULT ARRAY[1::"Price"], route stops, label code);
+        CREATE VIEW dumped_costs AS SELECT max(cost), count(*) FILTER (WHERE cost > 1000::amount) FROM dumped_loads;
+        INSERT INTO dumped_loads VALUES (1, 999.99, 9, '{9}', '{9}', 'a'), (2, 1550, 10, '{10}', '{10}', 'b'), (3, 50, NULL, NULL, NULL, 'c')""");
+    importSchema(dumpOption).getCheckedOutput();
+    for (String sql :
+        new String[] {
+          "TABLE dumped_costs",
+          "SELECT id FROM dumped_loads ORDER BY tolls",
+          "SELECT id FROM dumped_loads ORDER BY route",
+          "INSERT INTO dumped_loads (id) VALUES (4) RETURNING *"
+        }) {
+      assertThat(convoy.queryRows(sql)).as(sql).isEqualTo(postgres.queryRows(sql));
+    }
+    convoy.assertFails("23502", "INSERT INTO dumped_loads VALUES (5, NULL)");
+  }
+
+  @Test
+  void refusesWhatWouldChangeAnAnswerUnlessAnOptionAcceptsIt() throws Exception {
+    postgres.execute(
+        """
+        CREATE TYPE status AS ENUM ('booked', 'picked_up', 'delivered');
+        CREATE DOMAIN cutoff AS time;
+        CREATE COLLATION custom FROM "C";
+        CREATE TABLE dumped_loads (id integer, status status DEFAULT 'booked', cutoff cutoff, payload jsonb, raw json,
+          city text COLLATE custom, twice integer GENERATED ALWAYS AS (id * 2) STORED);
+        ALTER TABLE dumped_loads ENABLE ROW LEVEL SECURITY""");
+    CommandResult refusal = importSchema("--format=plain");
+    assertThat(refusal.exitStatus()).isEqualTo(1);
+    assertThat(refusal.output())
+        .contains(
+            "--text dumped_loads.status",
+            "--text dumped_loads.cutoff",
+            "--text dumped_loads.payload",
+            "--text dumped_loads.city",
+            "dumped_loads.twice",
+            "--omit-row-security")
+        .doesNotContain("--text dumped_loads.raw");
+    convoy.assertFails("42P01", "TABLE dumped_loads");
+
+    importSchema(
+            "--format=plain",
+            "--text=dumped_loads.status,cutoff,payload,city",
+            "--omit-generated-columns",
+            "--omit-row-security")
+        .getCheckedOutput();
+    assertThat(convoy.queryValue("INSERT INTO dumped_loads VALUES (1) RETURNING status"))
+        .isEqualTo("booked");
+  }
+
+  @Test
+  void reportsLastWhatChangesLaterWrites() throws Exception {
+    postgres.execute(
+        """
+        CREATE SEQUENCE numbers;
+        CREATE TABLE dumped_loads (id serial UNIQUE, number bigint DEFAULT nextval('numbers'), transit interval day to hour, weight numeric(5, -2));
+        INSERT INTO dumped_loads (transit, weight) VALUES ('9 days', 900), ('10 days', 1000)""");
+    CommandResult result = importSchema("--format=plain");
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(result.output().substring(result.output().indexOf("All rows are loaded.")))
+        .contains(
+            "UNIQUE (id)", "number: DEFAULT", "transit: the precision", "weight: the precision")
+        .doesNotContain("id: DEFAULT");
+    String sql = "SELECT max(transit)::text, max(weight) FROM dumped_loads";
+    assertThat(convoy.queryRows(sql)).isEqualTo(postgres.queryRows(sql));
+  }
+
+  private CommandResult importSchema(String dumpOption, String... importOptions) throws Exception {
+    Path dump = directory.resolve("dump.sql");
+    Process process =
+        new ProcessBuilder(
+                "pg_dump",
+                "--host=127.0.0.1",
+                "--port=" + ReferenceServer.getShared().getPort(),
+                "--username=" + postgres.queryValue("SELECT current_user"),
+                "--schema=dump_source",
+                "--file=" + dump,
+                dumpOption,
+                postgres.queryValue("SELECT current_database()"))
+            .start();
+    assertThat(process.errorReader().readAllAsString()).isEmpty();
+    assertThat(process.waitFor()).isZero();
+    return TransferCommands.runCommand(
+        cluster, Stream.concat(Stream.of("import", dump), Stream.of(importOptions)).toArray());
+  }
+}
