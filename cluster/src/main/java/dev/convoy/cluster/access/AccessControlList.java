@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revokedOwnerPrivileges the only privileges that the owner lacks; null if there are none
  * @param scopedGrants the scopes of the default privileges of other grantees; null if there are
- *     none. It lacks those that earlier releases stored, which a REVOKE in either scope removes.
+ *     none. A REVOKE in either scope removes a privilege that it lacks.
  */
 public record AccessControlList(
     String ownerName,

@@ -44,7 +44,7 @@ public final class Gateway {
   private final RemoteScanService scans;
   private final TopologyCache topology;
   private final Executor encodingExecutor;
-  private final MetadataReader views;
+  private final MetadataReader metadataReader;
   private final GatewayLease lease;
   private final Committer committer;
   private final WriteMemory writeMemory;
@@ -71,7 +71,7 @@ public final class Gateway {
     this.scans = scans;
     this.topology = topology;
     this.encodingExecutor = encodingExecutor;
-    views = new MetadataReader(metadata, topology);
+    metadataReader = new MetadataReader(metadata, topology);
     lease = new GatewayLease(localNode, metadata, topology);
     committer = new Committer(metadata, lease);
     writeMemory = new WriteMemory(memoryPool);
@@ -82,7 +82,7 @@ public final class Gateway {
   }
 
   public Snapshot acquireSnapshot() {
-    return new GatewaySnapshot(this, views.readPinned(), null);
+    return new GatewaySnapshot(this, metadataReader.readPinned(), null);
   }
 
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
@@ -115,7 +115,7 @@ public final class Gateway {
 
   /** Returns the newest schema that this node has read. */
   CatalogContents getLatestSchema() {
-    return views.getLatestMetadata().catalog().schema();
+    return metadataReader.getLatestMetadata().catalog().schema();
   }
 
   public RowReservation reserveRows(long tableId) {
@@ -132,7 +132,7 @@ public final class Gateway {
 
   /** Makes a linearizable read of the metadata, which also refreshes the topology. */
   public CompletableFuture<MetadataSnapshot> readMetadata() {
-    return views.read();
+    return metadataReader.read();
   }
 
   /** Returns the first of {@code count} consecutive ids that are unique in the cluster. */
@@ -160,7 +160,8 @@ public final class Gateway {
         .thenCompose(
             epoch ->
                 metadata
-                    .sendHeartbeat(lease.createHeartbeat(epoch, health, views.getOldestVersion()))
+                    .sendHeartbeat(
+                        lease.createHeartbeat(epoch, health, metadataReader.getOldestVersion()))
                     .thenAccept(reply -> handleHeartbeatReply(epoch, reply)));
   }
 
@@ -169,12 +170,12 @@ public final class Gateway {
     metrics.put("convoy_commits_total", commitCount.sum());
     metrics.put("convoy_aborts_total", abortCount.sum());
     metrics.put("convoy_open_write_transactions", (long) lease.getActiveTransactionCount());
-    metrics.put("convoy_open_snapshots", (long) views.getPinCount());
+    metrics.put("convoy_open_snapshots", (long) metadataReader.getPinCount());
   }
 
   private void handleHeartbeatReply(long epoch, Heartbeat.Reply reply) {
     topology.offer(reply.topology());
-    views.observeVersion(reply.version());
+    metadataReader.observeVersion(reply.version());
     heartbeatListeners.forEach(listener -> listener.accept(reply));
     if (reply.hasEpochEnded()) {
       lease.replaceEpoch(epoch);
@@ -204,7 +205,8 @@ public final class Gateway {
   }
 
   ShardChannel getChannel(int shardId) {
-    return channels.computeIfAbsent(shardId, _ -> new ShardChannel(shardId, shards, views));
+    return channels.computeIfAbsent(
+        shardId, _ -> new ShardChannel(shardId, shards, metadataReader));
   }
 
   long getMetadataEra() {
@@ -220,7 +222,7 @@ public final class Gateway {
   }
 
   MetadataReader getMetadataReader() {
-    return views;
+    return metadataReader;
   }
 
   GatewayLease getLease() {

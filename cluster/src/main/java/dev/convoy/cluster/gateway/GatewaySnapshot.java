@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewaySnapshot implements Snapshot {
   private final Gateway gateway;
   private final MetadataReader.PinnedMetadata pinned;
-  private final MetadataSnapshot view;
+  private final MetadataSnapshot metadata;
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
@@ -39,25 +39,25 @@ final class GatewaySnapshot implements Snapshot {
       Gateway gateway, MetadataReader.PinnedMetadata pinned, @Nullable OwnWrites ownWrites) {
     this.gateway = gateway;
     this.pinned = pinned;
-    this.view = pinned.view();
+    this.metadata = pinned.metadata();
     this.ownWrites = ownWrites;
     if (ownWrites == null
-        || (ownWrites.contents().equals(view.catalog().schema())
+        || (ownWrites.contents().equals(metadata.catalog().schema())
             && ownWrites.unusableIndexIds().isEmpty())) {
-      catalog = view.catalog();
-      catalogVersion = view.catalogVersion();
+      catalog = metadata.catalog();
+      catalogVersion = metadata.catalogVersion();
     } else {
       catalog =
           new SchemaCatalog(
               ownWrites.contents().withUnreadyIndexes(ownWrites.unusableIndexIds()),
-              view.catalog().statistics());
+              metadata.catalog().statistics());
       catalogVersion = ownWrites.privateVersion();
     }
   }
 
   @Override
   public long getVersion() {
-    return view.version();
+    return metadata.version();
   }
 
   @Override
@@ -87,14 +87,15 @@ final class GatewaySnapshot implements Snapshot {
     return RecordCodec.encode(
         token != null
             ? token
-            : new ReadToken(view.getPosition(shardId), view.getResolution(shardId), null, 0, 0));
+            : new ReadToken(
+                metadata.getPosition(shardId), metadata.getResolution(shardId), null, 0, 0));
   }
 
   @Override
   public long getTableVersion(long tableId) {
     return ownWrites != null && ownWrites.tableIds().contains(tableId)
         ? ownWrites.privateVersion()
-        : view.tableVersions().getOrDefault(tableId, 0L);
+        : metadata.tableVersions().getOrDefault(tableId, 0L);
   }
 
   @Override

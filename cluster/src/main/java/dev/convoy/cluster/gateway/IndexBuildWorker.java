@@ -163,7 +163,7 @@ public final class IndexBuildWorker {
             // While the catalog is unavailable, the step continues.
             if (gateway
                 .readMetadata()
-                .thenApply(view -> view.catalog().schema().findIndex(indexId).isEmpty())
+                .thenApply(metadata -> metadata.catalog().schema().findIndex(indexId).isEmpty())
                 .exceptionally(_ -> false)
                 .join()) {
               canceller.accept(
@@ -187,14 +187,14 @@ public final class IndexBuildWorker {
     if (!KeySample.canSpread(table, router)) {
       return;
     }
-    MetadataSnapshot view = Futures.await(gateway.readMetadata());
+    MetadataSnapshot metadata = Futures.await(gateway.readMetadata());
     KeySample sample = new KeySample();
     LongAdder rowCount = new LongAdder();
     for (int shardId = 0;
         shardId < shardCount && rowCount.sum() < MIN_SAMPLED_ROW_COUNT;
         shardId++) {
       ReadToken token =
-          new ReadToken(view.getPosition(shardId), view.getResolution(shardId), null, 0, 0)
+          new ReadToken(metadata.getPosition(shardId), metadata.getResolution(shardId), null, 0, 0)
               .withVersion(version);
       gateway
           .getScans()

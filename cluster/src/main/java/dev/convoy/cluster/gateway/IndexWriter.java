@@ -78,8 +78,8 @@ final class IndexWriter {
     // A partial index may be far smaller than its table, and one that is being built will grow.
     long countedId = index.isReady() ? index.getIndexId() : table.tableId();
     storedRowCount =
-        context.view().tableVersions().containsKey(countedId)
-            ? context.view().catalog().getStatistics(countedId).rowCount()
+        context.metadata().tableVersions().containsKey(countedId)
+            ? context.metadata().catalog().getStatistics(countedId).rowCount()
             : 0;
   }
 
@@ -88,7 +88,7 @@ final class IndexWriter {
    */
   boolean isIndexDropped() {
     long indexId = projection.index().getIndexId();
-    return context.view().catalog().schema().findIndex(indexId).isPresent()
+    return context.metadata().catalog().schema().findIndex(indexId).isPresent()
         && context.gateway().getLatestSchema().findIndex(indexId).isEmpty();
   }
 
@@ -133,7 +133,7 @@ final class IndexWriter {
    * includesInserts}.
    */
   void copyOwnWrites(List<Integer> shardIds, boolean includesInserts) {
-    copyDeletes(shardIds, context.view().version());
+    copyDeletes(shardIds, context.metadata().version());
     if (includesInserts) {
       copyRows(
           shardIds,

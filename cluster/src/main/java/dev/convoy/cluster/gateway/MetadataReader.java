@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads the metadata for this node's statements, and tracks which versions they still use. */
 final class MetadataReader {
-  private final MetadataClient metadata;
+  private final MetadataClient client;
   private final TopologyCache topology;
   private final Batcher<Boolean, MetadataSnapshot> reads = new Batcher<>(this::readFor, _ -> 0, 1);
   private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
@@ -21,10 +21,10 @@ final class MetadataReader {
   /** No read that starts from now on returns a lower version. */
   private final AtomicLong knownVersion = new AtomicLong();
 
-  private volatile MetadataSnapshot view = MetadataSnapshot.EMPTY;
+  private volatile MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
 
-  /** The era of the metadata group in which {@link #view} was read. */
-  private volatile long viewEra;
+  /** The era of the metadata group in which {@link #metadata} was read. */
+  private volatile long metadataEra;
 
   /** Keeps the horizon at or below a version. */
   final class Pin implements AutoCloseable {
@@ -41,15 +41,15 @@ final class MetadataReader {
     }
   }
 
-  /** A view whose row versions are retained until {@code pin} is closed. */
-  record PinnedMetadata(MetadataSnapshot view, Pin pin) {}
+  /** Metadata whose row versions are retained until {@code pin} is closed. */
+  record PinnedMetadata(MetadataSnapshot metadata, Pin pin) {}
 
-  MetadataReader(MetadataClient metadata, TopologyCache topology) {
-    this.metadata = metadata;
+  MetadataReader(MetadataClient client, TopologyCache topology) {
+    this.client = client;
     this.topology = topology;
   }
 
-  /** Returns a view that has every commit published before this call. */
+  /** Returns metadata that has every commit published before this call. */
   CompletableFuture<MetadataSnapshot> read() {
     return reads.submit(true);
   }
@@ -61,13 +61,13 @@ final class MetadataReader {
     }
   }
 
-  /** Pins {@code pinnedView} once more; another pin must cover it during the call. */
-  synchronized PinnedMetadata pin(MetadataSnapshot pinnedView) {
-    return new PinnedMetadata(pinnedView, new Pin(pinnedView.version()));
+  /** Pins {@code pinned} once more; another pin must cover it during the call. */
+  synchronized PinnedMetadata pin(MetadataSnapshot pinned) {
+    return new PinnedMetadata(pinned, new Pin(pinned.version()));
   }
 
   MetadataSnapshot getLatestMetadata() {
-    return view;
+    return metadata;
   }
 
   void observeVersion(long version) {
@@ -88,23 +88,24 @@ final class MetadataReader {
   }
 
   private CompletableFuture<List<MetadataSnapshot>> readFor(List<Boolean> readers) {
-    long era = metadata.getEra();
-    // A new era may have dropped entries that the view has.
-    MetadataSnapshot base = era == viewEra ? view : MetadataSnapshot.EMPTY;
-    return metadata
+    long era = client.getEra();
+    // A new era may have dropped entries that the metadata has.
+    MetadataSnapshot base = era == metadataEra ? metadata : MetadataSnapshot.EMPTY;
+    return client
         .read(
             new MetadataUpdate.Request(
                 base.index(), base.version(), topology.getTopology().version()))
         .thenCompose(
             update -> {
-              if (metadata.getEra() != era) {
+              if (client.getEra() != era) {
                 return readFor(readers);
               }
               topology.offer(update.topology());
-              view = base.applyUpdate(update);
-              viewEra = era;
+              metadata = base.applyUpdate(update);
+              metadataEra = era;
               observeVersion(update.version());
-              return CompletableFuture.completedFuture(Collections.nCopies(readers.size(), view));
+              return CompletableFuture.completedFuture(
+                  Collections.nCopies(readers.size(), metadata));
             });
   }
 }

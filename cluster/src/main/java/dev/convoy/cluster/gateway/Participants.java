@@ -216,24 +216,25 @@ final class Participants {
   }
 
   /**
-   * Returns the token for {@code view} and the writes of the statements before {@code
+   * Returns the token for {@code metadata} and the writes of the statements before {@code
    * statementNumber}.
    */
-  synchronized ReadToken createReadToken(MetadataSnapshot view, int shardId, int statementNumber) {
+  synchronized ReadToken createReadToken(
+      MetadataSnapshot metadata, int shardId, int statementNumber) {
     requireUnchangedEras();
     Shard shard = shards.get(shardId);
     Map.Entry<Integer, Long> fingerprint =
         shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);
     if (shard != null
         && fingerprint != null
-        && shard.position.getEra() < view.getPosition(shardId).getEra()) {
+        && shard.position.getEra() < metadata.getPosition(shardId).getEra()) {
       throw CommitRequest.Participant.createFenceFailure(shardId);
     }
     return shard == null || fingerprint == null
-        ? new ReadToken(view.getPosition(shardId), view.getResolution(shardId), null, 0, 0)
+        ? new ReadToken(metadata.getPosition(shardId), metadata.getResolution(shardId), null, 0, 0)
         : new ReadToken(
-            view.getPosition(shardId).max(shard.position),
-            view.getResolution(shardId),
+            metadata.getPosition(shardId).max(shard.position),
+            metadata.getResolution(shardId),
             transaction,
             statementNumber,
             fingerprint.getValue());
@@ -421,7 +422,7 @@ final class Participants {
       }
     }
 
-    /** The next attempt carries a new view, and so the holder's outcome if there is one. */
+    /** The next attempt carries new metadata, and so the holder's outcome if there is one. */
     private void retryLater(TransactionId holder) {
       if (backoffMillis == 0) {
         firstBlockedNanos = System.nanoTime();

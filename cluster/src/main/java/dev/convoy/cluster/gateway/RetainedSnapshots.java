@@ -54,19 +54,22 @@ public record RetainedSnapshots(Gateway gateway) {
   public void retainSnapshot(int snapshotId) {
     MetadataReader.PinnedMetadata pinned = gateway.getMetadataReader().readPinned();
     try (var _ = pinned.pin()) {
-      CatalogContents schema = pinned.view().catalog().schema();
+      CatalogContents schema = pinned.metadata().catalog().schema();
       long expiryMillis = System.currentTimeMillis() + LIFETIME.toMillis();
       RetainedSnapshot retained = schema.getMap(CatalogMap.RETAINED_SNAPSHOTS).get(snapshotId);
       if (retained == null) {
         CatalogLimit.checkSnapshotCapacity(schema);
         // Throws 57P03 for a table under repair, which the snapshot could never read.
         for (TableDescriptor table : schema.listTables()) {
-          var _ = pinned.view().catalog().findTable(table.schema(), table.name());
+          var _ = pinned.metadata().catalog().findTable(table.schema(), table.name());
         }
         putSnapshot(
             snapshotId,
             RetainedSnapshot.create(
-                pinned.view().version(), expiryMillis, schema, pinned.view().tableVersions()));
+                pinned.metadata().version(),
+                expiryMillis,
+                schema,
+                pinned.metadata().tableVersions()));
       } else if (expiryMillis - retained.expiryMillis() > EXTENSION_INTERVAL.toMillis()) {
         putSnapshot(snapshotId, retained.withExpiry(expiryMillis));
       }
@@ -96,7 +99,7 @@ public record RetainedSnapshots(Gateway gateway) {
     SchemaCatalog catalog =
         new SchemaCatalog(state.contents(), selectStatistics(state.contents(), latest.catalog()));
     // The catalog version is unique, so that no cached plan has it.
-    MetadataSnapshot view =
+    MetadataSnapshot metadata =
         new MetadataSnapshot(
             latest.index(),
             snapshot.version(),
@@ -104,7 +107,7 @@ public record RetainedSnapshots(Gateway gateway) {
             catalog,
             state.tableVersions(),
             latest.shards());
-    return new GatewaySnapshot(gateway, gateway.getMetadataReader().pin(view), null);
+    return new GatewaySnapshot(gateway, gateway.getMetadataReader().pin(metadata), null);
   }
 
   /** The statistics of a table that has lost a column have a placeholder of another type for it. */

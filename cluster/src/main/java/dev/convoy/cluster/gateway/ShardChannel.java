@@ -26,7 +26,7 @@ final class ShardChannel {
 
   private final int shardId;
   private final ShardClient shards;
-  private final MetadataReader views;
+  private final MetadataReader metadataReader;
   private final Batcher<ShardCommand, Result> batcher =
       new Batcher<>(
           commands -> append(commands, new CompletableFuture<>()),
@@ -39,10 +39,10 @@ final class ShardChannel {
   /** The result of one command, and the entry that held it. */
   record Result(CommandResult result, ShardReply.Applied entry) {}
 
-  ShardChannel(int shardId, ShardClient shards, MetadataReader views) {
+  ShardChannel(int shardId, ShardClient shards, MetadataReader metadataReader) {
     this.shardId = shardId;
     this.shards = shards;
-    this.views = views;
+    this.metadataReader = metadataReader;
   }
 
   /** A large command is no longer queued or repeated once {@code cancellation} is done. */
@@ -89,7 +89,7 @@ final class ShardChannel {
 
   private CompletableFuture<List<Result>> append(
       List<ShardCommand> commands, CompletableFuture<?> cancellation) {
-    Resolution resolution = views.getLatestMetadata().getResolution(shardId);
+    Resolution resolution = metadataReader.getLatestMetadata().getResolution(shardId);
     return shards
         .append(
             shardId,

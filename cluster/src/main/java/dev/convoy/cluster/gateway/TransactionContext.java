@@ -42,7 +42,7 @@ final class TransactionContext {
     if (repeatableMetadata == null) {
       repeatableMetadata = reader.readPinned();
     }
-    return startStatementAt(reader.pin(repeatableMetadata.view()));
+    return startStatementAt(reader.pin(repeatableMetadata.metadata()));
   }
 
   /** As {@link #startStatement} under READ COMMITTED, whatever the isolation level. */
@@ -52,7 +52,7 @@ final class TransactionContext {
 
   private MetadataReader.PinnedMetadata startStatementAt(MetadataReader.PinnedMetadata pinned) {
     advanceStatementNumber();
-    metadata = pinned.view();
+    metadata = pinned.metadata();
     return pinned;
   }
 
@@ -86,7 +86,7 @@ final class TransactionContext {
   synchronized Participants getParticipants() {
     requireOpen();
     if (participants == null) {
-      // Prepares carry the gateway's view, which must have the commits that precede this one.
+      // Prepares carry the gateway's metadata, which must have the commits that precede this one.
       lossBoundary = LostColumns.getBoundary(getCommittedSchema());
       participants =
           new Participants(gateway, gateway.getLease().beginTransaction(), () -> lockTimeout);

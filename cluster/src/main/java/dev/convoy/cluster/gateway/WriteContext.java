@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the writers of one statement share.
  *
- * @param view the statement's snapshot
+ * @param metadata the statement's snapshot
  * @param encoder encodes large buffers
  */
 record WriteContext(
@@ -20,7 +20,7 @@ record WriteContext(
     WriteMemory.Account memory,
     AtomicInteger lastWriteNumber,
     int statementNumber,
-    MetadataSnapshot view,
+    MetadataSnapshot metadata,
     KeySpreader keySpreader,
     Executor encoder) {
   /** Makes keys spread for every snapshot that can see the rows which are written afterwards. */
@@ -35,7 +35,7 @@ record WriteContext(
 
   /** Returns the token for what the statement reads: its snapshot and the earlier statements. */
   ReadToken createReadToken(int shardId) {
-    return participants.createReadToken(view, shardId, statementNumber);
+    return participants.createReadToken(metadata, shardId, statementNumber);
   }
 
   /** Waits until the transaction has memory for more rows. */

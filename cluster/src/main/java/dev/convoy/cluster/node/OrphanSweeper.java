@@ -79,7 +79,7 @@ final class OrphanSweeper {
             });
   }
 
-  /** The view is read after the transactions have finished, so it has those that committed. */
+  /** The metadata is read after the transactions have finished, so it has those that committed. */
   private CompletableFuture<?> abortUnlessCommitted(int shardId, List<TransactionId> finished) {
     if (finished.isEmpty()) {
       return CompletableFuture.allOf();
@@ -87,8 +87,8 @@ final class OrphanSweeper {
     return gateway
         .readMetadata()
         .thenCompose(
-            view ->
+            metadata ->
                 shards.append(
-                    shardId, new ShardEntry(view.getResolution(shardId), finished, List.of())));
+                    shardId, new ShardEntry(metadata.getResolution(shardId), finished, List.of())));
   }
 }

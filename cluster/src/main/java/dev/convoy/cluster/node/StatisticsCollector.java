@@ -73,8 +73,8 @@ final class StatisticsCollector {
 
   /** Also spreads the frequent keys of the indexes that {@code indexFilter} accepts. */
   void analyzeTable(long tableId, Predicate<IndexDescriptor> indexFilter) {
-    MetadataSnapshot view = Futures.await(gateway.readMetadata());
-    TableDescriptor table = view.catalog().schema().findTable(tableId).orElse(null);
+    MetadataSnapshot snapshot = Futures.await(gateway.readMetadata());
+    TableDescriptor table = snapshot.catalog().schema().findTable(tableId).orElse(null);
     if (table == null) {
       return;
     }
@@ -86,13 +86,13 @@ final class StatisticsCollector {
         IntStream.range(0, shardCount)
             .mapToObj(
                 shardId ->
-                    summarizeTable(view, shardId, table)
+                    summarizeTable(snapshot, shardId, table)
                         .thenApply(
                             summary -> summary.limitSample(table, MAX_SAMPLE_BYTES / shardCount)))
             .toList();
     List<TableSummary> results = Futures.await(Futures.collectAll(summaries));
     for (IndexDescriptor index :
-        view.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
+        snapshot.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
       List<@Nullable Object> keys =
           callOnExecutor(() -> KeySample.findFrequentKeys(table, index, results));
       if (!keys.isEmpty()) {
@@ -105,7 +105,7 @@ final class StatisticsCollector {
     Futures.await(
         metadata.execute(
             new MetadataCommand.SetStatistics(
-                tableId, view.version(), EncodedStatistics.encode(statistics))));
+                tableId, snapshot.version(), EncodedStatistics.encode(statistics))));
   }
 
   /** Concurrent analyses on virtual threads would occupy every carrier thread. */
@@ -149,8 +149,8 @@ final class StatisticsCollector {
 
   /** A shard summarizes only resolved rows, so it first gets the outcomes that it may lack. */
   private CompletableFuture<TableSummary> summarizeTable(
-      MetadataSnapshot view, int shardId, TableDescriptor table) {
-    Resolution resolution = view.getResolution(shardId);
+      MetadataSnapshot snapshot, int shardId, TableDescriptor table) {
+    Resolution resolution = snapshot.getResolution(shardId);
     CompletableFuture<?> resolved =
         resolution.outcomes().isEmpty()
             ? CompletableFuture.allOf()

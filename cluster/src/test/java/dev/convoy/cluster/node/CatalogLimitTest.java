@@ -95,7 +95,6 @@ final class CatalogLimitTest {
   }
 
   private static ViewDescriptor describeView(String name) {
-    return new ViewDescriptor(
-        "public", name, List.of("text"), "SELECT '" + LONG_TEXT + "'", List.of());
+    return new ViewDescriptor("public", name, List.of("text"), "SELECT '" + LONG_TEXT + "'");
   }
 }

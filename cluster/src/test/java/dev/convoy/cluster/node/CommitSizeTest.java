@@ -19,7 +19,7 @@ final class CommitSizeTest {
     // 4 million characters of three bytes each.
     ViewDescriptor view =
         new ViewDescriptor(
-            "public", "prices", List.of("text"), "SELECT '" + "€".repeat(4 << 20) + "'", List.of());
+            "public", "prices", List.of("text"), "SELECT '" + "€".repeat(4 << 20) + "'");
     try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction transaction = accounts.begin(1)) {

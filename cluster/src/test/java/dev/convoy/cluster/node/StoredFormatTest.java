@@ -205,11 +205,7 @@ final class StoredFormatTest {
       accounts.addToBalance(transaction, 1, 7);
       transaction.createView(
           new ViewDescriptor(
-              "public",
-              "balances",
-              List.of("balance"),
-              "SELECT balance FROM accounts",
-              List.of("accounts")),
+              "public", "balances", List.of("balance"), "SELECT balance FROM accounts"),
           List.of(new RelationDescriptor.Dependency(accounts.table().tableId(), List.of(2))));
       transaction.putEntry(CatalogMap.ROLES, "ann", Role.create("ann", 1));
       transaction.dropTable(

@@ -64,10 +64,7 @@ final class BindingContext {
   /** The user tables and views that the statement reads, directly or through views. */
   final Set<String> dependencies = new LinkedHashSet<>();
 
-  /** Those of {@link #dependencies} that the statement's own text names. */
-  final Set<String> directDependencies = new LinkedHashSet<>();
-
-  /** Null except in CREATE VIEW. */
+  /** Null unless the edges of a view are being collected. */
   @Nullable ViewDependencies viewDependencies;
 
   /** The scans of the tables that FROM clauses name. */

@@ -241,9 +241,6 @@ final class FromBinder {
     context.readListener.handleRead(schema, name, context.enclosingView);
     if (schema.equals(BindingContext.USER_SCHEMA)) {
       context.dependencies.add(name);
-      if (context.enclosingView == null) {
-        context.directDependencies.add(name);
-      }
     }
   }
 
@@ -272,7 +269,7 @@ final class FromBinder {
   }
 
   private Relation recordReference(String schema, String name, Relation relation) {
-    return context.viewDependencies == null || context.enclosingView != null
+    return context.viewDependencies == null
         ? relation
         : context.viewDependencies.addReference(schema, name, relation);
   }

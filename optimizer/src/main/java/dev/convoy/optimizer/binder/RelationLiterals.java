@@ -40,7 +40,9 @@ record RelationLiterals(BindingContext context) implements ObjectNames {
     }
     if (schema.equals(BindingContext.USER_SCHEMA) && context.enclosingView == null) {
       context.relationLiteralCount++;
-      context.directDependencies.add(name);
+    }
+    if (schema.equals(BindingContext.USER_SCHEMA) && context.viewDependencies != null) {
+      context.viewDependencies.addLiteral(schema, name);
     }
     return ObjectKeys.formatName(schema, name);
   }

@@ -11,7 +11,6 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -72,7 +71,8 @@ public final class StoredViews {
     return new DependencyGraph(catalog)
             .addDependents(
                 roots,
-                (view, relation) -> listDependencies(getDescriptor(view)).contains(relation.name()))
+                (view, relation) ->
+                    listDependencyIds(getDescriptor(view)).contains(relation.relationId()))
             .stream()
             .skip(roots.size())
             .map(StoredViews::getDescriptor)
@@ -135,39 +135,37 @@ public final class StoredViews {
    * Returns the relations that {@code view} names. A converted catalog also has edges to what its
    * views read when it was created, which may have changed since.
    */
-  private List<String> listDependencies(ViewDescriptor view) {
-    List<Long> relationIds =
+  private List<Long> listDependencyIds(ViewDescriptor view) {
+    List<Long> storedIds =
         catalog
             .findRelation(view.schema(), view.name())
             .map(RelationDescriptor::listDependencyIds)
             .orElse(List.of());
-    List<String> storedNames =
-        new DependencyGraph(catalog)
-            .findRelations(relationIds).stream().map(RelationDescriptor::name).toList();
-    if (storedNames.size() < 2
-        || storedNames.stream()
-            .noneMatch(name -> catalog.findView(view.schema(), name).isPresent())) {
-      return storedNames;
+    if (storedIds.size() < 2 || selectViews(storedIds).isEmpty()) {
+      return storedIds;
     }
-    Set<String> names = new LinkedHashSet<>();
     BindingContext context = createContext(catalog);
-    context.readListener =
-        (schema, name, enclosingView) -> {
-          if (schema.equals(view.schema()) && view.equals(enclosingView)) {
-            names.add(name);
-          }
-        };
-    return tryBinding(() -> bindView(context, view)).isPresent() ? List.copyOf(names) : storedNames;
+    ViewDependencies dependencies = ViewDependencies.startCollecting(context, view);
+    return tryBinding(() -> bindView(context, view)).isPresent()
+        ? dependencies.listDependencies().stream()
+            .map(RelationDescriptor.Dependency::relationId)
+            .toList()
+        : storedIds;
+  }
+
+  private List<ViewDescriptor> selectViews(List<Long> relationIds) {
+    return new DependencyGraph(catalog)
+        .findRelations(relationIds).stream()
+            .filter(RelationDescriptor.View.class::isInstance)
+            .map(StoredViews::getDescriptor)
+            .toList();
   }
 
   private void addAfterDependencies(
       ViewDescriptor view, Set<String> visitedNames, List<ViewDescriptor> views) {
     if (visitedNames.add(view.name())) {
-      for (String name : listDependencies(view)) {
-        catalog
-            .findView(view.schema(), name)
-            .ifPresent(dependency -> addAfterDependencies(dependency, visitedNames, views));
-      }
+      selectViews(listDependencyIds(view))
+          .forEach(dependency -> addAfterDependencies(dependency, visitedNames, views));
       views.add(view);
     }
   }

@@ -41,7 +41,7 @@ final class ViewBinder {
         || names.size() == relation.names().size()) {
       return applyColumnNames(context, relation, view.name(), names);
     }
-    // An earlier release, or an upgrade, has changed the columns below a view with *.
+    // The columns below a * have changed since the view was stored.
     var _ = removeSystemStars(context, relation);
     return selectByName(relation, names)
         .or(() -> selectPrefix(relation, names))
@@ -102,8 +102,7 @@ final class ViewBinder {
       throw SqlException.createUnsupported("a temporary view");
     }
     String name = create.name().name();
-    ViewDependencies dependencies = new ViewDependencies(context);
-    context.viewDependencies = dependencies;
+    ViewDependencies dependencies = ViewDependencies.startCollecting(context, null);
     Relation relation =
         applyColumnNames(
             context,
@@ -120,8 +119,7 @@ final class ViewBinder {
             relation.names(),
             context.qualifyRelationNames(
                 context.timeLiterals.makeAbsolute(
-                    create.querySql(), () -> QueryBinder.bindText(context, create.querySql()))),
-            List.copyOf(context.directDependencies));
+                    create.querySql(), () -> QueryBinder.bindText(context, create.querySql()))));
     if (create.orReplace()) {
       context.catalog.findView(view.schema(), name).ifPresent(old -> checkReplacement(old, view));
     }

@@ -1,37 +1,69 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the relations and columns that the query of CREATE VIEW names itself. */
+/** Collects the relations and columns that the query of a view names itself. */
 final class ViewDependencies {
   private final BindingContext context;
+  private final @Nullable ViewDescriptor view;
   private final List<Reference> references = new ArrayList<>();
 
-  /** {@code values} are the columns of {@code relation} in one FROM item, by ordinal. */
+  /**
+   * {@code values} are the columns of {@code relation} in one FROM item, by ordinal; a literal has
+   * none.
+   */
   private record Reference(RelationDescriptor relation, List<Expression> values) {}
 
-  ViewDependencies(BindingContext context) {
+  private ViewDependencies(BindingContext context, @Nullable ViewDescriptor view) {
     this.context = context;
+    this.view = view;
+  }
+
+  /**
+   * Observes what {@code context} binds in the stored {@code view}, or in the statement itself if
+   * that is null.
+   */
+  static ViewDependencies startCollecting(BindingContext context, @Nullable ViewDescriptor view) {
+    ViewDependencies dependencies = new ViewDependencies(context, view);
+    context.viewDependencies = dependencies;
+    return dependencies;
+  }
+
+  /** For a regclass literal. */
+  void addLiteral(String schema, String name) {
+    if (Objects.equals(context.enclosingView, view)) {
+      addValues(schema, name, List.of());
+    }
   }
 
   /** Returns what the query must read in place of {@code bound}, the table or view {@code name}. */
   Relation addReference(String schema, String name, Relation bound) {
+    if (!Objects.equals(context.enclosingView, view)) {
+      return bound;
+    }
     Relation projected = bound.projectValues(context);
     // The query of a view that is read has used the columns that it passes on.
     projected.getColumns().forEach(context.usedColumns::remove);
+    addValues(schema, name, projected.values());
+    return projected;
+  }
+
+  private void addValues(String schema, String name, List<Expression> values) {
     context
         .catalog
         .findRelation(schema, name)
-        .ifPresent(relation -> references.add(new Reference(relation, projected.values())));
-    return projected;
+        .ifPresent(relation -> references.add(new Reference(relation, values)));
   }
 
   List<RelationDescriptor.Dependency> listDependencies() {
@@ -41,7 +73,7 @@ final class ViewDependencies {
           columnIdsByRelation.computeIfAbsent(
               reference.relation().relationId(), _ -> new TreeSet<>());
       List<Integer> columnIds = reference.relation().columnIds();
-      IntStream.range(0, columnIds.size())
+      IntStream.range(0, reference.values().size())
           .filter(ordinal -> context.usedColumns.contains(reference.values().get(ordinal)))
           .forEach(ordinal -> usedIds.add(columnIds.get(ordinal)));
     }

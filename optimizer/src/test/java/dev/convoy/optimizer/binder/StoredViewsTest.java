@@ -13,6 +13,7 @@ import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +39,10 @@ class StoredViewsTest {
           List.of(),
           List.of());
 
-  private record FixedCatalog(List<ViewDescriptor> views) implements Catalog {
+  private final Map<String, List<String>> dependencyNames = new HashMap<>();
+
+  private record FixedCatalog(List<ViewDescriptor> views, Map<String, List<String>> dependencyNames)
+      implements Catalog {
     @Override
     public Optional<TableDescriptor> findTable(String schema, String name) {
       return Optional.of(STAFF)
@@ -63,7 +67,7 @@ class StoredViewsTest {
           new RelationDescriptor.View(
               relationId,
               view,
-              view.dependencies().stream()
+              dependencyNames.getOrDefault(view.name(), List.of("staff")).stream()
                   .flatMap(name -> findRelationId(name).stream())
                   .map(id -> new RelationDescriptor.Dependency(id, List.of()))
                   .toList()));
@@ -108,11 +112,7 @@ class StoredViewsTest {
   void omitsAColumnThatWasAddedBelowAStar() {
     ViewDescriptor view =
         new ViewDescriptor(
-            "public",
-            "v",
-            List.of("id", "note"),
-            "SELECT *, 'a' AS note FROM staff",
-            List.of("staff"));
+            "public", "v", List.of("id", "note"), "SELECT *, 'a' AS note FROM staff");
     assertThat(createViews(view).findColumnTypes(view))
         .contains(List.of(SqlType.INTEGER, SqlType.TEXT));
   }
@@ -121,11 +121,7 @@ class StoredViewsTest {
   void keepsTheAliasesOfAViewWhoseQueryHasGainedALastColumn() {
     ViewDescriptor view =
         new ViewDescriptor(
-            "public",
-            "v",
-            List.of("label", "id"),
-            "SELECT 'a' AS note, * FROM staff",
-            List.of("staff"));
+            "public", "v", List.of("label", "id"), "SELECT 'a' AS note, * FROM staff");
     assertThat(createViews(view).findColumnTypes(view))
         .contains(List.of(SqlType.TEXT, SqlType.INTEGER));
     assertThat(createViews(view).findSelectedNames(view)).contains(List.of("note", "id"));
@@ -134,7 +130,7 @@ class StoredViewsTest {
   @Test
   void reportsAViewThatNoLongerBindsAsInvalid() {
     ViewDescriptor renamed =
-        new ViewDescriptor("public", "renamed", List.of("number"), "TABLE staff", List.of("staff"));
+        new ViewDescriptor("public", "renamed", List.of("number"), "TABLE staff");
     ViewDescriptor orphan = createView("orphan", "missing");
     ViewDescriptor first = createView("first", "second");
     ViewDescriptor second = createView("second", "first");
@@ -168,11 +164,10 @@ class StoredViewsTest {
           """)
   void findsTheColumnsThatANewViewUses(String query, String expected) {
     ViewDescriptor everyone =
-        new ViewDescriptor(
-            "public", "everyone", List.of("id", "salary"), "TABLE staff", List.of("staff"));
+        new ViewDescriptor("public", "everyone", List.of("id", "salary"), "TABLE staff");
     BoundStatement bound =
         new Binder(
-                new FixedCatalog(List.of(everyone)),
+                new FixedCatalog(List.of(everyone), dependencyNames),
                 EvaluationContext.DEFAULT,
                 SqlFunctionProvider.NONE)
             .bind(
@@ -189,12 +184,13 @@ class StoredViewsTest {
   }
 
   /** The view reads the first of {@code dependencies}. */
-  private static ViewDescriptor createView(String name, String... dependencies) {
-    return new ViewDescriptor(
-        "public", name, List.of("id"), "SELECT id FROM " + dependencies[0], List.of(dependencies));
+  private ViewDescriptor createView(String name, String... dependencies) {
+    dependencyNames.put(name, List.of(dependencies));
+    return new ViewDescriptor("public", name, List.of("id"), "SELECT id FROM " + dependencies[0]);
   }
 
-  private static StoredViews createViews(ViewDescriptor... views) {
-    return new StoredViews(new FixedCatalog(List.of(views)), SqlFunctionProvider.NONE);
+  private StoredViews createViews(ViewDescriptor... views) {
+    return new StoredViews(
+        new FixedCatalog(List.of(views), dependencyNames), SqlFunctionProvider.NONE);
   }
 }

@@ -2,10 +2,6 @@ package dev.convoy.plan.catalog;
 
 import java.util.List;
 
-/** A view. {@code dependencies} names the tables and views that {@code querySql} reads. */
+/** A view. The catalog stores it in a {@link RelationDescriptor.View}. */
 public record ViewDescriptor(
-    String schema,
-    String name,
-    List<String> columnNames,
-    String querySql,
-    List<String> dependencies) {}
+    String schema, String name, List<String> columnNames, String querySql) {}

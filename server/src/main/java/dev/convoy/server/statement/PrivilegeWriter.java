@@ -61,7 +61,7 @@ record PrivilegeWriter(
     }
     AccessControlList changed =
         list.withDefaultChange(granteeName, privileges, grant.isRevoke(), !schemas.isEmpty());
-    // The backup of an earlier release restores a grant IN SCHEMA as a global one.
+    // A backup that records no scopes restores a grant IN SCHEMA as a global one.
     if (grant.isRevoke()
         && !Collections.disjoint(changed.getScopedPrivileges(granteeName).global(), privileges)) {
       context.sendNotice(

@@ -29,7 +29,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists or is reserved");
     }
-    // In an earlier release, a transaction that overlapped a DROP ROLE could leave references.
+    // A converted catalog may still refer to a dropped role of this name.
     removeReferences(name);
     store.putRole(
         applyOptions(

@@ -81,7 +81,6 @@ record Definition(int creationOrder, String kind, String name, String sql) {
         view.schema(),
         view.name(),
         view.columnNames(),
-        "SELECT " + columns + " FROM (" + view.querySql() + ") AS query",
-        view.dependencies());
+        "SELECT " + columns + " FROM (" + view.querySql() + ") AS query");
   }
 }

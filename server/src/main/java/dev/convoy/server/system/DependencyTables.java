@@ -102,7 +102,7 @@ final class DependencyTables {
       Address rule = Address.ofDependent("pg_rewrite", view, OidAllocator.CONSTRAINT_OFFSET);
       dependencies.add(new Dependency(rule, address, INTERNAL));
       dependencies.add(new Dependency(rule, address, NORMAL));
-      for (RelationDescriptor.Dependency edge : listEdges(view.relation())) {
+      for (RelationDescriptor.Dependency edge : view.relation().dependencies()) {
         UserRelation source = relationsById.get(edge.relationId());
         if (source != null) {
           addColumns(
@@ -110,19 +110,6 @@ final class DependencyTables {
         }
       }
     }
-  }
-
-  private List<RelationDescriptor.Dependency> listEdges(RelationDescriptor.View view) {
-    return !view.dependencies().isEmpty()
-        ? view.dependencies()
-        : relationsById.values().stream()
-            .map(UserRelation::relation)
-            .filter(
-                source ->
-                    source.schema().equals(view.schema())
-                        && view.descriptor().dependencies().contains(source.name()))
-            .map(source -> new RelationDescriptor.Dependency(source.relationId(), List.of()))
-            .toList();
   }
 
   private void addIndex(Index index) {

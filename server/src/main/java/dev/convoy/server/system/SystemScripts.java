@@ -36,8 +36,7 @@ final class SystemScripts {
                     match.group(1),
                     match.group(2),
                     List.of(),
-                    match.group(3) != null ? match.group(3) : formatEmptyQuery(match.group(4)),
-                    List.of()))
+                    match.group(3) != null ? match.group(3) : formatEmptyQuery(match.group(4))))
         .toList();
   }
 

@@ -8,7 +8,6 @@ import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.RelationDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -59,13 +58,22 @@ final class CatalogConverter {
             (name, view) ->
                 putRelation(
                     new RelationDescriptor.View(
-                        assignRelationId(name, assignedIds, idAllocator), view, List.of())));
+                        assignRelationId(name, assignedIds, idAllocator),
+                        view.toDescriptor(),
+                        List.of())));
     // A view may name one that follows it.
-    for (RelationDescriptor relation : contents.getMap(CatalogMap.RELATIONS).values()) {
-      if (relation instanceof RelationDescriptor.View(long relationId, ViewDescriptor view, _)) {
-        putRelation(new RelationDescriptor.View(relationId, view, listDependencies(view)));
-      }
-    }
+    schema
+        .views()
+        .forEach(
+            (name, view) ->
+                putRelation(
+                    new RelationDescriptor.View(
+                        contents
+                            .findRelation(new CatalogContents.Name(name.schema(), name.name()))
+                            .orElseThrow()
+                            .relationId(),
+                        view.toDescriptor(),
+                        listDependencies(view))));
     schema.indexes().forEach((indexId, index) -> putEntry(CatalogMap.INDEXES, indexId, index));
     schema
         .properties()
@@ -101,7 +109,7 @@ final class CatalogConverter {
   }
 
   /** The used columns were not stored, so the view depends on all. */
-  private List<RelationDescriptor.Dependency> listDependencies(ViewDescriptor view) {
+  private List<RelationDescriptor.Dependency> listDependencies(LegacyView view) {
     return view.dependencies().stream()
         .flatMap(name -> findRelation(name).stream())
         .map(

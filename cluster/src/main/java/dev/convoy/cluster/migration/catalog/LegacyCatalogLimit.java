@@ -3,7 +3,6 @@ package dev.convoy.cluster.migration.catalog;
 import com.google.common.base.Strings;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ final class LegacyCatalogLimit {
             .sum();
   }
 
-  private static long measureView(ViewDescriptor view) {
+  private static long measureView(LegacyView view) {
     return measureText(view.name())
         + measureText(view.querySql())
         + view.columnNames().stream().mapToLong(LegacyCatalogLimit::measureText).sum();

@@ -3,7 +3,6 @@ package dev.convoy.cluster.migration.catalog;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.Tag;
 import java.util.List;
@@ -28,9 +27,9 @@ public sealed interface LegacyChange {
   /** {@code previous} detects a concurrent change of the same table. */
   record AlterTable(TableDescriptor previous, TableDescriptor table) implements LegacyChange {}
 
-  record CreateView(ViewDescriptor view, boolean isReplaceAllowed) implements LegacyChange {}
+  record CreateView(LegacyView view, boolean isReplaceAllowed) implements LegacyChange {}
 
-  record DropView(ViewDescriptor view) implements LegacyChange {}
+  record DropView(LegacyView view) implements LegacyChange {}
 
   record SetProperty(String key, @Nullable String value) implements LegacyChange {}
 

@@ -6,7 +6,6 @@ import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 @Tag("Schema")
 record LegacySchema(
     Map<Name, TableDescriptor> tables,
-    Map<Name, ViewDescriptor> views,
+    Map<Name, LegacyView> views,
     Map<String, String> properties,
     Map<Long, IndexState> indexes) {
   static final LegacySchema EMPTY = new LegacySchema(Map.of(), Map.of(), Map.of(), Map.of());
@@ -41,7 +40,7 @@ record LegacySchema(
       return new Name(table.schema(), table.name());
     }
 
-    static Name of(ViewDescriptor view) {
+    static Name of(LegacyView view) {
       return new Name(view.schema(), view.name());
     }
   }
@@ -88,7 +87,7 @@ record LegacySchema(
   List<String> listDependentNames(String relationName) {
     return views.values().stream()
         .filter(view -> view.dependencies().contains(relationName))
-        .map(ViewDescriptor::name)
+        .map(LegacyView::name)
         .sorted()
         .toList();
   }
@@ -144,13 +143,13 @@ record LegacySchema(
         addTable(table);
         listIndexes(table.tableId()).forEach(index -> alterIndex(index, previous, table));
       }
-      case LegacyChange.CreateView(ViewDescriptor view, boolean isReplaceAllowed) -> {
+      case LegacyChange.CreateView(LegacyView view, boolean isReplaceAllowed) -> {
         if (!isReplaceAllowed || !views.containsKey(Name.of(view))) {
           requireUnused(Name.of(view));
         }
         views.put(Name.of(view), view);
       }
-      case LegacyChange.DropView(ViewDescriptor view) -> {
+      case LegacyChange.DropView(LegacyView view) -> {
         if (views.remove(Name.of(view)) == null) {
           throw createConcurrentChangeFailure(view.name());
         }

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.io.Tag;
 import java.util.Map;
 
@@ -11,7 +10,7 @@ public sealed interface StoredSchema {
   @Tag("Schema")
   record UnindexedSchema(
       Map<LegacySchema.Name, TableDescriptor> tables,
-      Map<LegacySchema.Name, ViewDescriptor> views,
+      Map<LegacySchema.Name, LegacyView> views,
       Map<String, String> properties)
       implements StoredSchema {}
 
