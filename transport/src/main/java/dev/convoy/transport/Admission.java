@@ -50,7 +50,7 @@ public final class Admission {
   private record Challenge(long newInstanceId, long startNanos, AtomicBoolean isAnswered) {}
 
   /** The result of a greeting. */
-  enum Verdict {
+  enum HandshakeResult {
     ADMITTED,
     /** The peer may try again. */
     DEFERRED,
@@ -122,20 +122,20 @@ public final class Admission {
   }
 
   /** Judges the greeting of {@code nodeId}, whose {@code origin} has only the sender's process. */
-  Verdict admit(Connection connection, int nodeId, ProcessTable origin) {
+  HandshakeResult admit(Connection connection, int nodeId, ProcessTable origin) {
     ProcessId process = requireNonNull(origin.processes().get(nodeId));
     List<Connection> previousConnections;
     Challenge challenge;
     synchronized (this) {
       if (!isOpen || isFenced()) {
-        return Verdict.DEFERRED;
+        return HandshakeResult.DEFERRED;
       }
       if (table.isOfOtherCluster(origin)) {
         recordForeignCluster(connection, origin.clusterId());
-        return Verdict.OTHER_CLUSTER;
+        return HandshakeResult.OTHER_CLUSTER;
       }
       if (table.supersedes(nodeId, process)) {
-        return Verdict.SUPERSEDED;
+        return HandshakeResult.SUPERSEDED;
       }
       previousConnections =
           connections.stream()
@@ -149,7 +149,7 @@ public final class Admission {
         challenge = new Challenge(process.instanceId(), System.nanoTime(), new AtomicBoolean());
         challenges.put(nodeId, challenge);
       } else if (challenge.isAnswered().get()) {
-        return Verdict.DUPLICATE;
+        return HandshakeResult.DUPLICATE;
       } else if (System.nanoTime() - challenge.startNanos() > CHALLENGE_TIMEOUT_NANOS) {
         challenge = null;
       }
@@ -162,11 +162,11 @@ public final class Admission {
     }
     if (challenge == null) {
       closeSupersededConnections();
-      return Verdict.ADMITTED;
+      return HandshakeResult.ADMITTED;
     }
     AtomicBoolean isAnswered = challenge.isAnswered();
     previousConnections.forEach(previous -> previous.ping(() -> isAnswered.set(true)));
-    return Verdict.DEFERRED;
+    return HandshakeResult.DEFERRED;
   }
 
   /** Returns whether a frame on the admitted {@code connection} may be handled. */
@@ -200,20 +200,20 @@ public final class Admission {
     }
   }
 
-  /** Returns the frame's payload that tells {@code nodeId} of {@code verdict}. */
-  Frame.Refusal describeRefusal(Verdict verdict, int nodeId) {
+  /** Returns the frame's payload that tells {@code nodeId} of {@code handshakeResult}. */
+  Frame.Refusal describeRefusal(HandshakeResult handshakeResult, int nodeId) {
     ProcessTable current = table;
     return new Frame.Refusal(
-        verdict,
+        handshakeResult,
         new ProcessTable(
             current.clusterId(),
-            verdict == Verdict.SUPERSEDED
+            handshakeResult == HandshakeResult.SUPERSEDED
                 ? Map.of(nodeId, requireNonNull(current.processes().get(nodeId)))
                 : Map.of()));
   }
 
   void handleRefusal(Connection connection, Frame.Refusal refusal) {
-    switch (refusal.verdict()) {
+    switch (refusal.handshakeResult()) {
       case ADMITTED, DEFERRED -> {}
       case OTHER_CLUSTER -> recordForeignCluster(connection, refusal.evidence().clusterId());
       case DUPLICATE -> {

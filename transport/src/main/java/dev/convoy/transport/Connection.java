@@ -195,7 +195,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Sends {@code refusal} in place of all queued frames, and closes the connection. */
   void refuse(Frame.Refusal refusal) {
     var _ = getChannel().writeAndFlush(Frame.encode(Frame.Kind.REFUSAL, 0, 0, refusal));
-    close("its greeting was refused: " + refusal.verdict());
+    close("its greeting was refused: " + refusal.handshakeResult());
   }
 
   CompletableFuture<ByteReader> writeRequest(long requestId, ByteBuf frame) {

@@ -64,7 +64,7 @@ record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
   }
 
   /** The payload of a REFUSAL. */
-  record Refusal(Admission.Verdict verdict, ProcessTable evidence) {}
+  record Refusal(Admission.HandshakeResult handshakeResult, ProcessTable evidence) {}
 
   /** The payload of a FAILURE. */
   record Failure(SqlState state, String message, int leaderId, boolean isRecovering) {

@@ -249,7 +249,7 @@ final class NettyTransport implements Transport, Connection.Listener {
     if (frame.kind() == Frame.Kind.REFUSAL) {
       Frame.Refusal refusal = RecordCodec.read(frame.payload(), Frame.Refusal.class);
       admission.handleRefusal(connection, refusal);
-      connection.close("it refused this node's greeting: " + refusal.verdict());
+      connection.close("it refused this node's greeting: " + refusal.handshakeResult());
     } else if (!connection.isHandshakeComplete()) {
       acceptHello(connection, frame);
     } else if (admission.acceptFrame(connection)) {
@@ -376,10 +376,10 @@ final class NettyTransport implements Transport, Connection.Listener {
               + " refuses "
               + hello);
     }
-    Admission.Verdict verdict =
+    Admission.HandshakeResult handshakeResult =
         admission.admit(connection, hello.senderId(), requireNonNull(hello.origin()));
-    if (verdict != Admission.Verdict.ADMITTED) {
-      connection.refuse(admission.describeRefusal(verdict, hello.senderId()));
+    if (handshakeResult != Admission.HandshakeResult.ADMITTED) {
+      connection.refuse(admission.describeRefusal(handshakeResult, hello.senderId()));
       return;
     }
     connection.acceptHello(hello);

@@ -6,6 +6,7 @@ import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.StoredRegistrations;
 import dev.convoy.cluster.migration.DirectoryFingerprint;
+import dev.convoy.cluster.migration.SuccessorFiles;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.runtime.DurableFiles;
@@ -89,6 +90,7 @@ public final class NodeDirectory implements AutoCloseable {
     saveClusterId(resolveClusterId(assignment));
     // An earlier release then refuses the directory, whose new records it could not read.
     if (!found.equals(Optional.of(expected))) {
+      SuccessorFiles.convertFiles(getReplicaDirectory());
       DurableFiles.writeFile(file, RecordCodec.encode(expected));
     }
   }

@@ -161,8 +161,7 @@ public final class RaftHost implements AutoCloseable {
       return Files.notExists(file)
           ? null
           : DurableFiles.readFile(file)
-              .map(bytes -> RecordCodec.decode(bytes, StoredSuccessors.class))
-              .map(stored -> new ReplicaStatus.Successors(stored.position(), stored.memberIds()))
+              .map(bytes -> RecordCodec.decode(bytes, ReplicaStatus.Successors.class))
               .orElse(null);
     } catch (IOException e) {
       throw new SqlException(SqlState.IO_ERROR, "cannot read " + file + ": " + e.getMessage(), e);

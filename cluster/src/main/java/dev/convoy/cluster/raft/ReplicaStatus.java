@@ -28,8 +28,7 @@ public record ReplicaStatus(
   }
 
   /** The members of a log that ends at {@code position}. */
-  public record Successors(LogPosition position, List<Integer> memberIds)
-      implements StoredSuccessors {}
+  public record Successors(LogPosition position, List<Integer> memberIds) {}
 
   public static ReplicaStatus createAbsent(@Nullable Successors successors) {
     return new ReplicaStatus(Phase.ABSENT, 0, LogPosition.START, Voters.NONE, successors);

@@ -8,6 +8,8 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.transport.ProcessTable;
 import dev.convoy.types.io.RecordCodec;
@@ -90,6 +92,20 @@ final class FirstReleaseDirectoryTest {
   void givesEachClusterOfOneNodeItsOwnId() throws IOException {
     assertThat(readClusterId(extractDirectory(OWN_FIXTURE), null))
         .isNotIn(0L, readClusterId(extractDirectory(FOREIGN_FIXTURE), null));
+  }
+
+  @Test
+  void convertsTheSuccessorsOfADeletedReplica() throws IOException {
+    record Voters(LogPosition position, List<Integer> memberIds) {}
+    LogPosition position = new LogPosition(2, 9);
+    Path member = extractDirectory(OWN_FIXTURE);
+    Path file = member.resolve("replicas/shard-7.successors");
+    DurableFiles.writeFile(file, RecordCodec.encode(new Voters(position, List.of(2, 3))));
+    var _ = readClusterId(member, null);
+    assertThat(
+            RecordCodec.decode(
+                DurableFiles.readFile(file).orElseThrow(), ReplicaStatus.Successors.class))
+        .isEqualTo(new ReplicaStatus.Successors(position, List.of(2, 3)));
   }
 
   @Test
