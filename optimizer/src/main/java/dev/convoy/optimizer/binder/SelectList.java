@@ -159,7 +159,9 @@ final class SelectList {
         value = term.equals(item) ? key : new ExpressionBinder(scope).bindTerm(item);
       }
       if (value != null && scope.block().grouping.keys.isSameValue(value, key)) {
-        recordRepetition(term.equals(item) ? index : -1, term);
+        if (item != null && item.equals(term)) {
+          scope.context().timeLiterals.recordRepetition(term, item);
+        }
         return index;
       }
     }
