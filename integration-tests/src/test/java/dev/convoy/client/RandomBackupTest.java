@@ -34,7 +34,13 @@ class RandomBackupTest {
    */
   private static final List<String> CATALOG_QUERIES =
       List.of(
-          "SELECT * FROM information_schema.columns WHERE table_schema = 'public'",
+          // As in PostgreSQL, a restore closes the gaps that dropped columns leave in
+          // ordinal_position.
+          """
+          SELECT table_name, column_name, rank() OVER (PARTITION BY table_name ORDER BY ordinal_position), column_default, is_nullable,
+            data_type, character_maximum_length, numeric_precision, numeric_precision_radix, numeric_scale, datetime_precision,
+            collation_name, udt_name, is_updatable
+          FROM information_schema.columns WHERE table_schema = 'public'""",
           "SELECT relname, relkind, reloptions::text FROM pg_catalog.pg_class WHERE relnamespace = 2200",
           "SELECT * FROM pg_catalog.pg_indexes WHERE schemaname = 'public'",
           "SELECT * FROM pg_catalog.pg_views WHERE schemaname = 'public'",

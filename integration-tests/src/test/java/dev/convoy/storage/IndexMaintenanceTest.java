@@ -226,7 +226,7 @@ class IndexMaintenanceTest {
             client.queryValue(
                 "SELECT indexdef FROM pg_indexes WHERE indexname = 'events_by_label'"))
         .isEqualTo(
-            "CREATE INDEX \"events_by_label\" ON public.\"indexed_events\" USING btree (\"title\") INCLUDE (\"amount\") WHERE amount % 3 = 0");
+            "CREATE INDEX events_by_label ON public.indexed_events USING btree (title) INCLUDE (amount) WHERE amount % 3 = 0");
     assertThat(
             client.queryRows(
                 "SELECT conname FROM pg_constraint WHERE conrelid = 'indexed_events'::regclass"))
