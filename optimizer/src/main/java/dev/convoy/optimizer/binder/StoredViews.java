@@ -62,6 +62,16 @@ public final class StoredViews {
                 queryNames.containsAll(names) ? names : queryNames.subList(0, names.size()));
   }
 
+  /**
+   * Returns the relations and columns that the text of {@code view} uses, or nothing if it is
+   * invalid. Its stored edges may be a superset.
+   */
+  public Optional<List<RelationDescriptor.Dependency>> findDependencies(ViewDescriptor view) {
+    BindingContext context = createContext(catalog);
+    ViewDependencies dependencies = ViewDependencies.startCollecting(context, view);
+    return tryBinding(() -> bindView(context, view)).map(_ -> dependencies.listDependencies());
+  }
+
   /** Returns the other views that read one of the named relations, directly or through views. */
   public List<ViewDescriptor> findDependentViews(Set<String> relationNames) {
     List<RelationDescriptor> roots =
@@ -144,13 +154,9 @@ public final class StoredViews {
     if (storedIds.size() < 2 || selectViews(storedIds).isEmpty()) {
       return storedIds;
     }
-    BindingContext context = createContext(catalog);
-    ViewDependencies dependencies = ViewDependencies.startCollecting(context, view);
-    return tryBinding(() -> bindView(context, view)).isPresent()
-        ? dependencies.listDependencies().stream()
-            .map(RelationDescriptor.Dependency::relationId)
-            .toList()
-        : storedIds;
+    return findDependencies(view)
+        .map(edges -> edges.stream().map(RelationDescriptor.Dependency::relationId).toList())
+        .orElse(storedIds);
   }
 
   private List<ViewDescriptor> selectViews(List<Long> relationIds) {

@@ -149,6 +149,8 @@ class StoredViewsTest {
     assertThat(views.listInCreationOrder()).containsExactly(middle, top, bottom);
     assertThat(views.findDependentViews(Set.of("bottom"))).isEmpty();
     assertThat(views.findDependentViews(Set.of("staff"))).containsExactly(middle, top, bottom);
+    assertThat(views.findDependencies(middle))
+        .contains(List.of(new RelationDescriptor.Dependency(0, List.of(1))));
   }
 
   @ParameterizedTest

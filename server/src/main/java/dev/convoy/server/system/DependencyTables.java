@@ -7,6 +7,7 @@ import static dev.convoy.types.SqlType.NAME;
 import static dev.convoy.types.SqlType.OID;
 
 import dev.convoy.optimizer.binder.IndexBinder;
+import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.server.system.CatalogRelation.Index;
@@ -48,8 +49,10 @@ final class DependencyTables {
 
   private final List<Dependency> dependencies = new ArrayList<>();
   private final Map<Long, UserRelation> relationsById = new LinkedHashMap<>();
+  private final StoredViews storedViews;
 
   private DependencyTables(SystemContext context) {
+    storedViews = context.getStoredViews();
     CatalogRelation.listAll(context, UserRelation.class)
         .forEach(relation -> relationsById.put(relation.relation().relationId(), relation));
     relationsById.values().forEach(this::addRelation);
@@ -102,7 +105,10 @@ final class DependencyTables {
       Address rule = Address.ofDependent("pg_rewrite", view, OidAllocator.CONSTRAINT_OFFSET);
       dependencies.add(new Dependency(rule, address, INTERNAL));
       dependencies.add(new Dependency(rule, address, NORMAL));
-      for (RelationDescriptor.Dependency edge : view.relation().dependencies()) {
+      for (RelationDescriptor.Dependency edge :
+          storedViews
+              .findDependencies(view.relation().descriptor())
+              .orElse(view.relation().dependencies())) {
         UserRelation source = relationsById.get(edge.relationId());
         if (source != null) {
           addColumns(
