@@ -2,6 +2,7 @@ package dev.convoy.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.nio.charset.StandardCharsets;
@@ -55,6 +56,26 @@ class FirstFormatRestoreTest {
         SqlClient client = cluster.connectAs(1, "convoy")) {
       TransferCommands.runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
       assertThat(client.queryValue("SELECT length(note) >> 20 FROM notes")).isEqualTo("65");
+    }
+  }
+
+  @Test
+  void leavesOutNoViewForLackOfMemory(@TempDir Path directory) throws Exception {
+    StringBuilder manifest =
+        new StringBuilder("format=1\nsnapshot_version=7\ntable_count=0\nstatement_count=17\n");
+    for (int index = 0; index < 17; index++) {
+      manifest.append(
+          "statement.%1$d=CREATE VIEW \"v%1$d\" AS SELECT '%2$s' AS note\n"
+              .formatted(index, "x".repeat(4 << 20)));
+    }
+    Files.writeString(directory.resolve("manifest.properties"), manifest);
+    try (TestCluster cluster = new TestCluster(1, 1)) {
+      CommandResult result =
+          TransferCommands.runCommand(cluster, "restore", "--directory", directory);
+      assertThat(result.output())
+          .contains("on nodes with more --memory")
+          .doesNotContain("left out");
+      assertThat(result.exitStatus()).isEqualTo(1);
     }
   }
 }

@@ -73,6 +73,12 @@ class RoleTest {
   }
 
   @Test
+  void storesNoViewWhoseLiteralNeedsTheSearchPath() throws SQLException {
+    administrator.execute("SET search_path = public, information_schema");
+    administrator.assertFails("0A000", "CREATE VIEW " + role + " AS SELECT 'tables'::regclass");
+  }
+
+  @Test
   void cannotUndoARevoke() throws SQLException {
     user.execute("BEGIN; ALTER ROLE " + role + " PASSWORD 'new'");
     administrator.execute("REVOKE pg_write_all_data FROM " + role);

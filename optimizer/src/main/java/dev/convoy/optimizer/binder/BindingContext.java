@@ -114,6 +114,9 @@ final class BindingContext {
 
   SearchPath searchPath = SearchPath.DEFAULT;
 
+  /** A regclass literal of the statement that a stored view would resolve differently. */
+  @Nullable String pathDependentLiteral;
+
   /** The innermost view that is being expanded. */
   @Nullable ViewDescriptor enclosingView;
 
@@ -191,6 +194,10 @@ final class BindingContext {
    * Adds its schema to each name in {@code querySql} that a stored view would resolve differently.
    */
   String qualifyRelationNames(String querySql) {
+    if (pathDependentLiteral != null) {
+      throw SqlException.createUnsupported(
+          "a view with the regclass literal '" + pathDependentLiteral + "' without its schema");
+    }
     return searchPath.equals(SearchPath.DEFAULT)
         ? querySql
         : SqlParser.qualifyRelationNames(

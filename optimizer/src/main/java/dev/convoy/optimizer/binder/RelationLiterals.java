@@ -6,6 +6,7 @@ import dev.convoy.types.format.ObjectDirectory;
 import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.format.ObjectNames;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Treats a regclass literal as any other name of a relation: in a view's text it does not depend on
@@ -37,6 +38,11 @@ record RelationLiterals(BindingContext context) implements ObjectNames {
                 .orElse(null);
     if (schema == null) {
       return text;
+    }
+    if (parts.size() == 1
+        && !SearchPath.findStoredSchema(context.catalog, new QualifiedName(null, name))
+            .equals(Optional.of(schema))) {
+      context.pathDependentLiteral = text;
     }
     if (schema.equals(BindingContext.USER_SCHEMA) && context.enclosingView == null) {
       context.relationLiteralCount++;
