@@ -21,6 +21,25 @@ class ExtendedHistoryTest {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     List<FaultKind> kinds = new ArrayList<>(FaultKind.listAvailable(Suite.EXTENDED));
     kinds.removeAll(FaultKind.listAvailable(Suite.BASIC));
+    // PowerLossTest runs it, and reports if it cannot.
+    kinds.remove(FaultKind.POWER_LOSS);
+    History history = checkHistory(directory, kinds);
+    assertThat(history.schemaChangeCount).hasPositiveValue();
+    assertThat(
+            history.writes.stream()
+                .filter(write -> write.outcome() == History.Outcome.COMMITTED)
+                .map(write -> WriteKind.fromWriteId(write.writeId()))
+                .distinct())
+        .containsAll(
+            Stream.of(WriteKind.values())
+                .filter(kind -> kind.getSuite() == Suite.EXTENDED)
+                .toList());
+  }
+
+  /**
+   * Injects one fault of each of {@code kinds} into three nodes, and requires a correct history.
+   */
+  static History checkHistory(Path directory, List<FaultKind> kinds) throws Exception {
     History history;
     try (PortRange ports = PortRange.reserve()) {
       history =
@@ -43,15 +62,6 @@ class ExtendedHistoryTest {
     assertThat(violations)
         .withFailMessage(() -> directory + ": " + HistorySummary.formatSummary(history, violations))
         .isEmpty();
-    assertThat(history.schemaChangeCount).hasPositiveValue();
-    assertThat(
-            history.writes.stream()
-                .filter(write -> write.outcome() == History.Outcome.COMMITTED)
-                .map(write -> WriteKind.fromWriteId(write.writeId()))
-                .distinct())
-        .containsAll(
-            Stream.of(WriteKind.values())
-                .filter(kind -> kind.getSuite() == Suite.EXTENDED)
-                .toList());
+    return history;
   }
 }

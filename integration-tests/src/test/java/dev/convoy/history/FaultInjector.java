@@ -93,6 +93,8 @@ final class FaultInjector {
         switch (kind) {
           case CLOCK_JUMP, DUPLICATE_PROCESS, REMOVE_RECEIVER -> Set.of();
           case FLAPPING_LINKS,
+              CORRUPT_LOGS,
+              POWER_LOSS,
               KILL_TWO,
               RESTART_CLUSTER,
               RESTART_CLUSTER_WITH_LOST_DISK,
@@ -108,6 +110,7 @@ final class FaultInjector {
               ISOLATE,
               LONG_ISOLATE,
               FULL_DISK,
+              UNSAVED_TERM,
               KILL_DURING_RECOVERY,
               BLOCK_OUTBOUND,
               BLOCK_INBOUND,
@@ -222,6 +225,15 @@ final class FaultInjector {
       case REPLACE_PAUSED_NODE ->
           new SecondProcessFaults(cluster, history, target).replacePausedNode(other, duration);
       case REMOVE_RECEIVER -> removeReceiver(target, duration.dividedBy(2));
+      case CORRUPT_LOGS -> {
+        return new DiskFaults(cluster).corruptLogs(target, duration, faultRandom);
+      }
+      case UNSAVED_TERM -> new DiskFaults(cluster).failVoteSaves(target, duration);
+      case POWER_LOSS ->
+          new DiskFaults(cluster)
+              .cutPower(
+                  List.of(duration.plusMillis(MAX_FAULT_MILLISECONDS), Duration.ZERO),
+                  this::awaitService);
       case KILL_TWO -> restartNodes(List.of(target, other), duration);
       case RESTART_CLUSTER -> restartNodes(cluster.getNodeIds(), duration);
       case RESTART_CLUSTER_WITH_LOST_DISK ->
@@ -377,6 +389,17 @@ final class FaultInjector {
             "SELECT (2 * count(*) FILTER (WHERE node_id IN (%d, %d)) <= count(*))::integer FROM convoy.nodes WHERE is_metadata_member"
                 .formatted(target, other))
         == 1;
+  }
+
+  private boolean awaitService() throws InterruptedException {
+    boolean isUp = cluster.waitUntilUp(RECOVERY_TIMEOUT).isEmpty();
+    if (isUp) {
+      requireService("a restart of all nodes");
+    } else {
+      history.violations.add(
+          new Violation(Promise.RECOVERY, "a node is not up after a restart of all nodes"));
+    }
+    return isUp;
   }
 
   /** Waits for a read and a multi-shard commit that were both sent after this call. */

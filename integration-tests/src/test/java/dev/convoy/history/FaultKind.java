@@ -65,12 +65,22 @@ enum FaultKind {
   /** The paused target is replaced under its id and address, and then resumes. */
   REPLACE_PAUSED_NODE,
   /** A node is added, removed while it receives replicas, and killed once it is retired. */
-  REMOVE_RECEIVER;
+  REMOVE_RECEIVER,
+  /**
+   * While the target is down, each log of the other nodes gets a corrupt record, in different
+   * entries.
+   */
+  CORRUPT_LOGS,
+  /** The target cannot save its terms and votes. */
+  UNSAVED_TERM,
+  /** All nodes die and lose their unsynced writes, twice. It needs loop devices. */
+  POWER_LOSS;
 
   /** Returns the kinds of {@code suite} that this machine can inject. */
   static List<FaultKind> listAvailable(Suite suite) {
     return Arrays.stream(values())
         .filter(kind -> kind != CLOCK_JUMP || FaultyCluster.findClockLibrary().isPresent())
+        .filter(kind -> kind != POWER_LOSS || LoopVolume.findUnavailabilityReason().isEmpty())
         .filter(kind -> suite == Suite.EXTENDED || kind.compareTo(ONE_WAY_LINK) < 0)
         .toList();
   }

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,6 +66,7 @@ final class FaultyCluster implements AutoCloseable {
   /** The length of each log file when its latest process started. */
   private final Map<Integer, Long> logOffsets = new ConcurrentHashMap<>();
 
+  private final Map<Integer, Supplier<List<String>>> commandPrefixes = new ConcurrentHashMap<>();
   private int temporaryNodeId;
 
   /** Null without TLS. */
@@ -174,7 +176,7 @@ final class FaultyCluster implements AutoCloseable {
     return new NodePorts(firstPort + (nodeId - 1) * NodePorts.COUNT);
   }
 
-  private Path getDataDirectory(int nodeId) {
+  Path getDataDirectory(int nodeId) {
     return directory.resolve("node-" + nodeId);
   }
 
@@ -203,6 +205,11 @@ final class FaultyCluster implements AutoCloseable {
               credentials.getAuthorityCertificate().toString()));
     }
     return CommandLine.populateCommand(new ConnectionOptions(), arguments.toArray(String[]::new));
+  }
+
+  /** Makes the later processes of {@code nodeId} start through the command {@code prefix}. */
+  void setCommandPrefix(int nodeId, Supplier<List<String>> prefix) {
+    commandPrefixes.put(nodeId, prefix);
   }
 
   void startNode(int processId) throws IOException {
@@ -246,6 +253,7 @@ final class FaultyCluster implements AutoCloseable {
             "--cores",
             "2");
     builder.command().addAll(nodeOptions);
+    builder.command().addAll(0, commandPrefixes.getOrDefault(processId, List::of).get());
     if (credentials != null) {
       builder.command().addAll(List.of("--credentials", credentials.getNodeDirectory().toString()));
     }

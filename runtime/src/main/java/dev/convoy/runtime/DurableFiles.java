@@ -3,16 +3,20 @@ package dev.convoy.runtime;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.FileUtils;
@@ -27,9 +31,15 @@ public final class DurableFiles {
 
   /** Replaces {@code file} by {@code content} and a checksum, for {@link #readFile}. */
   public static void writeFile(Path file, byte[] content) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + content.length);
-    buffer.putInt(computeChecksum(content, 0, content.length)).put(content);
-    replaceFile(file, buffer.array());
+    replaceFile(file, addChecksum(content));
+  }
+
+  /** Returns the bytes of a file from which {@link #readFile} reads {@code content}. */
+  public static byte[] addChecksum(byte[] content) {
+    return ByteBuffer.allocate(Integer.BYTES + content.length)
+        .putInt(computeChecksum(content, 0, content.length))
+        .put(content)
+        .array();
   }
 
   /** Replaces {@code file} by a new one that has {@code bytes} and {@code attributes}. */
@@ -39,7 +49,16 @@ public final class DurableFiles {
     if (Files.isRegularFile(temporaryFile)) {
       Files.delete(temporaryFile);
     }
-    publishFile(Files.write(Files.createFile(temporaryFile, attributes), bytes), file);
+    try (OutputStream output =
+        Channels.newOutputStream(
+            Files.newByteChannel(
+                temporaryFile,
+                Set.of(
+                    StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC),
+                attributes))) {
+      output.write(bytes);
+    }
+    renameFile(temporaryFile, file);
   }
 
   public static Path getTemporaryFile(Path file) {
@@ -49,6 +68,10 @@ public final class DurableFiles {
   /** Syncs the file or directory {@code source}, and durably renames it to {@code target}. */
   public static void publishFile(Path source, Path target) throws IOException {
     syncPath(source);
+    renameFile(source, target);
+  }
+
+  private static void renameFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     syncPath(getParent(target));
   }

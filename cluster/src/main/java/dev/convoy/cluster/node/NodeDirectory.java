@@ -7,6 +7,7 @@ import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.StoredRegistrations;
 import dev.convoy.cluster.migration.DirectoryFingerprint;
 import dev.convoy.cluster.migration.SuccessorFiles;
+import dev.convoy.cluster.migration.UnsendableEntries;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.runtime.DurableFiles;
@@ -88,6 +89,9 @@ public final class NodeDirectory implements AutoCloseable {
           "it belongs to node " + found.get().nodeId() + ", not to node " + expected.nodeId());
     }
     saveClusterId(resolveClusterId(assignment));
+    if (found.isPresent() && found.get().formatVersion() < expected.formatVersion()) {
+      UnsendableEntries.removeFrom(getReplicaDirectory(), expected.nodeId());
+    }
     // An earlier release then refuses the directory, whose new records it could not read.
     if (!found.equals(Optional.of(expected))) {
       SuccessorFiles.convertFiles(getReplicaDirectory());

@@ -98,6 +98,9 @@ public final class RaftHost implements AutoCloseable {
         RaftProtocol.READ_FILE,
         (_, request) -> runAsync(() -> getReplica(request.groupId()).readFile(request)));
     transport.registerHandler(
+        RaftProtocol.READ_ENTRY,
+        (_, request) -> runAsync(() -> getReplica(request.groupId()).readEntry(request)));
+    transport.registerHandler(
         RaftProtocol.VERIFY_LOG,
         (_, request) ->
             runAsync(

@@ -7,8 +7,6 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
-import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.convoy.runtime.DurableFiles;
@@ -23,7 +21,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +32,6 @@ import org.slf4j.LoggerFactory;
 final class RaftLog implements LogStorage {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
 
-  /** No release has sent a larger entry to a peer. */
-  static final int MAX_SENDABLE_BYTES = 256 << 20;
-
   /** 2 MB a second: a disk that many groups saturate is slow, not stalled. */
   private static final long MAX_WRITE_NANOS_PER_BYTE = 500;
 
@@ -46,7 +40,7 @@ final class RaftLog implements LogStorage {
   private static final String JRAFT_TERM_READER = "getTermFromLogStorage";
 
   private final Path directory;
-  private final boolean isLossAllowed;
+  private final SyncMarker marker;
 
   /** By first index. There is always one, whose name preserves the next index of an empty log. */
   private final ConcurrentNavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
@@ -61,7 +55,7 @@ final class RaftLog implements LogStorage {
   private volatile OptionalLong writeDueNanos = OptionalLong.empty();
   private volatile long firstIndex;
   private volatile long lastIndex;
-  private boolean hasDroppedEntries;
+  private volatile boolean syncsMarker;
 
   /** JRaft reads the last entry for every heartbeat, to get its term. */
   private volatile @Nullable LogEntry lastEntry;
@@ -72,102 +66,59 @@ final class RaftLog implements LogStorage {
   private volatile boolean hasReadFailure;
   private volatile SyncListener syncListener = SyncListener.NONE;
 
-  /** Opens a log of which no snapshot covers any entry. */
-  RaftLog(Path directory, boolean isLossAllowed) throws IOException {
-    this(directory, isLossAllowed, 0);
-  }
-
-  /**
-   * Opens the log and drops a torn tail.
-   *
-   * @param isLossAllowed whether to drop everything from a corrupt record on, which peers then
-   *     restore, instead of failing
-   * @param snapshotIndex the last entry of the snapshot; the records through it may be corrupt
-   */
-  RaftLog(Path directory, boolean isLossAllowed, long snapshotIndex) throws IOException {
-    this.directory = directory;
-    this.isLossAllowed = isLossAllowed;
+  /** Opens a log that is not {@link StoredLog#isDamaged damaged}, and drops a torn tail. */
+  RaftLog(StoredLog stored) throws IOException {
+    directory = stored.getDirectory();
+    if (stored.isDamaged()) {
+      throw new IOException("the log in " + directory + " is damaged");
+    }
     DurableFiles.createDirectory(directory);
+    marker = new SyncMarker(directory);
     try {
-      List<Long> firstIndexes = LogFile.listFirstIndexes(directory);
-      for (long index : firstIndexes) {
-        files.put(index, new LogFile(directory, index));
-      }
-      if (files.isEmpty()) {
-        addFile(1);
-      }
-      loadFiles(snapshotIndex);
+      loadFiles(stored);
     } catch (IOException e) {
       close();
       throw e;
     }
   }
 
-  private void loadFiles(long snapshotIndex) throws IOException {
-    firstIndex = files.firstKey();
-    for (LogFile file : files.values()) {
-      boolean isIntact = file.load(body -> registerEntry(V2Decoder.INSTANCE.decode(body)));
-      appendedBytes.addAndGet(file.getByteCount());
-      lastIndex = file.getNextIndex() - 1;
-      Long nextFileIndex = files.higherKey(file.getFirstIndex());
-      boolean isCorrupt = !isIntact || (nextFileIndex != null && nextFileIndex != lastIndex + 1);
-      // Corruption in the last batch looks like a torn write. An intact entry at snapshotIndex
-      // remains, because its term shows whether the log continues the snapshot.
-      if ((isCorrupt || nextFileIndex == null)
-          && (removeCorruptPrefix(file, snapshotIndex)
-              || removeCorruptPrefix(file, snapshotIndex + 1))) {
-        loadFiles(snapshotIndex);
-        return;
-      }
-      if (isCorrupt) {
-        if (!isLossAllowed) {
-          throw new IOException(
-              "entry "
-                  + (lastIndex + 1)
-                  + " in "
-                  + directory
-                  + " is corrupt, and no other replica exists");
-        }
-        LOG.warn(
-            "Entry {} in {} is corrupt; fetching the log from peers", lastIndex + 1, directory);
-        hasDroppedEntries = true;
-        break;
+  private void loadFiles(StoredLog stored) throws IOException {
+    firstIndex = stored.getFirstIndex();
+    lastIndex = stored.getLastIndex();
+    for (long index :
+        stored.getFileIndexes().isEmpty() ? List.of(firstIndex) : stored.getFileIndexes()) {
+      files.put(index, new LogFile(directory, index));
+    }
+    for (StoredLog.Location record : stored.getRecords()) {
+      if (record.position().index() <= lastIndex) {
+        requireNonNull(files.get(record.fileIndex())).addRecord(record.endOffset());
+        appendedBytes.addAndGet(record.endOffset() - record.offset());
+        registerTerm(record.position());
       }
     }
+    stored.getConfigurationEntries().forEach(this::registerConfiguration);
+    if (stored.hasTornTail()) {
+      LOG.warn("Dropping an incomplete write after entry {} in {}", lastIndex, directory);
+    }
+    files.lastEntry().getValue().rewriteFrom(stored.getSyncedIndex() + 1);
+    // The previous process may have ended before it synced a new file's directory entry.
+    DurableFiles.syncPath(directory);
     removeAfter(lastIndex);
-    files.lastEntry().getValue().rewriteLastBatch();
   }
 
-  /**
-   * Makes the log start after the corruption in {@code file}, at {@code keptIndex} or before, and
-   * returns whether it could.
-   */
-  private boolean removeCorruptPrefix(LogFile file, long keptIndex) throws IOException {
-    long corruptIndex = file.getNextIndex();
-    if (corruptIndex >= keptIndex) {
-      return false;
-    }
-    if (requireNonNull(files.floorKey(keptIndex)) == file.getFirstIndex()) {
-      LogFile suffix = file.copyIntactSuffix(keptIndex);
-      if (suffix == null) {
-        return false;
-      }
-      files.put(keptIndex, suffix);
-    }
-    LOG.warn(
-        "Dropping the corrupt entry {} in {}, which the snapshot covers", corruptIndex, directory);
-    while (files.headMap(keptIndex, true).size() > 1) {
-      deleteFile(files.firstKey());
-    }
-    lastEntry = null;
-    configurations.clear();
-    terms.clear();
-    appendedBytes.set(0);
-    return true;
+  /** Sets whether each append also syncs the marker, which doubles its duration. */
+  void setSyncsMarker(boolean syncsMarker) {
+    this.syncsMarker = syncsMarker;
   }
 
-  boolean hasDroppedEntries() {
-    return hasDroppedEntries;
+  SyncMarker getMarker() {
+    return marker;
+  }
+
+  /** Returns the position of the last synced entry. Its term is 0 if the log is empty. */
+  LogPosition getLastPosition() {
+    long index = lastIndex;
+    return new LogPosition(getTerm(index), index);
   }
 
   void setSyncListener(SyncListener listener) {
@@ -188,53 +139,37 @@ final class RaftLog implements LogStorage {
     return dueNanos.isPresent() && System.nanoTime() - dueNanos.getAsLong() > timeout.toNanos();
   }
 
-  /** Returns whether an unreadable entry will fail the next write. */
+  /** Returns whether a record has become unreadable since the log was opened. */
   boolean hasReadFailure() {
     return hasReadFailure;
+  }
+
+  /** Implements {@link DamagedLog.EntrySource}. */
+  @Nullable LogEntry findEntry(long index, LogPosition anchor) {
+    LogEntry entry = hasPosition(anchor) ? getEntry(index) : null;
+    // A new leader may have replaced a suffix meanwhile.
+    return entry != null && hasPosition(anchor) && hasPosition(StoredLog.getPosition(entry))
+        ? entry
+        : null;
+  }
+
+  private boolean hasPosition(LogPosition position) {
+    return getTerm(position.index()) == position.term();
   }
 
   Optional<ConfigurationEntry> findLastConfiguration() {
     return Optional.ofNullable(configurations.lastEntry()).map(Map.Entry::getValue);
   }
 
-  /**
-   * Removes the first entry above {@code maxBytes} that only a peer's acknowledgement could have
-   * committed, and all later ones. Earlier releases logged such entries, which no peer can receive.
-   *
-   * @param snapshot the position and configuration of the snapshot
-   */
-  void removeUnsendableEntries(int maxBytes, int localNodeId, ConfigurationEntry snapshot)
-      throws IOException {
-    OptionalLong firstUnsendable =
-        files.values().stream()
-            .flatMapToLong(file -> file.listLargeRecords(maxBytes))
-            .filter(index -> index > snapshot.getId().getIndex())
-            .filter(
-                index ->
-                    listConfigurationsFrom(index, snapshot)
-                        .map(PeerIds::toVoters)
-                        .noneMatch(voters -> voters.hasQuorum(id -> id == localNodeId)))
-            .findFirst();
-    if (firstUnsendable.isPresent()) {
-      long index = firstUnsendable.getAsLong();
-      LOG.warn(
-          "Dropping the uncommitted entries from {} on in {}: the first exceeds {} bytes",
-          index,
-          directory,
-          maxBytes);
-      removeAfter(index - 1);
+  void append(List<LogEntry> entries) throws IOException {
+    if (!entries.isEmpty()) {
+      writeBatch(entries);
+      syncListener.recordLogEnd(getLastPosition());
     }
   }
 
-  private Stream<ConfigurationEntry> listConfigurationsFrom(
-      long index, ConfigurationEntry snapshot) {
-    Long startIndex = configurations.floorKey(index);
-    return startIndex == null
-        ? Stream.concat(Stream.of(snapshot), configurations.values().stream())
-        : configurations.tailMap(startIndex).values().stream();
-  }
-
-  void append(List<LogEntry> entries) throws IOException {
+  /** Appends {@code entries} without a call to the listener. */
+  void writeBatch(List<LogEntry> entries) throws IOException {
     if (entries.isEmpty()) {
       return;
     }
@@ -247,11 +182,18 @@ final class RaftLog implements LogStorage {
       file = addFile(lastIndex + 1);
     }
     int previousByteCount = file.getByteCount();
-    file.append(entries.stream().map(V2Encoder.INSTANCE::encode).toList());
+    file.append(entries);
     appendedBytes.addAndGet(file.getByteCount() - previousByteCount);
-    entries.forEach(this::registerEntry);
+    for (LogEntry entry : entries) {
+      registerTerm(StoredLog.getPosition(entry));
+      registerConfiguration(entry);
+    }
+    lastEntry = entries.getLast();
     lastIndex = file.getNextIndex() - 1;
-    syncListener.recordLogEnd(new LogPosition(getTerm(lastIndex), lastIndex));
+    marker.writePosition(getLastPosition());
+    if (syncsMarker) {
+      marker.sync();
+    }
   }
 
   void removeAfter(long lastKeptIndex) throws IOException {
@@ -262,11 +204,22 @@ final class RaftLog implements LogStorage {
     lastIndex = Math.min(lastIndex, lastKeptIndex);
     configurations.tailMap(lastKeptIndex, false).clear();
     terms.tailMap(lastKeptIndex, false).clear();
+    resetMarker(getLastPosition());
     // Files go from the end, so that a crash leaves a prefix of the log.
     while (files.size() > 1 && files.lastKey() > lastKeptIndex + 1) {
       deleteFile(files.lastKey());
     }
-    files.lastEntry().getValue().truncate(lastKeptIndex + 1);
+    LogFile file = files.lastEntry().getValue();
+    file.truncate(lastKeptIndex + 1);
+    if (!file.isAligned()) {
+      addFile(lastIndex + 1);
+    }
+  }
+
+  /** Call before entries are removed: a marker beyond the end of the log means damage. */
+  private void resetMarker(LogPosition position) throws IOException {
+    marker.writePosition(position.term() == 0 ? LogPosition.START : position);
+    marker.sync();
   }
 
   /** Removes all entries, so that the next one has {@code nextIndex}. */
@@ -274,6 +227,7 @@ final class RaftLog implements LogStorage {
     lastEntry = null;
     configurations.clear();
     terms.clear();
+    resetMarker(LogPosition.START);
     while (!files.isEmpty()) {
       deleteFile(files.lastKey());
     }
@@ -300,6 +254,7 @@ final class RaftLog implements LogStorage {
   }
 
   void close() throws IOException {
+    marker.close();
     for (LogFile file : files.values()) {
       file.close();
     }
@@ -317,21 +272,23 @@ final class RaftLog implements LogStorage {
     DurableFiles.syncPath(directory);
   }
 
-  private void registerEntry(LogEntry entry) {
-    lastEntry = entry;
-    if (terms.isEmpty() || terms.lastEntry().getValue() != entry.getId().getTerm()) {
-      terms.put(entry.getId().getIndex(), entry.getId().getTerm());
+  private void registerTerm(LogPosition position) {
+    if (terms.isEmpty() || terms.lastEntry().getValue() != position.term()) {
+      terms.put(position.index(), position.term());
     }
+  }
+
+  private void registerConfiguration(LogEntry entry) {
     if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-      Configuration previous =
-          entry.getOldPeers() == null
-              ? new Configuration()
-              : new Configuration(entry.getOldPeers());
-      configurations.put(
-          entry.getId().getIndex(),
-          new ConfigurationEntry(
-              entry.getId().copy(), new Configuration(entry.getPeers()), previous));
+      configurations.put(entry.getId().getIndex(), toConfiguration(entry));
     }
+  }
+
+  static ConfigurationEntry toConfiguration(LogEntry entry) {
+    Configuration previous =
+        entry.getOldPeers() == null ? new Configuration() : new Configuration(entry.getOldPeers());
+    return new ConfigurationEntry(
+        entry.getId().copy(), new Configuration(entry.getPeers()), previous);
   }
 
   @Override
@@ -365,8 +322,7 @@ final class RaftLog implements LogStorage {
       return null;
     }
     try {
-      byte[] body = file.getValue().read(index);
-      return body == null ? null : V2Decoder.INSTANCE.decode(body);
+      return file.getValue().readEntry(index);
     } catch (IOException e) {
       return handleUnreadableEntry(index, e);
     }
@@ -379,11 +335,7 @@ final class RaftLog implements LogStorage {
    */
   private @Nullable LogEntry handleUnreadableEntry(long index, IOException cause) {
     LOG.warn("Cannot read entry {} in {}: {}", index, directory, cause.toString());
-    // A single replica keeps running, because its next snapshot may make the entry unnecessary.
-    if (isLossAllowed) {
-      failure = cause;
-      hasReadFailure = true;
-    }
+    hasReadFailure = true;
     if (StackWalker.getInstance()
         .walk(
             frames -> frames.noneMatch(frame -> frame.getMethodName().equals(JRAFT_TERM_READER)))) {

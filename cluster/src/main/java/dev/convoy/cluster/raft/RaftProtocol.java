@@ -25,6 +25,8 @@ final class RaftProtocol {
           "raft.releaseSnapshot", TrafficClass.BULK, ReleaseSnapshot.class, ReleaseSnapshot.class);
   static final Endpoint<ReadFile, FileChunk> READ_FILE =
       new Endpoint<>("raft.readFile", TrafficClass.BULK, ReadFile.class, FileChunk.class);
+  static final Endpoint<ReadEntry, EntryReply> READ_ENTRY =
+      new Endpoint<>("raft.readEntry", TrafficClass.BULK, ReadEntry.class, EntryReply.class);
   static final Endpoint<VerifyLog, VerifyLog> VERIFY_LOG =
       new Endpoint<>("raft.verifyLog", TrafficClass.BULK, VerifyLog.class, VerifyLog.class);
   static final Endpoint<GetTerm, Term> GET_TERM =
@@ -111,6 +113,12 @@ final class RaftProtocol {
   record FileChunk(byte @Nullable [] bytes) {
     static final int MAX_BYTES = 1 << 20;
   }
+
+  /** Asks for the entry at {@code index} of a log that has {@code anchor}. */
+  record ReadEntry(int groupId, long index, LogPosition anchor) {}
+
+  /** Without an intact copy, {@code encodedEntry} is null, and the source names its snapshot. */
+  record EntryReply(byte @Nullable [] encodedEntry, LogPosition snapshotPosition) {}
 
   /** Fails unless the receiver's log is readable and reaches {@code minPosition}. */
   record VerifyLog(int groupId, LogPosition minPosition) {}

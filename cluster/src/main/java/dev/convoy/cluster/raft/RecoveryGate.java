@@ -66,6 +66,7 @@ final class RecoveryGate {
     }
     // The source may have received entries of a later term since the poll.
     disk.getVotes().forbidVotesThrough(disk.getLastPosition().term(), host.getLocalNodeId());
+    disk.releaseDamagedLogs();
   }
 
   /**

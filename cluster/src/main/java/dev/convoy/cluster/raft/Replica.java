@@ -179,6 +179,10 @@ public final class Replica<S extends ReplicatedState> {
   ReplicaStatus answerPoll(int senderId, Poll poll) {
     pollNanos.put(senderId, System.nanoTime());
     getSession().recovery().recordPoll(senderId, poll);
+    // The sender would report as lost the entries that the repair is about to restore.
+    if (getSession().disk().isRepairPending()) {
+      throw createUnavailable();
+    }
     if (poll.barrierTerm() > 0) {
       raiseTerm(poll.barrierTerm());
     }
@@ -236,6 +240,10 @@ public final class Replica<S extends ReplicatedState> {
   RaftProtocol.FetchReply fetchAfter(int peerId, LogPosition previous) {
     Session<S> current = getSession();
     return exporter.fetchAfter(peerId, previous, current.getLog(), current.disk().getSnapshots());
+  }
+
+  RaftProtocol.EntryReply readEntry(RaftProtocol.ReadEntry request) {
+    return getSession().disk().readEntry(request);
   }
 
   RaftProtocol.FileChunk readFile(RaftProtocol.ReadFile request) {
@@ -418,10 +426,12 @@ public final class Replica<S extends ReplicatedState> {
       RecoveryProtocol recovery, @Nullable SyncRecorder recorder, RecoveryGate gate) {
     long startNanos = System.nanoTime();
     String lastFailure = "none";
+    LogRepair logRepair = new LogRepair(host, groupId, getSession().disk(), this::isClosed);
     for (long delayMillis = MIN_RETRY_MILLIS;
         !isClosed();
         delayMillis = Math.min(delayMillis + MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)) {
       try {
+        logRepair.repairLog(corruptFiles.isEmpty());
         updateDiskState(getSession().disk(), recorder);
         RecoveryDecision.Start start =
             requireStart(

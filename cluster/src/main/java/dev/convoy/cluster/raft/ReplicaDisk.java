@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
@@ -19,7 +20,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,13 +44,16 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
   private final Runnable corruptionListener;
   private final VoteFile votes;
   private final RaftLog log;
+  private final List<DamagedLog> damagedLogs = new CopyOnWriteArrayList<>();
+  private volatile boolean hasAttemptedRepair;
   private volatile SnapshotDirectory snapshots;
 
   /** Its id is the position of the snapshot. */
   private volatile ConfigurationEntry snapshotConfiguration = new ConfigurationEntry();
 
   /**
-   * Opens the files. With {@code hasPeers}, unreadable parts are dropped: an older disk remains.
+   * Opens the files. A damaged log is rebuilt as far as its intact records allow. With {@code
+   * hasPeers}, a snapshot whose manifest is corrupt is dropped.
    */
   ReplicaDisk(Path directory, GroupOptions options, boolean hasPeers, Runnable corruptionListener)
       throws IOException {
@@ -58,13 +64,16 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     this.hasPeers = hasPeers;
     snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     votes = new VoteFile(directory.resolve("vote"));
-    long snapshotIndex =
-        snapshots.readManifest().map(manifest -> manifest.getId().getIndex()).orElse(0L);
-    log = new RaftLog(directory.resolve(LOG_DIRECTORY), hasPeers, snapshotIndex);
+    // The previous process may have ended between a rename and the sync of its directory.
+    for (Path path : List.of(snapshotPath, directory, directory.resolve(".."))) {
+      DurableFiles.syncPath(path);
+    }
+    snapshotConfiguration = readSnapshot();
+    log = openLog(directory.resolve(LOG_DIRECTORY), getSnapshotIndex());
     try {
-      alignLogWithSnapshot();
-      log.removeUnsendableEntries(
-          RaftLog.MAX_SENDABLE_BYTES, options.getHost().getLocalNodeId(), snapshotConfiguration);
+      alignLogWith(snapshotConfiguration);
+      damagedLogs.addAll(DamagedLog.openAll(directory));
+      restoreLog(DamagedLog.EntrySource.NONE);
     } catch (IOException e) {
       log.close();
       throw e;
@@ -76,9 +85,92 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     votes.setSyncListener(listener);
   }
 
+  private static RaftLog openLog(Path directory, long snapshotIndex) throws IOException {
+    StoredLog stored = new StoredLog(directory);
+    if (!stored.isDamaged() && stored.getFirstIndex() <= snapshotIndex + 1) {
+      return new RaftLog(stored);
+    }
+    LOG.warn(
+        "Entry {} in {} is corrupt or missing; rebuilding the log through entry {}",
+        stored.findIntactEnd(Math.min(stored.getFirstIndex() - 1, snapshotIndex)) + 1,
+        directory,
+        stored.getLastIndex());
+    DamagedLog.renameDirectory(directory);
+    return new RaftLog(new StoredLog(directory));
+  }
+
   /** Returns whether the log lacks entries that it had synced, because a record is corrupt. */
   boolean hasDamagedLog() {
-    return log.hasDroppedEntries();
+    return !damagedLogs.isEmpty();
+  }
+
+  /** Returns whether the log is damaged, and no peer has been asked for its entries yet. */
+  boolean isRepairPending() {
+    return hasDamagedLog() && !hasAttemptedRepair;
+  }
+
+  void finishRepairAttempt() {
+    hasAttemptedRepair = true;
+  }
+
+  /**
+   * Extends the log from the damaged logs and {@code peers}, and deletes those that it replaces.
+   */
+  void restoreLog(DamagedLog.EntrySource peers) throws IOException {
+    long previousIndex = log.getLastLogIndex();
+    for (DamagedLog damaged : List.copyOf(damagedLogs)) {
+      if (damaged.restoreEntries(log, getSnapshotPosition(), peers)) {
+        damaged.deleteFiles();
+        damagedLogs.remove(damaged);
+        LOG.info(
+            "Repaired the log of {} through entry {}",
+            options.getGroupName(),
+            log.getLastLogIndex());
+      }
+    }
+    if (hasDamagedLog() && log.getLastLogIndex() > previousIndex) {
+      restoreLog(peers);
+    }
+  }
+
+  /** Returns whether a peer's {@code snapshot} replaces entries that a damaged log lacks. */
+  boolean needsSnapshot(LogPosition snapshot) {
+    return snapshot.index() > log.getLastLogIndex()
+        && damagedLogs.stream().anyMatch(damaged -> damaged.acceptsSnapshot(snapshot));
+  }
+
+  /** Ends the repair. Call once the recovery gate has decided that the group continues this log. */
+  void releaseDamagedLogs() throws IOException {
+    for (DamagedLog damaged : List.copyOf(damagedLogs)) {
+      if (damaged.hasEntryAfter(getLastPosition())) {
+        damaged.archiveFiles();
+      } else {
+        damaged.deleteFiles();
+      }
+      damagedLogs.remove(damaged);
+    }
+  }
+
+  /** Answers a peer's {@link LogRepair}, also while JRaft runs. */
+  RaftProtocol.EntryReply readEntry(RaftProtocol.ReadEntry request) {
+    long index = request.index();
+    LogPosition anchor = request.anchor();
+    // In this order: a repair deletes a damaged log after it has copied its entries.
+    LogEntry entry =
+        damagedLogs.stream()
+            .flatMap(damaged -> Stream.ofNullable(damaged.findEntry(index, anchor)))
+            .findFirst()
+            .orElse(null);
+    if (entry == null) {
+      entry = log.findEntry(index, anchor);
+    }
+    return new RaftProtocol.EntryReply(
+        entry == null ? null : V2Encoder.INSTANCE.encode(entry),
+        entry == null ? snapshots.readPosition() : LogPosition.START);
+  }
+
+  private LogPosition getSnapshotPosition() {
+    return new LogPosition(snapshotConfiguration.getId().getTerm(), getSnapshotIndex());
   }
 
   VoteFile getVotes() {
@@ -102,10 +194,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
    * write has failed. Reads no file.
    */
   LogPosition getSyncedPosition() {
-    long lastIndex = log.getLastLogIndex();
-    // An empty log has term 0.
-    return new LogPosition(log.getTerm(lastIndex), lastIndex)
-        .max(new LogPosition(getTerm(getSnapshotIndex()), getSnapshotIndex()));
+    return log.getLastPosition().max(getSnapshotPosition());
   }
 
   void saveCleanShutdown(CleanShutdown shutdown) throws IOException {
@@ -131,7 +220,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
 
   void copySnapshot(String uri, BooleanSupplier isCancelled) throws IOException {
     snapshots.copySnapshot(uri, isCancelled);
-    alignLogWithSnapshot();
+    alignLogWith(readSnapshot());
   }
 
   /** Discards the snapshot and the log, which is useless without it. */
@@ -142,39 +231,38 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     snapshotConfiguration = new ConfigurationEntry();
     log.clear(1);
+    if (corruptFiles.isEmpty()) {
+      // The entries belong to a history that the group has left.
+      releaseDamagedLogs();
+    }
   }
 
-  /** Clears a log that does not continue the snapshot. */
-  private void alignLogWithSnapshot() throws IOException {
+  private ConfigurationEntry readSnapshot() throws IOException {
     Optional<ConfigurationEntry> manifest = snapshots.readManifest();
     if (manifest.isEmpty()) {
-      requirePeers("the manifest in " + snapshotPath + " is corrupt");
+      if (!hasPeers) {
+        throw new IOException(
+            "the manifest in " + snapshotPath + " is corrupt, and no other replica exists");
+      }
+      LOG.warn("The manifest in {} is corrupt; fetching the replica from peers", snapshotPath);
       DurableFiles.deleteDirectory(snapshotPath);
       snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     }
-    ConfigurationEntry configuration = manifest.orElseGet(ConfigurationEntry::new);
+    return manifest.orElseGet(ConfigurationEntry::new);
+  }
+
+  /** Clears a log that does not continue the snapshot of {@code configuration}. */
+  private void alignLogWith(ConfigurationEntry configuration) throws IOException {
     long index = configuration.getId().getIndex();
-    if (log.getFirstLogIndex() > index + 1) {
-      requirePeers("the entries between " + snapshotPath + " and the log are missing");
-    }
-    LogEntry entry = log.getEntry(index);
-    // A log whose corrupt record at index was dropped may be one that the snapshot has replaced.
     boolean continuesSnapshot =
         log.getFirstLogIndex() == index + 1
             ? log.getLastLogIndex() == index
                 || log.getTerm(index + 1) >= configuration.getId().getTerm()
-            : entry != null && entry.getId().equals(configuration.getId());
+            : log.getTerm(index) == configuration.getId().getTerm();
     if (!continuesSnapshot) {
       log.clear(index + 1);
     }
     snapshotConfiguration = configuration;
-  }
-
-  private void requirePeers(String damage) throws IOException {
-    if (!hasPeers) {
-      throw new IOException(damage + ", and no other replica exists");
-    }
-    LOG.warn("Fetching the replica from peers: {}", damage);
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
 
   /** A local request passes no limit of the transport, but its entry must reach the peers. */
-  private static final int MAX_COMMAND_BYTES = RaftLog.MAX_SENDABLE_BYTES - (1 << 20);
+  private static final int MAX_COMMAND_BYTES = 255 << 20;
 
   /** A replica refuses calls once a write to its log has taken this many stall timeouts. */
   private static final int REFUSAL_TIMEOUT_FACTOR = 20;
@@ -59,6 +59,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final EarlyElection election;
   private final Set<StateApplier.Proposal> pendingProposals = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isConfirming = new AtomicBoolean();
+  private final AtomicBoolean isSyncingMarker = new AtomicBoolean();
   private final AtomicBoolean isRestarting = new AtomicBoolean();
   private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
   private volatile boolean isCurrent;
@@ -91,6 +92,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   void start() throws IOException {
+    maintainLog();
     options.setFsm(applier);
     options.setServiceFactory(disk);
     List<Integer> memberIds = host.getMembership().listMemberIds(options.getGroupId());
@@ -108,6 +110,9 @@ public final class RunningReplica<S extends ReplicatedState> {
   void stop() throws InterruptedException {
     node.shutdown();
     node.join();
+    if (disk.getLog().hasReadFailure()) {
+      applier.saveFinalSnapshot(disk.getSnapshots());
+    }
     state.close();
   }
 
@@ -476,6 +481,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
   void tick(long maxLogBytes) {
     resignIfDiskStalled();
+    maintainLog();
     if (disk.getVotes().hasFailedSave()) {
       // The replica may have refused entries meanwhile.
       isCurrent = false;
@@ -505,6 +511,31 @@ public final class RunningReplica<S extends ReplicatedState> {
       var _ = propose(new byte[0], Object.class);
     }
     snapshotScheduler.saveIfDue(maxLogBytes);
+  }
+
+  private void maintainLog() {
+    RaftLog log = disk.getLog();
+    int groupId = options.getGroupId();
+    // After a power loss, peers show what a log had committed, and the commit log does for a shard.
+    // See journal/decisions/recovery/torn_writes_and_damaged_commits.md.
+    log.setSyncsMarker(groupId < 0 && !host.hasPeers(groupId));
+    // A single replica keeps running, because its next snapshot may make the entry unnecessary.
+    if (log.hasReadFailure() && host.hasPeers(groupId)) {
+      restarter.run();
+    }
+    if (log.getMarker().pollIdle() && isSyncingMarker.compareAndSet(false, true)) {
+      host.getExecutor().execute(this::syncMarker);
+    }
+  }
+
+  private void syncMarker() {
+    try {
+      disk.getLog().getMarker().sync();
+    } catch (IOException e) {
+      LOG.debug("Cannot sync the log marker of {}", node.getGroupId(), e);
+    } finally {
+      isSyncingMarker.set(false);
+    }
   }
 
   /**

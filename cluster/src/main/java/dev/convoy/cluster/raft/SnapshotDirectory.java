@@ -5,6 +5,8 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -12,6 +14,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.google.common.collect.Iterables;
 import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -147,6 +150,37 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
       return Optional.ofNullable(reader)
           .map(SnapshotReader::load)
           .map(SnapshotIdentity::toConfiguration);
+    }
+  }
+
+  /** Returns the position of the snapshot, or the start of the log if none is readable. */
+  LogPosition readPosition() {
+    try {
+      LogId id = readManifest().orElseGet(ConfigurationEntry::new).getId();
+      return new LogPosition(id.getTerm(), id.getIndex());
+    } catch (IOException _) {
+      return LogPosition.START;
+    }
+  }
+
+  /** Saves {@code capture} as the snapshot at {@code id}. JRaft must have stopped. */
+  void saveSnapshot(ReplicatedState.Capture capture, ConfigurationEntry configuration, LogId id)
+      throws IOException {
+    try (SnapshotWriter writer = create(true)) {
+      if (writer == null) {
+        throw new IOException("cannot create a snapshot in " + directory);
+      }
+      // Closing the writer publishes the snapshot unless it has an error.
+      writer.setError(RaftError.EIO, "the snapshot is incomplete");
+      addFiles(writer, capture.writeTo(Path.of(writer.getPath())), configuration, id);
+      writer.saveMeta(
+          SnapshotMeta.newBuilder()
+              .setLastIncludedIndex(id.getIndex())
+              .setLastIncludedTerm(id.getTerm())
+              .addAllPeers(Iterables.transform(configuration.getConf(), Object::toString))
+              .addAllOldPeers(Iterables.transform(configuration.getOldConf(), Object::toString))
+              .build());
+      writer.reset();
     }
   }
 

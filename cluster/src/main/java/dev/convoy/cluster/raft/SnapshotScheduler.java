@@ -60,14 +60,20 @@ final class SnapshotScheduler {
     boolean isUrgent =
         index != savedIndex
             && (isLogTooLong(logBytes - savedLogBytes, maxLogBytes) || hasGarbage());
-    // A save covers an unreadable entry, and its truncation of the log restarts the replica.
-    boolean shouldTruncate = isIdleIntervalOver() || log.hasReadFailure();
     // Without a new entry, a save drops the log that JRaft keeps for lagging followers.
-    boolean isDue = isUrgent || (shouldTruncate && node.getFirstIndex() <= index);
-    if (isDue && !state.needsLogReplay()) {
+    boolean isDue = isUrgent || (isIdleIntervalOver() && node.getFirstIndex() <= index);
+    if (isDue) {
       isSaving = true;
+      // Not on the caller's thread, which must notice a stalled disk while an entry holds the
+      // state.
       executor.execute(
-          () -> node.snapshot(status -> finishSave(status.isOk(), index, logBytes, deletedBytes)));
+          () -> {
+            if (state.needsLogReplay()) {
+              isSaving = false;
+            } else {
+              node.snapshot(status -> finishSave(status.isOk(), index, logBytes, deletedBytes));
+            }
+          });
     }
   }
 

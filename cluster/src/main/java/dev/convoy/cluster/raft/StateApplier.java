@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,9 @@ final class StateApplier extends StateMachineAdapter {
   private volatile long appliedIndex;
   private volatile long leaderTerm;
   private volatile boolean isStarted;
+
+  /** The entry whose result the state is; null while it changes, and after a failure or a load. */
+  private volatile @Nullable LogId stateId;
 
   private record Waiter(LogPosition position, CompletableFuture<Void> applied) {}
 
@@ -94,6 +98,7 @@ final class StateApplier extends StateMachineAdapter {
   public void onApply(Iterator entries) {
     for (; entries.hasNext(); entries.next()) {
       Object reply;
+      stateId = null;
       try {
         // An empty entry is a no-op.
         byte[] command = getBytes(entries.getData());
@@ -107,6 +112,7 @@ final class StateApplier extends StateMachineAdapter {
         return;
       }
       appliedIndex = entries.getIndex();
+      stateId = new LogId(entries.getIndex(), entries.getTerm());
       if (entries.done() instanceof Proposal proposal) {
         proposal.reply().complete(reply);
       }
@@ -150,11 +156,25 @@ final class StateApplier extends StateMachineAdapter {
         });
   }
 
+  /** Saves the state of a stopped node, which may be the only intact copy of a corrupt entry. */
+  void saveFinalSnapshot(SnapshotDirectory snapshots) {
+    LogId id = stateId;
+    if (id == null || id.getIndex() <= snapshots.getLastSnapshotIndex() || state.needsLogReplay()) {
+      return;
+    }
+    try (ReplicatedState.Capture capture = state.capture()) {
+      snapshots.saveSnapshot(capture, node.getConfigurationAt(id.getIndex()), id);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Cannot save a snapshot of {}: {}", node.getGroupId(), e.toString());
+    }
+  }
+
   @Override
   public boolean onSnapshotLoad(SnapshotReader reader) {
+    stateId = null;
     try {
       for (String name : reader.listFiles()) {
-        // A state may take a missing file for one that an earlier release did not write.
+        // A state may take a missing file for an optional one.
         if (Files.notExists(Path.of(reader.getPath(), name))) {
           throw new NoSuchFileException(name);
         }

@@ -2,18 +2,18 @@ package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
-/** Reads the files of a replica that is not open, and changes none. They may be absent. */
+/** The files of a replica that is not open. They may be absent. */
 public final class StoredReplica {
   private final Path snapshotDirectory;
   private final Path logDirectory;
@@ -43,41 +43,62 @@ public final class StoredReplica {
 
   /**
    * Passes the commands after the snapshot to {@code consumer}, committed or not. Stops before the
-   * first entry that is missing, corrupt, or too large to have reached a peer.
+   * first entry that is missing or corrupt.
    */
   public void readCommands(BiConsumer<byte[], LogPosition> consumer) throws IOException {
-    if (Files.notExists(logDirectory)) {
-      return;
-    }
-    long nextIndex = snapshotIndex + 1;
-    for (long firstIndex : LogFile.listFirstIndexes(logDirectory)) {
-      if (firstIndex > nextIndex) {
-        return;
-      }
-      List<byte[]> records = readRecords(firstIndex);
-      for (; nextIndex < firstIndex + records.size(); nextIndex++) {
-        byte[] body = records.get((int) (nextIndex - firstIndex));
-        if (body.length > RaftLog.MAX_SENDABLE_BYTES) {
-          return;
-        }
-        LogEntry entry = V2Decoder.INSTANCE.decode(body);
-        if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData().hasRemaining()) {
-          consumer.accept(
-              StateApplier.getBytes(entry.getData()),
-              new LogPosition(entry.getId().getTerm(), nextIndex));
-        }
+    StoredLog log = new StoredLog(logDirectory);
+    for (StoredLog.Location record : listRecords(log)) {
+      LogEntry entry = log.readEntry(record);
+      if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData().hasRemaining()) {
+        consumer.accept(StateApplier.getBytes(entry.getData()), record.position());
       }
     }
   }
 
-  private List<byte[]> readRecords(long firstIndex) throws IOException {
-    LogFile file = new LogFile(logDirectory, firstIndex);
-    try {
-      List<byte[]> records = new ArrayList<>();
-      var _ = file.load(records::add);
-      return records;
-    } finally {
-      file.close();
+  private List<StoredLog.Location> listRecords(StoredLog log) {
+    long lastIndex = log.findIntactEnd(snapshotIndex);
+    return log.getRecords().stream()
+        .filter(
+            record ->
+                record.position().index() > snapshotIndex && record.position().index() <= lastIndex)
+        .toList();
+  }
+
+  /** Returns the indexes of the entries after the snapshot that exceed {@code maxBytes}. */
+  public List<Long> listLargeEntries(int maxBytes) throws IOException {
+    return listRecords(new StoredLog(logDirectory)).stream()
+        .filter(record -> record.endOffset() - record.offset() - LogFormat.HEADER_BYTES > maxBytes)
+        .map(record -> record.position().index())
+        .toList();
+  }
+
+  /** Returns the voters of the snapshot and of each configuration entry, by index. */
+  public NavigableMap<Long, Voters> readConfigurations() throws IOException {
+    NavigableMap<Long, Voters> votersByIndex = new TreeMap<>();
+    Optional<Path> snapshot = findSnapshot();
+    if (snapshot.isPresent() && SnapshotIdentity.isManifestIntact(snapshot.get())) {
+      votersByIndex.put(
+          snapshotIndex,
+          PeerIds.toVoters(
+              SnapshotIdentity.toConfiguration(
+                  SnapshotIdentity.parseManifest(snapshot.get()).getMeta())));
+    }
+    for (LogEntry entry : new StoredLog(logDirectory).getConfigurationEntries()) {
+      votersByIndex.put(entry.getId().getIndex(), PeerIds.toVoters(RaftLog.toConfiguration(entry)));
+    }
+    return votersByIndex;
+  }
+
+  /** Removes the entries after {@code lastKeptIndex}. A damaged log is left to its repair. */
+  public void truncateLog(long lastKeptIndex) throws IOException {
+    StoredLog stored = new StoredLog(logDirectory);
+    if (!stored.isDamaged()) {
+      RaftLog log = new RaftLog(stored);
+      try {
+        log.removeAfter(lastKeptIndex);
+      } finally {
+        log.close();
+      }
     }
   }
 }

@@ -30,6 +30,7 @@ final class FileCorruptionTest {
           "origin",
           "stamp",
           "[.]log",
+          "synced",
           "[.]segment",
           "manifest",
           "identity",

@@ -343,7 +343,7 @@ final class RecoveryTest {
   private static void replaceLog(Accounts accounts, int nodeId, AtomicLong nextId) {
     File logDirectory =
         accounts.cluster().getDirectory(nodeId).resolve("replicas/shard-0/log").toFile();
-    List<File> files = List.of(logDirectory.listFiles());
+    List<File> files = List.of(logDirectory.listFiles((_, name) -> name.endsWith(".log")));
     while (files.stream().anyMatch(File::exists)) {
       long id = nextId.getAndAdd(100);
       accounts.commitInsert(1, id, id + 100);

@@ -12,18 +12,15 @@ import dev.convoy.cluster.node.FileCorruptionTest.Damage;
 import dev.convoy.cluster.raft.FileReplies;
 import dev.convoy.cluster.raft.RecoveryProtocol;
 import dev.convoy.cluster.raft.UncommittedEntries;
+import dev.convoy.testsupport.LogRecords;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,7 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Recovers replicas from disk faults while no reachable peer is both intact and current. */
 final class ReplicaRepairTest {
   private static final String MANIFEST = "replicas/shard-0/snapshot/snapshot_.*/manifest";
-  private static final int RECORD_HEADER_BYTES = 20;
 
   @TempDir Path directory;
 
@@ -95,7 +91,8 @@ final class ReplicaRepairTest {
         cluster.waitUntilUp();
       }
       corruptSnapshot(cluster);
-      corruptRecentRecord(cluster.listFiles(3, "replicas/shard-0/log/.*"), 5);
+      Path log = cluster.getDirectory(3).resolve("replicas/shard-0/log");
+      LogRecords.corruptRecord(log, LogRecords.listIndexes(log).getLast() - 4);
       List<CompletableFuture<?>> verifications = forceReplicaCopy(cluster);
       cluster.start(2);
       cluster.waitUntilUp();
@@ -105,6 +102,27 @@ final class ReplicaRepairTest {
                   assertThatThrownBy(() -> reply.getNow(null))
                       .hasMessageContaining("cannot read entry"));
       assertThat(accounts.read(2).size()).isEqualTo(rowCount);
+    }
+  }
+
+  /** Only the logs of the nodes 1 and 2 show that node 3 lacks no committed entry. */
+  @Test
+  void continuesItsLogFromTheSnapshotOfAPeer() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      long rowCount = 0;
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        rowCount = accounts.insertUntilLogsAreTruncated(nodeId, rowCount);
+      }
+      cluster.stop(1, 2, 3);
+      for (int nodeId = 1; nodeId <= 2; nodeId++) {
+        assertThat(cluster.listFiles(nodeId, "replicas/metadata/.*__raft_snapshot_meta"))
+            .isNotEmpty()
+            .allSatisfy(Damage.DELETION::applyTo);
+      }
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(1).size()).isEqualTo(rowCount);
     }
   }
 
@@ -235,26 +253,6 @@ final class ReplicaRepairTest {
                   return result;
                 }));
     return replies;
-  }
-
-  /** Flips a bit in the first of the last {@code recordCount} records of {@code logFiles}. */
-  private static void corruptRecentRecord(List<Path> logFiles, int recordCount) throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(logFiles.getLast()));
-    List<Integer> bodyOffsets = new ArrayList<>();
-    for (int offset = 0;
-        offset + RECORD_HEADER_BYTES < content.limit() && content.getInt(offset) > 0;
-        offset += RECORD_HEADER_BYTES + content.getInt(offset)) {
-      bodyOffsets.add(offset + RECORD_HEADER_BYTES);
-    }
-    if (bodyOffsets.size() < recordCount) {
-      corruptRecentRecord(
-          logFiles.subList(0, logFiles.size() - 1), recordCount - bodyOffsets.size());
-      return;
-    }
-    int offset = bodyOffsets.get(bodyOffsets.size() - recordCount);
-    try (FileChannel channel = FileChannel.open(logFiles.getLast(), StandardOpenOption.WRITE)) {
-      channel.write(ByteBuffer.wrap(new byte[] {(byte) (content.get(offset) ^ 1)}), offset);
-    }
   }
 
   private static void corruptSnapshot(TestCluster cluster) {

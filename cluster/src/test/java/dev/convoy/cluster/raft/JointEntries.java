@@ -13,7 +13,7 @@ public final class JointEntries {
 
   public static void appendEntry(Path logDirectory, List<Integer> oldIds, List<Integer> newIds)
       throws IOException {
-    RaftLog log = new RaftLog(logDirectory, false);
+    RaftLog log = new RaftLog(new StoredLog(logDirectory));
     LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
     entry.setId(new LogId(log.getLastLogIndex() + 1, log.getTerm(log.getLastLogIndex())));
     entry.setOldPeers(PeerIds.toConfiguration(oldIds).getPeers());

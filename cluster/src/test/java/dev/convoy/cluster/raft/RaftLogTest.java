@@ -1,7 +1,7 @@
 package dev.convoy.cluster.raft;
 
+import static dev.convoy.cluster.raft.LogFormat.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.core.FSMCallerImpl;
@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.core.NodeMetrics;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.option.LogManagerOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -22,18 +23,25 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RaftLogTest {
   private static final int LARGE_ENTRY_BYTES = 3 << 20;
+  private static final int RECORD_BYTES =
+      LogFormat.HEADER_BYTES
+          + V2Encoder.INSTANCE.encode(createEntries(1, 1, 1, 10).getFirst()).length;
 
   @TempDir Path directory;
 
   @Test
   void keepsTruncationsAcrossReopening() throws IOException {
-    RaftLog log = new RaftLog(directory, false);
+    RaftLog log = openLog();
     for (int index = 1; index <= 10; index++) {
       log.append(createEntries(index, index, 1, LARGE_ENTRY_BYTES));
     }
@@ -42,84 +50,78 @@ final class RaftLogTest {
     log.truncatePrefix(5);
     log.close();
 
-    RaftLog reopened = new RaftLog(directory, false);
+    RaftLog reopened = openLog();
     assertThat(reopened.getFirstLogIndex()).isBetween(2L, 5L);
     assertThat(LongStream.rangeClosed(5, 8).map(reopened::getTerm)).containsExactly(1L, 2L, 2L, 0L);
     assertThat(reopened.getEntry(5).getData().remaining()).isEqualTo(LARGE_ENTRY_BYTES);
     reopened.truncatePrefix(100);
     reopened.close();
-    assertThat(readLastIndex(false)).isEqualTo(99);
+    assertThat(readLastIndex()).isEqualTo(99);
   }
 
   @Test
   void dropsTornTailAtEveryLength() throws IOException {
-    byte[] content = writeBatches(2, 1);
-    long previousLastIndex = 3;
-    for (int length = content.length; length >= 0; length--) {
-      Files.write(getFile(), Arrays.copyOf(content, length));
-      long lastIndex = readLastIndex(false);
-      assertThat(lastIndex).isBetween(previousLastIndex - 1, previousLastIndex);
-      previousLastIndex = lastIndex;
+    byte[] content = writeBatches(2, 2);
+    for (int length : listOffsets(PAGE_BYTES)) {
+      restoreLog(Arrays.copyOf(content, length), 2);
+      assertAcceptsAppendAfter(length < PAGE_BYTES + RECORD_BYTES ? 2 : 3);
     }
-    assertThat(previousLastIndex).isZero();
+  }
+
+  /** The marker may be older than the last batch, or lost, because it is not synced with it. */
+  @Test
+  void treatsHoleInUnsyncedBatchAsTornWrite() throws IOException {
+    byte[] content = writeBatches(1, 3);
+    for (int offset : listOffsets(PAGE_BYTES)) {
+      restoreLog(flipBit(content, offset), offset % 2);
+      assertAcceptsAppendAfter(1 + Math.min(2, (offset - PAGE_BYTES) / RECORD_BYTES));
+    }
   }
 
   @Test
-  void treatsHoleInLastBatchAsTornWrite() throws IOException {
-    byte[] content = writeBatches(1, 2);
-    content[content.length / 2] ^= 1;
-    Files.write(getFile(), content);
-    assertThat(readLastIndex(false)).isOne();
-  }
-
-  @Test
-  void detectsCorruptionOfEveryByteOfSyncedEntry() throws IOException {
+  void detectsCorruptionBeforeALaterBatchWithoutTheMarker() throws IOException {
     byte[] content = writeBatches(1, 1);
-    for (int offset = 0; offset < content.length / 2; offset++) {
-      byte[] corrupt = content.clone();
-      corrupt[offset] ^= 1;
-      Files.write(getFile(), corrupt);
-      assertThatThrownBy(() -> readLastIndex(false)).hasMessageContaining("entry 1 in");
-    }
-    assertThat(readLastIndex(true)).isZero();
-  }
-
-  @Test
-  void keepsEntriesAfterCorruptionThatSnapshotCovers() throws IOException {
-    byte[] content = writeBatches(1, 3, 1);
-    Path file = getFile();
-    for (int offset = 0; offset < 2 * content.length / 5; offset++) {
-      byte[] corrupt = content.clone();
-      corrupt[offset] ^= 1;
-      // A remaining copy of the suffix is the state after a crash during the previous repair.
-      if (offset % 3 != 2) {
-        Files.delete(getFile());
-      }
-      Files.write(file, corrupt);
-      RaftLog log = new RaftLog(directory, offset % 2 == 0, 3);
-      assertThat(LongStream.rangeClosed(2, 6).map(log::getTerm))
-          .containsExactly(0L, 1L, 1L, 1L, 0L);
-      assertThat(log.getEntry(4).getId().getIndex()).isEqualTo(4);
-      log.close();
-      assertThat(readLastIndex(false)).isEqualTo(5);
+    for (int offset : listOffsets(0)) {
+      restoreLog(flipBit(content, offset), 0);
+      assertDamaged(2L);
     }
   }
 
   @Test
-  void detectsCorruptionOnBothSidesOfSnapshot() throws IOException {
-    byte[] content = writeBatches(1, 1, 1, 1, 1);
-    content[0] ^= 1;
-    content[content.length / 2] ^= 1;
-    Files.write(getFile(), content);
-    for (long snapshotIndex : new long[] {1, 2}) {
-      assertThatThrownBy(() -> new RaftLog(directory, false, snapshotIndex))
-          .hasMessageContaining("is corrupt");
+  void detectsCorruptionAndTruncationOfTheLastSyncedBatch() throws IOException {
+    byte[] content = writeBatches(1, 1);
+    for (int offset : listOffsets(PAGE_BYTES)) {
+      Files.write(getFile(), flipBit(content, offset));
+      assertDamaged(1L);
+      Files.write(getFile(), Arrays.copyOf(content, offset));
+      assertDamaged(1L);
     }
+    Files.delete(getFile());
+    assertDamaged();
+  }
+
+  /** A power loss destroys every page that the append has changed. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void keepsSyncedEntriesIfAnAppendDestroysItsPages(int lastIndex) throws IOException {
+    RaftLog log = openLog();
+    log.append(createEntries(1, 3, 1, 10));
+    log.removeAfter(lastIndex);
+    Path file = LogFile.getPath(directory, LogFile.listFirstIndexes(directory).getLast());
+    byte[] before = Files.readAllBytes(file);
+    log.append(createEntries(lastIndex + 1, lastIndex + 1, 2, 10));
+    log.close();
+    byte[] after = Files.readAllBytes(file);
+    Arrays.fill(
+        after, Arrays.mismatch(before, after) / PAGE_BYTES * PAGE_BYTES, after.length, (byte) 0x55);
+    Files.write(file, after);
+    writeMarker(lastIndex);
+    assertAcceptsAppendAfter(lastIndex);
   }
 
   @Test
-  void keepsTermOfUnreadableEntryAndFailsNextWrite() throws IOException {
-    RaftLog log = new RaftLog(directory, true);
+  void keepsTermOfUnreadableEntryAndReportsIt() throws IOException {
+    RaftLog log = openLog();
     log.append(createEntries(1, 1, 3, 10));
     log.append(createEntries(2, 2, 4, 10));
     byte[] content = Files.readAllBytes(getFile());
@@ -129,7 +131,7 @@ final class RaftLogTest {
     LogManagerImpl manager = startLogManager(log, errors);
     try {
       assertThat(manager.getTerm(1)).isEqualTo(3);
-      assertThat(log.appendEntries(createEntries(3, 3, 4, 10))).isZero();
+      assertThat(log.hasReadFailure()).isTrue();
       assertThat(manager.getEntry(1)).isNull();
       assertThat(errors).hasSize(1);
     } finally {
@@ -141,10 +143,13 @@ final class RaftLogTest {
   @Test
   void writesLastBatchAgainInsteadOfTrustingPageCache() throws IOException {
     byte[] content = writeBatches(1, 2);
+    writeMarker(1);
+    StoredLog stored = new StoredLog(directory);
+    assertThat(stored.getSyncedIndex()).isOne();
     LogFile file = new LogFile(directory, 1);
-    assertThat(file.load(_ -> {})).isTrue();
+    stored.getRecords().forEach(record -> file.addRecord(record.endOffset()));
     Files.setLastModifiedTime(getFile(), FileTime.fromMillis(0));
-    file.rewriteLastBatch();
+    file.rewriteFrom(2);
     file.close();
     assertThat(Files.getLastModifiedTime(getFile()).toMillis()).isPositive();
     assertThat(Files.readAllBytes(getFile())).startsWith(content);
@@ -170,7 +175,7 @@ final class RaftLogTest {
   }
 
   private byte[] writeBatches(int... entryCounts) throws IOException {
-    RaftLog log = new RaftLog(directory, false);
+    RaftLog log = openLog();
     for (int entryCount : entryCounts) {
       log.append(
           createEntries(log.getLastLogIndex() + 1, log.getLastLogIndex() + entryCount, 1, 10));
@@ -183,14 +188,59 @@ final class RaftLogTest {
     return DurableFiles.listDirectory(directory).getFirst();
   }
 
-  private long readLastIndex(boolean isLossAllowed) throws IOException {
-    RaftLog log = new RaftLog(directory, isLossAllowed);
+  /** Returns each offset of the records in the page at {@code start}, and some of its padding. */
+  private static int[] listOffsets(int start) {
+    return IntStream.range(0, PAGE_BYTES)
+        .filter(offset -> offset <= 3 * RECORD_BYTES || offset % 512 == 511)
+        .map(offset -> start + offset)
+        .toArray();
+  }
+
+  private static byte[] flipBit(byte[] content, int offset) {
+    byte[] corrupt = content.clone();
+    corrupt[offset] ^= 1;
+    return corrupt;
+  }
+
+  private void restoreLog(byte[] content, long markedIndex) throws IOException {
+    FileUtils.cleanDirectory(directory.toFile());
+    Files.write(LogFile.getPath(directory, 1), content);
+    writeMarker(markedIndex);
+  }
+
+  private void writeMarker(long index) throws IOException {
+    SyncMarker marker = new SyncMarker(directory);
+    marker.writePosition(new LogPosition(Math.min(index, 1), index));
+    marker.close();
+  }
+
+  private void assertDamaged(Long... expectedIntactIndexes) throws IOException {
+    StoredLog stored = new StoredLog(directory);
+    assertThat(stored.isDamaged()).isTrue();
+    assertThat(stored.getRecords())
+        .extracting(record -> record.position().index())
+        .containsExactly(expectedIntactIndexes);
+  }
+
+  private void assertAcceptsAppendAfter(long expectedLastIndex) throws IOException {
+    RaftLog log = openLog();
+    assertThat(log.getLastLogIndex()).isEqualTo(expectedLastIndex);
+    log.append(createEntries(expectedLastIndex + 1, expectedLastIndex + 1, 2, 10));
+    log.close();
+    assertThat(readLastIndex()).isEqualTo(expectedLastIndex + 1);
+  }
+
+  private RaftLog openLog() throws IOException {
+    return new RaftLog(new StoredLog(directory));
+  }
+
+  private long readLastIndex() throws IOException {
+    RaftLog log = openLog();
     log.close();
     return log.getLastLogIndex();
   }
 
-  private static List<LogEntry> createEntries(
-      long firstIndex, long lastIndex, long term, int byteCount) {
+  static List<LogEntry> createEntries(long firstIndex, long lastIndex, long term, int byteCount) {
     List<LogEntry> entries = new ArrayList<>();
     for (long index = firstIndex; index <= lastIndex; index++) {
       LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);

@@ -10,9 +10,8 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.common.collect.Lists;
-import dev.convoy.runtime.DurableFiles;
+import dev.convoy.testsupport.LogRecords;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +43,17 @@ final class SnapshotBoundaryTest {
     follower.close();
   }
 
-  /** In the last batch, the corruption looks like a torn write. */
+  @ParameterizedTest
+  @CsvSource({"1, 5", "2, 5", "4, 3", "5, 4"})
+  void isDamagedOnlyByCorruptionAfterTheSnapshot(long corruptIndex, long expectedLastIndex)
+      throws IOException {
+    appendEntries(createEntries(SNAPSHOT.term(), SNAPSHOT.term()), 2);
+    saveSnapshotAndCorruptRecord();
+    LogRecords.corruptRecord(getLogDirectory(), corruptIndex);
+    assertLogEndsAt(new LogPosition(SNAPSHOT.term(), expectedLastIndex), false);
+    assertThat(disk.hasDamagedLog()).isEqualTo(expectedLastIndex < 5);
+  }
+
   @ParameterizedTest
   @CsvSource({"2, 1, true", "2, 1, false", "3, 1, true", "2, 5, true"})
   void keepsLaterEntries(long laterTerm, int batchSize, boolean hasPeers) throws IOException {
@@ -59,7 +68,7 @@ final class SnapshotBoundaryTest {
     appendEntries(entries.subList(0, 3), 1);
     disk.getLog().truncatePrefix(2);
     appendEntries(entries.subList(3, 5), 1);
-    assertThat(listLogFiles()).hasSize(2);
+    assertThat(LogFile.listFirstIndexes(getLogDirectory())).hasSize(2);
     saveSnapshotAndCorruptRecord();
     assertLogEndsAt(new LogPosition(SNAPSHOT.term(), 5), true);
   }
@@ -110,15 +119,11 @@ final class SnapshotBoundaryTest {
               .addPeers(PeerIds.toPeerId(2).toString())
               .build());
     }
-    long recordBytes = disk.getLog().getAppendedBytes() / disk.getLog().getLastLogIndex();
-    Path file = listLogFiles().getFirst();
-    byte[] content = Files.readAllBytes(file);
-    content[(int) (SNAPSHOT.index() * recordBytes) - 1] ^= 1;
-    Files.write(file, content);
+    LogRecords.corruptRecord(getLogDirectory(), SNAPSHOT.index());
   }
 
-  private List<Path> listLogFiles() throws IOException {
-    return DurableFiles.listDirectory(directory.resolve(ReplicaDisk.LOG_DIRECTORY));
+  private Path getLogDirectory() {
+    return directory.resolve(ReplicaDisk.LOG_DIRECTORY);
   }
 
   /** Returns five entries of equal size. Those after the snapshot have {@code laterTerm}. */

@@ -13,7 +13,7 @@ public final class UncommittedEntries {
 
   /** Appends an entry that no peer has, in a term that no election of a test reaches. */
   public static void appendEntry(Path replicaDirectory) throws IOException {
-    RaftLog log = new RaftLog(replicaDirectory.resolve(ReplicaDisk.LOG_DIRECTORY), false);
+    RaftLog log = new RaftLog(new StoredLog(replicaDirectory.resolve(ReplicaDisk.LOG_DIRECTORY)));
     try {
       LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_NO_OP);
       entry.setId(

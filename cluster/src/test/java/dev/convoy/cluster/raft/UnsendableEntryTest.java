@@ -2,12 +2,13 @@ package dev.convoy.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import dev.convoy.cluster.migration.UnsendableEntries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class UnsendableEntryTest {
-  private static final int MAX_BYTES = 1000;
+  private static final int MAX_BYTES = 10_000;
 
   /**
    * In {@code entries}, L is a large entry, s a small one, and digits are a configuration. Only an
@@ -33,16 +34,16 @@ final class UnsendableEntryTest {
   void removesOnlyUncommittedEntries(
       String entries, long snapshotIndex, long expectedLastIndex, @TempDir Path directory)
       throws IOException {
-    RaftLog log = new RaftLog(directory, true);
+    Path logDirectory = directory.resolve(ReplicaDisk.LOG_DIRECTORY);
+    RaftLog log = new RaftLog(new StoredLog(logDirectory));
     for (String description : entries.split(" ", -1)) {
       log.append(List.of(createEntry(description, log.getLastLogIndex() + 1)));
     }
-    ConfigurationEntry snapshot = new ConfigurationEntry();
-    snapshot.setId(new LogId(snapshotIndex, 1));
-    log.removeUnsendableEntries(MAX_BYTES, 1, snapshot);
     log.close();
+    Files.createDirectories(directory.resolve("snapshot/snapshot_" + snapshotIndex));
+    UnsendableEntries.truncateLog(directory, 1, MAX_BYTES);
 
-    RaftLog reopened = new RaftLog(directory, false);
+    RaftLog reopened = new RaftLog(new StoredLog(logDirectory));
     assertThat(reopened.getLastLogIndex()).isEqualTo(expectedLastIndex);
     reopened.close();
   }
