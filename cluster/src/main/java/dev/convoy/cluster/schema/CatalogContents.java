@@ -22,10 +22,10 @@ import org.pcollections.TreePMap;
  */
 public final class CatalogContents {
   public static final CatalogContents EMPTY =
-      new CatalogContents(HashTreePMap.empty(), CatalogLookups.EMPTY, 0);
+      new CatalogContents(HashTreePMap.empty(), SecondaryIndex.Entries.EMPTY, 0);
 
   private final PMap<CatalogMap<?, ?>, PSortedMap<?, ?>> maps;
-  private final CatalogLookups lookups;
+  private final SecondaryIndex.Entries indexEntries;
   private final long byteCount;
 
   /** Tables, views and indexes share one name space. */
@@ -44,9 +44,11 @@ public final class CatalogContents {
   }
 
   private CatalogContents(
-      PMap<CatalogMap<?, ?>, PSortedMap<?, ?>> maps, CatalogLookups lookups, long byteCount) {
+      PMap<CatalogMap<?, ?>, PSortedMap<?, ?>> maps,
+      SecondaryIndex.Entries indexEntries,
+      long byteCount) {
     this.maps = maps;
-    this.lookups = lookups;
+    this.indexEntries = indexEntries;
     this.byteCount = byteCount;
   }
 
@@ -75,12 +77,11 @@ public final class CatalogContents {
     K key = map.getKey(entry);
     V value = map.getValue(entry);
     PSortedMap<K, V> entries = getMap(map);
+    CatalogEntry previous = map.createEntry(key, entries.get(key));
     return new CatalogContents(
         maps.plus(map, value == null ? entries.minus(key) : entries.plus(key, value)),
-        lookups.applyEntry(entry, this),
-        byteCount
-            + CatalogLimit.measureEntry(entry)
-            - CatalogLimit.measureEntry(map.createEntry(key, entries.get(key))));
+        indexEntries.replaceEntry(previous, entry),
+        byteCount + CatalogLimit.measureEntry(entry) - CatalogLimit.measureEntry(previous));
   }
 
   public CatalogContents withEntries(List<CatalogEntry> entries) {
@@ -96,12 +97,12 @@ public final class CatalogContents {
   }
 
   public Optional<RelationDescriptor> findRelation(Name name) {
-    return streamValues(CatalogMap.RELATIONS, lookups.relationsByName().getIds(name)).findFirst();
+    return searchIndex(SecondaryIndex.RELATIONS_BY_NAME, name).findFirst();
   }
 
   /** Returns the relation whose rows are stored under {@code tableId}. */
   public Optional<RelationDescriptor.Table> findRelationOfTable(long tableId) {
-    return streamValues(CatalogMap.RELATIONS, lookups.relationsByTableId().getIds(tableId))
+    return searchIndex(SecondaryIndex.TABLES_BY_TABLE_ID, tableId)
         .findFirst()
         .map(RelationDescriptor.Table.class::cast);
   }
@@ -141,7 +142,7 @@ public final class CatalogContents {
 
   /** Returns the ascending ids of the views that have an edge to {@code relationId}. */
   public List<Long> listDependentIds(long relationId) {
-    return List.copyOf(lookups.viewsByDependency().getIds(relationId));
+    return List.copyOf(indexEntries.getIds(SecondaryIndex.VIEWS_BY_DEPENDENCY, relationId));
   }
 
   public Optional<IndexState> findIndex(long indexId) {
@@ -149,14 +150,14 @@ public final class CatalogContents {
   }
 
   Optional<IndexDescriptor> findIndex(String name) {
-    return streamValues(CatalogMap.INDEXES, lookups.indexesByName().getIds(name))
+    return searchIndex(SecondaryIndex.INDEXES_BY_NAME, name)
         .findFirst()
         .map(IndexState::descriptor);
   }
 
   /** Returns the indexes of a table, ordered by id. */
   public List<IndexState> listIndexes(long tableId) {
-    return streamValues(CatalogMap.INDEXES, lookups.indexesByTableId().getIds(tableId)).toList();
+    return searchIndex(SecondaryIndex.INDEXES_BY_TABLE_ID, tableId).toList();
   }
 
   /** Returns this catalog for a reader that must not use the indexes with the ids. */
@@ -204,6 +205,14 @@ public final class CatalogContents {
     return relation instanceof RelationDescriptor.View view
         ? Optional.of(view.descriptor())
         : Optional.empty();
+  }
+
+  <K> List<TableDescriptor> listTables(SecondaryIndex<K, RelationDescriptor> index, K key) {
+    return searchIndex(index, key).flatMap(relation -> selectTable(relation).stream()).toList();
+  }
+
+  private <K, V> Stream<V> searchIndex(SecondaryIndex<K, V> index, K key) {
+    return streamValues(index.getMap(), indexEntries.getIds(index, key));
   }
 
   private <V> Stream<V> streamValues(CatalogMap<Long, V> map, Set<Long> ids) {

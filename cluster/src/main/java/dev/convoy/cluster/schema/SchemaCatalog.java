@@ -57,6 +57,22 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
   }
 
   @Override
+  public Optional<TableDescriptor> findTableById(long tableId) {
+    return schema.findRelationOfTable(tableId).map(RelationDescriptor.Table::descriptor);
+  }
+
+  @Override
+  public List<TableDescriptor> listTables(String schemaName) {
+    return schema.listTables(SecondaryIndex.TABLES_BY_SCHEMA, schemaName);
+  }
+
+  @Override
+  public List<TableDescriptor> listTablesWithPrimaryKey(String schemaName, String keyName) {
+    return schema.listTables(
+        SecondaryIndex.TABLES_BY_PRIMARY_KEY_NAME, new CatalogContents.Name(schemaName, keyName));
+  }
+
+  @Override
   public List<ViewDescriptor> getViews() {
     return schema.listViews();
   }

@@ -1,44 +1,110 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.PSortedSet;
 import org.pcollections.TreePSet;
 
 /**
- * A persistent multimap from the keys that {@code keyFunction} derives from a value to the value's
- * id.
+ * Finds the entries of a map by keys that are derived from their values. Each node maintains these
+ * itself.
  */
-record SecondaryIndex<K, V>(Function<V, List<K>> keyFunction, PMap<K, PSortedSet<Long>> idsByKey) {
-  SecondaryIndex(Function<V, List<K>> keyFunction) {
-    this(keyFunction, HashTreePMap.empty());
-  }
+final class SecondaryIndex<K, V> {
+  private static final List<SecondaryIndex<?, ?>> ALL = new ArrayList<>();
 
-  PSortedSet<Long> getIds(K key) {
-    return idsByKey.getOrDefault(key, TreePSet.empty());
-  }
+  static final SecondaryIndex<CatalogContents.Name, RelationDescriptor> RELATIONS_BY_NAME =
+      new SecondaryIndex<>(
+          CatalogMap.RELATIONS, relation -> List.of(CatalogContents.Name.of(relation)));
+  static final SecondaryIndex<Long, RelationDescriptor> TABLES_BY_TABLE_ID =
+      indexTables(table -> List.of(table.tableId()));
+  static final SecondaryIndex<String, RelationDescriptor> TABLES_BY_SCHEMA =
+      indexTables(table -> List.of(table.schema()));
+  static final SecondaryIndex<CatalogContents.Name, RelationDescriptor> TABLES_BY_PRIMARY_KEY_NAME =
+      indexTables(
+          table ->
+              table.primaryKey().isEmpty()
+                  ? List.of()
+                  : List.of(new CatalogContents.Name(table.schema(), table.getPrimaryKeyName())));
+  static final SecondaryIndex<Long, RelationDescriptor> VIEWS_BY_DEPENDENCY =
+      new SecondaryIndex<>(CatalogMap.RELATIONS, RelationDescriptor::listDependencyIds);
+  static final SecondaryIndex<String, IndexState> INDEXES_BY_NAME =
+      new SecondaryIndex<>(
+          CatalogMap.INDEXES, index -> List.of(index.descriptor().storage().name()));
+  static final SecondaryIndex<Long, IndexState> INDEXES_BY_TABLE_ID =
+      new SecondaryIndex<>(CatalogMap.INDEXES, index -> List.of(index.descriptor().tableId()));
 
-  /** A null value is absent. The order of the changes to different ids does not matter. */
-  SecondaryIndex<K, V> replaceValue(long id, @Nullable V oldValue, @Nullable V newValue) {
-    SecondaryIndex<K, V> result = this;
-    for (K key : listKeys(oldValue)) {
-      result = result.withIds(key, result.getIds(key).minus(id));
+  private final CatalogMap<Long, V> map;
+  private final Function<V, List<K>> keyFunction;
+
+  private record IndexKey(SecondaryIndex<?, ?> index, Object key) {}
+
+  /** The entries of all secondary indexes in one version of the catalog. */
+  record Entries(PMap<IndexKey, PSortedSet<Long>> idsByKey) {
+    static final Entries EMPTY = new Entries(HashTreePMap.empty());
+
+    <K> PSortedSet<Long> getIds(SecondaryIndex<K, ?> index, K key) {
+      return idsByKey.getOrDefault(new IndexKey(index, key), TreePSet.empty());
     }
-    for (K key : listKeys(newValue)) {
-      result = result.withIds(key, result.getIds(key).plus(id));
+
+    /**
+     * Both entries have the same key. The order of the changes to different keys does not matter.
+     */
+    Entries replaceEntry(CatalogEntry previous, CatalogEntry entry) {
+      Entries result = this;
+      for (SecondaryIndex<?, ?> index : ALL) {
+        if (index.map.equals(CatalogMap.of(entry))) {
+          result =
+              result
+                  .changeIds(index, previous, PSortedSet::minus)
+                  .changeIds(index, entry, PSortedSet::plus);
+        }
+      }
+      return result;
     }
-    return result;
+
+    private <K, V> Entries changeIds(
+        SecondaryIndex<K, V> index,
+        CatalogEntry entry,
+        BiFunction<PSortedSet<Long>, Long, PSortedSet<Long>> change) {
+      V value = index.map.getValue(entry);
+      if (value == null) {
+        return this;
+      }
+      PMap<IndexKey, PSortedSet<Long>> changed = idsByKey;
+      for (K key : index.keyFunction.apply(value)) {
+        PSortedSet<Long> ids = change.apply(getIds(index, key), index.map.getKey(entry));
+        changed =
+            ids.isEmpty()
+                ? changed.minus(new IndexKey(index, key))
+                : changed.plus(new IndexKey(index, key), ids);
+      }
+      return new Entries(changed);
+    }
   }
 
-  private List<K> listKeys(@Nullable V value) {
-    return value == null ? List.of() : keyFunction.apply(value);
+  private SecondaryIndex(CatalogMap<Long, V> map, Function<V, List<K>> keyFunction) {
+    this.map = map;
+    this.keyFunction = keyFunction;
+    ALL.add(this);
   }
 
-  private SecondaryIndex<K, V> withIds(K key, PSortedSet<Long> ids) {
+  CatalogMap<Long, V> getMap() {
+    return map;
+  }
+
+  private static <K> SecondaryIndex<K, RelationDescriptor> indexTables(
+      Function<TableDescriptor, List<K>> keyFunction) {
     return new SecondaryIndex<>(
-        keyFunction, ids.isEmpty() ? idsByKey.minus(key) : idsByKey.plus(key, ids));
+        CatalogMap.RELATIONS,
+        relation ->
+            relation instanceof RelationDescriptor.Table table
+                ? keyFunction.apply(table.descriptor())
+                : List.of());
   }
 }

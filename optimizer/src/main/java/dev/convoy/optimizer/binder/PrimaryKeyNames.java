@@ -43,14 +43,12 @@ final class PrimaryKeyNames {
     return name.equals(table.name())
         || catalog.findTable(table.schema(), name).isPresent()
         || catalog.findView(table.schema(), name).isPresent()
-        || catalog.getTables().stream()
+        || catalog.listTablesWithPrimaryKey(table.schema(), name).stream()
+            .anyMatch(other -> !other.name().equals(table.name()))
+        || catalog
+            .findIndex(name)
+            .flatMap(index -> catalog.findTableById(index.tableId()))
             .filter(other -> other.schema().equals(table.schema()))
-            .anyMatch(
-                other ->
-                    (!other.name().equals(table.name())
-                            && !other.primaryKey().isEmpty()
-                            && other.getPrimaryKeyName().equals(name))
-                        || catalog.getIndexes(other.tableId()).stream()
-                            .anyMatch(index -> index.storage().name().equals(name)));
+            .isPresent();
   }
 }

@@ -36,6 +36,20 @@ public interface Catalog {
 
   List<TableDescriptor> getTables();
 
+  default Optional<TableDescriptor> findTableById(long tableId) {
+    return getTables().stream().filter(table -> table.tableId() == tableId).findFirst();
+  }
+
+  default List<TableDescriptor> listTables(String schemaName) {
+    return getTables().stream().filter(table -> table.schema().equals(schemaName)).toList();
+  }
+
+  default List<TableDescriptor> listTablesWithPrimaryKey(String schemaName, String keyName) {
+    return listTables(schemaName).stream()
+        .filter(table -> !table.primaryKey().isEmpty() && table.getPrimaryKeyName().equals(keyName))
+        .toList();
+  }
+
   List<ViewDescriptor> getViews();
 
   /** Returns the indexes of a table, including those that are not ready. */

@@ -135,8 +135,8 @@ final class TemporaryTables {
 
   void dropTables(Transaction transaction, Predicate<String> nameFilter) {
     try (Snapshot snapshot = transaction.acquireSnapshot()) {
-      snapshot.getCatalog().getTables().stream()
-          .filter(table -> table.schema().equals(schema) && nameFilter.test(table.name()))
+      snapshot.getCatalog().listTables(schema).stream()
+          .filter(table -> nameFilter.test(table.name()))
           .forEach(transaction::dropTable);
     }
     removeIndexes(nameFilter);

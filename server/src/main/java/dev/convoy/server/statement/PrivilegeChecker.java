@@ -78,10 +78,8 @@ record PrivilegeChecker(
       case BoundStatement.AlterTable alter -> checkOwner(alter.oldTable());
       case BoundStatement.CreateIndex create -> checkOwner(create.table());
       case BoundStatement.DropIndex drop ->
-          catalog.getTables().stream()
-              .filter(
-                  table ->
-                      drop.indexes().stream().anyMatch(index -> index.tableId() == table.tableId()))
+          drop.indexes().stream()
+              .flatMap(index -> catalog.findTableById(index.tableId()).stream())
               .forEach(this::checkOwner);
       case BoundStatement.Drop drop -> checkDrop(drop);
     }

@@ -118,6 +118,21 @@ public final class SystemCatalog implements Catalog {
   }
 
   @Override
+  public Optional<TableDescriptor> findTableById(long tableId) {
+    return userCatalog.findTableById(tableId);
+  }
+
+  @Override
+  public List<TableDescriptor> listTables(String schemaName) {
+    return userCatalog.listTables(schemaName);
+  }
+
+  @Override
+  public List<TableDescriptor> listTablesWithPrimaryKey(String schemaName, String keyName) {
+    return userCatalog.listTablesWithPrimaryKey(schemaName, keyName);
+  }
+
+  @Override
   public List<ViewDescriptor> getViews() {
     return userCatalog.getViews();
   }
