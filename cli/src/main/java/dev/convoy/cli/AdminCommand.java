@@ -129,16 +129,13 @@ final class AdminCommand {
   @Command(
       name = "accept-data-loss",
       description =
-          "Continue without the committed writes that no remaining disk holds, after statements have failed with XX001. This cannot be undone.")
+          "Continue without the committed writes that no remaining disk holds, after statements have failed with XX001. Surviving rows that belong in no table are kept in new tables. This cannot be undone.")
   static final class AcceptDataLoss implements Callable<Integer> {
     @Mixin private AdminEndpoint endpoint = new AdminEndpoint();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      System.out.println(
-          "These groups continue without their lost writes: "
-              + endpoint.sendCommand("accept-data-loss")
-              + ". A transaction is discarded where no remaining disk has both its rows and its commit, so it can remain on only some of its shards.");
+      System.out.println(endpoint.sendCommand("accept-data-loss"));
       return 0;
     }
   }

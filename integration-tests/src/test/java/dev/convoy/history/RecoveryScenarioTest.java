@@ -2,7 +2,6 @@ package dev.convoy.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -290,10 +289,12 @@ class RecoveryScenarioTest {
   }
 
   @Test
-  void showsNoValuesOfALostColumnInANewOne() throws Exception {
+  void recoversTablesWhoseColumnChangesWereLost() throws Exception {
     try (Scenario scenario = new Scenario(directory, "metadata data", 2)) {
       FaultyCluster cluster = scenario.getCluster();
       scenario.execute(2, "CREATE TABLE lanes (id int NOT NULL, miles int NOT NULL)");
+      scenario.execute(2, "CREATE VIEW row_counts AS SELECT count(*) FROM t");
+      scenario.execute(2, "CREATE INDEX by_id ON lanes (id)");
       cluster.stopNodes(List.of(1));
       cluster.saveBackup(1);
       scenario.startNodes(1);
@@ -308,23 +309,48 @@ class RecoveryScenarioTest {
       cluster.restoreBackup(1);
       scenario.startNodes(1);
       scenario.assertRefuses(2, "XX001", "accept-data-loss");
-      cluster.runAdminCommand(2, "accept-data-loss").getCheckedOutput();
+      assertThat(cluster.runAdminCommand(2, "accept-data-loss").getCheckedOutput())
+          .contains(
+              "Table \"t\" is damaged", "keeps 100 rows of \"t\"", "keeps 20 rows of \"lanes\"");
       scenario.waitUntilUp(1, 2);
-      Scenario.waitUntil(
-          "the table is readable",
-          () -> catchThrowableOfType(SQLException.class, () -> scenario.countRows(2)) == null);
-      scenario.execute(2, "CREATE VIEW row_counts AS SELECT count(*) FROM t");
-      scenario.execute(2, "ALTER TABLE t ADD COLUMN accident_count int");
-      assertThat(scenario.queryLong(2, "TABLE row_counts")).isEqualTo(scenario.countRows(2));
-      assertThat(scenario.queryLong(2, "SELECT count(accident_count) FROM t")).isZero();
-      String nullableCount =
-          "SELECT count(*) FROM information_schema.columns WHERE table_name = 'lanes' AND is_nullable = 'YES'";
-      Scenario.waitUntil(
-          "the restored column is nullable", () -> scenario.queryLong(2, nullableCount) == 1);
-      assertThat(scenario.queryLong(2, "SELECT count(*) FROM lanes WHERE miles IS NULL"))
+      for (String sql :
+          List.of(
+              "TABLE t",
+              "TABLE row_counts",
+              "COPY t TO STDOUT",
+              "SELECT id FROM lanes WHERE id = 1",
+              "DELETE FROM t RETURNING id",
+              "INSERT INTO t VALUES (0)",
+              "ALTER TABLE lanes ADD PRIMARY KEY (id)")) {
+        assertThatThrownBy(() -> scenario.execute(2, sql), sql)
+            .hasMessageContainingAll("is damaged", "TRUNCATE");
+      }
+      String recoveredLanes = findRecoveredTable(scenario, "lanes");
+      assertThat(
+              scenario.queryLong(
+                  2, "SELECT count(*) FROM " + recoveredLanes + " WHERE miles IS NULL"))
           .isEqualTo(20);
+      String recovered = findRecoveredTable(scenario, "t");
+      assertThat(scenario.queryLong(2, "SELECT count(salary) FROM " + recovered)).isEqualTo(100);
+
+      scenario.execute(2, "TRUNCATE t; INSERT INTO t SELECT id FROM " + recovered);
+      scenario.execute(2, "DROP TABLE lanes");
+      scenario.execute(2, "ALTER TABLE t ADD COLUMN accident_count int");
+      assertThat(scenario.queryLong(2, "TABLE row_counts")).isEqualTo(100);
+      assertThat(scenario.queryLong(2, "SELECT count(accident_count) FROM t")).isZero();
+      assertThat(
+              scenario.queryLong(2, "SELECT count(*) FROM convoy.data_loss WHERE kind = 'damaged'"))
+          .isZero();
       scenario.assertServes(2);
     }
+  }
+
+  private static String findRecoveredTable(Scenario scenario, String sourceName)
+      throws SQLException {
+    String query =
+        "SELECT split_part(table_name, '_', 3)::bigint FROM convoy.data_loss WHERE source_name = '%s' AND detail LIKE '%%damaged table'"
+            .formatted(sourceName);
+    return "recovered_rows_" + scenario.queryLong(2, query);
   }
 
   @Test

@@ -2,10 +2,7 @@ package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.write.PayloadEncoder;
-import dev.convoy.types.io.Appended;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's log. Applying a command again has no further effect. */
 public sealed interface ShardCommand {
@@ -24,7 +21,7 @@ public sealed interface ShardCommand {
    * @param payload the result of {@link PayloadEncoder#encodeRows}, or its last chunk; empty for no
    *     rows
    * @param checkedRowIds distinct rows that stay unchanged and unlocked, but conflict like deleted
-   *     ones if another transaction has deleted them; null in the entries of earlier releases
+   *     ones if another transaction has deleted them
    */
   record Prepare(
       TransactionId transaction,
@@ -34,7 +31,7 @@ public sealed interface ShardCommand {
       long[] deletedRowIds,
       int chunkCount,
       byte[] payload,
-      @Appended long @Nullable [] checkedRowIds)
+      long[] checkedRowIds)
       implements ShardCommand {
     public Prepare(
         TransactionId transaction,
@@ -54,43 +51,22 @@ public sealed interface ShardCommand {
           payload,
           new long[0]);
     }
-
-    public boolean isFromEarlierRelease() {
-      return checkedRowIds == null;
-    }
   }
 
   /**
    * A leading part of a large payload. It is kept until its prepare is accepted, its statement is
    * rolled back or its transaction ends. A rejected prepare may be sent again without its chunks.
-   *
-   * @param statementNumber null in the entries of earlier releases
    */
   record PayloadChunk(
-      TransactionId transaction,
-      int writeNumber,
-      int chunkIndex,
-      byte[] bytes,
-      @Appended @Nullable Integer statementNumber)
+      TransactionId transaction, int writeNumber, int chunkIndex, byte[] bytes, int statementNumber)
       implements ShardCommand {}
 
   /**
    * Discards the prepares of the statements in the inclusive range, and rejects those that arrive
    * later.
-   *
-   * @param releasesHeapBytes null in the entries of earlier releases, whose discarded rows still
-   *     count toward the limit on a transaction's small writes
    */
-  record Rollback(
-      TransactionId transaction,
-      int firstStatementNumber,
-      int lastStatementNumber,
-      @Appended @Nullable Boolean releasesHeapBytes)
-      implements ShardCommand {
-    public Rollback(TransactionId transaction, int firstStatementNumber, int lastStatementNumber) {
-      this(transaction, firstStatementNumber, lastStatementNumber, true);
-    }
-  }
+  record Rollback(TransactionId transaction, int firstStatementNumber, int lastStatementNumber)
+      implements ShardCommand {}
 
   /**
    * Applies {@code outcomes}, then raises the resolved version and the horizon. Lower values change
@@ -101,22 +77,15 @@ public sealed interface ShardCommand {
 
   /**
    * Deletes the rows of a table, dropped at {@code version}, once the horizon reaches that version.
+   * It has no effect on a table that an {@link AcceptedLoss} has preserved.
    */
   record DropTable(long tableId, long version) implements ShardCommand {}
 
   /**
-   * Adapts the drops to the catalog after a loss that was accepted at {@code lossVersion}: cancels
-   * the earlier drops of {@code tableIds}, and drops the other tables that have commits before the
-   * loss. A shard applies it before and after the outcomes of the loss.
+   * Deletes the rows that the losses through {@code lossVersion} have preserved, unless the shard
+   * has accepted a later one.
    */
-  record ReconcileTables(Set<Long> tableIds, long lossVersion) implements ShardCommand {}
-
-  /**
-   * A {@link DropTable} that takes effect only if one of {@code successorIds} has a commit.
-   * Otherwise the shard has lost the rewrite of {@code tableId}, and keeps its rows for the repair.
-   */
-  record DropRewrittenTable(long tableId, long version, List<Long> successorIds)
-      implements ShardCommand {}
+  record ReleasePreservedRows(long lossVersion) implements ShardCommand {}
 
   /**
    * Forgets a table in which the leader found no row at {@code resolvedVersion}, unless it has a

@@ -133,16 +133,9 @@ final class RandomReplayTest {
               .toList();
       leader.apply(
           new ShardCommand.PayloadChunk(
-              transaction, statementNumber, 0, leader.encode(TABLE, rows), null));
+              transaction, statementNumber, 0, leader.encode(TABLE, rows), statementNumber));
       return new ShardCommand.Prepare(
-          transaction,
-          statementNumber,
-          statementNumber,
-          TABLE,
-          rowIds,
-          1,
-          new byte[0],
-          leader.isEarlierRelease ? null : new long[0]);
+          transaction, statementNumber, statementNumber, TABLE, rowIds, 1, new byte[0]);
     }
 
     private void sendPrepare(ShardCommand.Prepare prepare) {

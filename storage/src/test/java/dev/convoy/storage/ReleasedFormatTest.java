@@ -12,6 +12,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.storage.migration.LegacyCommand;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
@@ -37,6 +38,10 @@ class ReleasedFormatTest {
   private static final int ROW_COUNT = 3900;
 
   record Log(List<ShardCommand> commands) {}
+
+  interface Format1 {
+    record Log(List<LegacyCommand> commands) {}
+  }
 
   /** Writes a fixture to the file {@code arguments[0]}. */
   public static void main(String[] arguments) throws IOException {
@@ -95,10 +100,13 @@ class ReleasedFormatTest {
       assertSameRows(
           readRows(shard.startScan(requestAll(TABLE), 1)),
           createRows(0, 600, i -> ScanTest.createRowOfAllTypes(4 * i)));
-      for (ShardCommand command :
-          RecordCodec.decode(Files.readAllBytes(checkpoint.resolve(LOG_FILE_NAME)), Log.class)
+      for (LegacyCommand command :
+          RecordCodec.decode(
+                  Files.readAllBytes(checkpoint.resolve(LOG_FILE_NAME)), Format1.Log.class)
               .commands()) {
-        assertThat(shard.apply(command)).isEqualTo(CommandResult.ACCEPTED);
+        CommandResult result =
+            shard.store.replayLegacyEntry(replay -> replay.applyCommand(command));
+        assertThat(result).isEqualTo(CommandResult.ACCEPTED);
       }
       shard.version = shard.store.getResolvedVersion();
       assertSameRows(

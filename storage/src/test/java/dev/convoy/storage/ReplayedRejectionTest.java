@@ -73,7 +73,7 @@ final class ReplayedRejectionTest {
     shard.writeCheckpoint(directory.resolve("checkpoint"));
     shard.store.restoreCheckpoint(directory.resolve("checkpoint"));
     assertThat(shard.apply(loser)).isEqualTo(new CommandResult.Conflict());
-    shard.apply(new ShardCommand.Rollback(loser.transaction(), 0, 0, null));
+    shard.apply(new ShardCommand.Rollback(loser.transaction(), 0, 0));
     shard.apply(shard.createPrepare(loser.transaction(), 1, TABLE, List.of(), 2));
     shard.commit(loser.transaction());
 
@@ -87,7 +87,7 @@ final class ReplayedRejectionTest {
     replayRace(shard.createPrepare(shard.begin(), 0, TABLE, List.of(), 1), winner);
     shard.apply(shard.createPrepare(winner.transaction(), 1, TABLE, createValues(600, 601), 601));
     shard.apply(shard.createPrepare(winner.transaction(), 2, TABLE, List.of(), 1, 2));
-    shard.apply(new ShardCommand.Rollback(winner.transaction(), 2, 2, null));
+    shard.apply(new ShardCommand.Rollback(winner.transaction(), 2, 2));
     shard.commit(winner.transaction());
 
     assertSameRows(shard.scan(requestAll(TABLE)), createValues(1, 601));
@@ -101,7 +101,7 @@ final class ReplayedRejectionTest {
     shard.apply(shard.createPrepare(third, 0, TABLE, List.of(), 3));
     shard.apply(shard.createPrepare(third, 1, TABLE, List.of(), 2, 4));
     shard.commit(winner.transaction());
-    shard.apply(new ShardCommand.Rollback(third, 1, 1, null));
+    shard.apply(new ShardCommand.Rollback(third, 1, 1));
     shard.commit(third);
 
     assertSameRows(shard.scan(requestAll(TABLE)), createValues(3, 600));
@@ -186,9 +186,8 @@ final class ReplayedRejectionTest {
     shard.write(keyed, createValues(0, 1));
     TransactionId loser = shard.begin();
     var chunk =
-        new ShardCommand.PayloadChunk(loser, 0, 0, shard.encode(keyed, createValues(1, 2)), null);
-    var update =
-        new ShardCommand.Prepare(loser, 0, 0, keyed, new long[] {601}, 1, new byte[0], null);
+        new ShardCommand.PayloadChunk(loser, 0, 0, shard.encode(keyed, createValues(1, 2)), 0);
+    var update = new ShardCommand.Prepare(loser, 0, 0, keyed, new long[] {601}, 1, new byte[0]);
     TransactionId winner = shard.begin();
     applyWithReloads(
         chunk,

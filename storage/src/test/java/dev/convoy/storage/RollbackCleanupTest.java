@@ -73,6 +73,7 @@ final class RollbackCleanupTest {
       throws IOException {
     TableDescriptor notes = createTable(List.of(), List.of(), SqlType.TEXT);
     List<List<Object>> rows = List.of(createRow("x".repeat(200_000)));
+    shard.isEarlierRelease = isEarlierRelease;
     TransactionId transaction = shard.begin();
     CommandResult result = CommandResult.ACCEPTED;
     for (int statement = 0; statement < 200; statement++) {
@@ -80,9 +81,7 @@ final class RollbackCleanupTest {
       if (statement % 4 == 0) {
         var _ = reloadState();
       }
-      shard.apply(
-          new ShardCommand.Rollback(
-              transaction, statement, statement, isEarlierRelease ? null : true));
+      shard.apply(new ShardCommand.Rollback(transaction, statement, statement));
     }
     assertThat(result instanceof CommandResult.Failed).isEqualTo(isEarlierRelease);
   }

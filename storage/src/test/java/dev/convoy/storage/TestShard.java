@@ -8,6 +8,7 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.storage.checkpoint.Checkpoint;
+import dev.convoy.storage.migration.LegacyCommand;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.table.DiskSpace;
@@ -36,6 +37,7 @@ import java.util.stream.IntStream;
 
 /** A store with a log: it numbers transactions and versions, and runs compactions when asked. */
 final class TestShard implements AutoCloseable {
+  private static final long LEGACY_EPOCH = 2;
   private static final long DISK_BYTES = 1L << 40;
 
   final ReplicaStore store;
@@ -44,7 +46,10 @@ final class TestShard implements AutoCloseable {
   final List<ShardCommand> log = new ArrayList<>();
   long version;
   boolean hasPeers = true;
+
+  /** Whether the commands of the transactions that begin from now on are replayed as format 2. */
   boolean isEarlierRelease;
+
   long usableDiskBytes = DISK_BYTES;
   private long nextRowId = 1;
   private int nextNumber;
@@ -130,11 +135,36 @@ final class TestShard implements AutoCloseable {
 
   CommandResult apply(ShardCommand command) {
     log.add(command);
-    return store.apply(RecordCodec.decode(RecordCodec.encode(command), ShardCommand.class));
+    LegacyCommand legacy = convertToLegacy(command);
+    return legacy != null
+        ? store.replayLegacyEntry(replay -> replay.applyCommand(legacy))
+        : store.apply(RecordCodec.decode(RecordCodec.encode(command), ShardCommand.class));
+  }
+
+  private static LegacyCommand convertToLegacy(ShardCommand command) {
+    return switch (command) {
+      case ShardCommand.Prepare prepare when prepare.transaction().epoch() == LEGACY_EPOCH ->
+          new LegacyCommand.Prepare(
+              prepare.transaction(),
+              prepare.statementNumber(),
+              prepare.writeNumber(),
+              prepare.table(),
+              prepare.deletedRowIds(),
+              prepare.chunkCount(),
+              prepare.payload(),
+              null);
+      case ShardCommand.PayloadChunk chunk when chunk.transaction().epoch() == LEGACY_EPOCH ->
+          new LegacyCommand.PayloadChunk(
+              chunk.transaction(), chunk.writeNumber(), chunk.chunkIndex(), chunk.bytes(), null);
+      case ShardCommand.Rollback(var transaction, int first, int last)
+          when transaction.epoch() == LEGACY_EPOCH ->
+          new LegacyCommand.Rollback(transaction, first, last, null);
+      default -> null;
+    };
   }
 
   TransactionId begin() {
-    return new TransactionId(1, nextNumber++);
+    return new TransactionId(isEarlierRelease ? LEGACY_EPOCH : 1, nextNumber++);
   }
 
   byte[] encode(TableDescriptor table, List<List<Object>> rows) {
@@ -151,14 +181,7 @@ final class TestShard implements AutoCloseable {
       List<List<Object>> rows,
       long... deletedRowIds) {
     return new ShardCommand.Prepare(
-        transaction,
-        statementNumber,
-        nextNumber++,
-        table,
-        deletedRowIds,
-        0,
-        encode(table, rows),
-        isEarlierRelease ? null : new long[0]);
+        transaction, statementNumber, nextNumber++, table, deletedRowIds, 0, encode(table, rows));
   }
 
   CommandResult prepare(

@@ -126,7 +126,7 @@ public final class Gateway {
     return reservations;
   }
 
-  RemoteScanService getScans() {
+  public RemoteScanService getScans() {
     return scans;
   }
 
@@ -195,7 +195,7 @@ public final class Gateway {
     abortCount.increment();
   }
 
-  long allocateTableId() {
+  public long allocateTableId() {
     return Futures.await(
             metadata.execute(
                 new MetadataCommand.AllocateTableId(),

@@ -15,6 +15,7 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.TableDamage;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.types.SqlException;
@@ -59,6 +60,7 @@ public record RetainedSnapshots(Gateway gateway) {
       RetainedSnapshot retained = schema.getMap(CatalogMap.RETAINED_SNAPSHOTS).get(snapshotId);
       if (retained == null) {
         CatalogLimit.checkSnapshotCapacity(schema);
+        TableDamage.requireIntactTables(schema);
         // Throws 57P03 for a table under repair, which the snapshot could never read.
         for (TableDescriptor table : schema.listTables()) {
           var _ = pinned.metadata().catalog().findTable(table.schema(), table.name());

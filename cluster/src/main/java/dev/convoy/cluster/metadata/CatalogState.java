@@ -9,9 +9,9 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.DamagedCopies;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
-import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.TableDamage;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -111,10 +111,11 @@ final class CatalogState {
     List<CommitRequest.RequiredTable> requiredTables =
         Objects.requireNonNullElse(request.requiredTables(), List.of());
     requiredTables.forEach(this::requireTable);
-    List<Long> droppedIds = new ArrayList<>(editor.getDroppedTableIds());
-    request.tableChanges().forEach(change -> requireNoPendingRepair(newContents, change.tableId()));
-    droppedIds.forEach(tableId -> requireNoPendingRepair(newContents, tableId));
-    droppedIds.addAll(LostRewrites.listReleasedSourceIds(contents, request.schemaChanges()));
+    List<Long> droppedIds = List.copyOf(editor.getDroppedTableIds());
+    request
+        .tableChanges()
+        .forEach(change -> TableDamage.rejectMarkedTable(contents, change.tableId()));
+    newContents = editor.applyChanges(TableDamage.planRemovals(contents, droppedIds));
 
     if (!editor.getChangedKeys().isEmpty()) {
       contents = newContents;
@@ -140,15 +141,6 @@ final class CatalogState {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access due to a concurrent DROP TABLE or TRUNCATE");
-    }
-  }
-
-  /** The repair would take a shard with a later commit for one that has the rewrite. */
-  private static void requireNoPendingRepair(CatalogContents newContents, long tableId) {
-    if (LostRewrites.isRepairPending(newContents, tableId)) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access to a table whose rows are being restored after a loss of data");
     }
   }
 
@@ -211,7 +203,8 @@ final class CatalogState {
           new SchemaChange.Put(CatalogMap.RETAINED_SNAPSHOTS.createEntry(snapshotId, null)));
     }
     for (TableDescriptor table : contents.listTables()) {
-      if (table.distribution() == TableDistribution.REPLICATED) {
+      if (table.distribution() == TableDistribution.REPLICATED
+          && contents.find(CatalogMap.DAMAGED_TABLES, table.tableId()).isEmpty()) {
         changes.add(DamagedCopies.readFrom(contents, table).planAddition(shardIds));
       }
     }

@@ -3,11 +3,12 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -172,7 +173,8 @@ final class CommitLog {
    *
    * @param overdueVersion the outcomes through this version have waited long enough for a prepare
    */
-  Optional<ShardEntry> findDueEntry(int shardId, long overdueVersion, boolean isHorizonDue) {
+  Optional<ShardEntry> findDueEntry(
+      int shardId, long overdueVersion, boolean isHorizonDue, ClusterVersion clusterVersion) {
     Shard shard = shards.get(shardId);
     List<ShardCommand> commands = List.copyOf(listUnloggedDrops(shard));
     boolean isOverdue =
@@ -184,7 +186,8 @@ final class CommitLog {
     }
     Resolution resolution =
         new Resolution(shard.resolvedVersion, version, List.copyOf(shard.outcomes));
-    return Optional.of(new ShardEntry(resolution, false, horizon, List.of(), commands));
+    return Optional.of(
+        new ShardEntry(resolution, null, horizon, List.of(), commands, clusterVersion));
   }
 
   /**
@@ -192,31 +195,23 @@ final class CommitLog {
    *
    * @param survivors the commits whose prepares have all survived; absent if the log is intact
    * @param tableIds the tables and indexes of the catalog, whose drops may be among lost entries
-   * @param sourceDrops replace all other drops of their tables
    */
   ShardEntry createLossEntry(
       int shardId,
       Optional<List<Outcome>> survivors,
       Set<Long> tableIds,
-      List<ShardCommand.DropRewrittenTable> sourceDrops) {
+      ClusterVersion clusterVersion) {
     Shard shard = shards.get(shardId);
-    List<Long> sourceIds =
-        sourceDrops.stream().map(ShardCommand.DropRewrittenTable::tableId).toList();
-    List<ShardCommand.DropTable> unloggedDrops =
-        listUnloggedDrops(shard).stream()
-            .filter(drop -> !sourceIds.contains(drop.tableId()))
-            .toList();
-    Set<Long> knownIds = new HashSet<>(tableIds);
-    knownIds.addAll(sourceIds);
-    // A table that was dropped again must get the version of the second drop.
-    unloggedDrops.forEach(drop -> knownIds.add(drop.tableId()));
-    List<ShardCommand> commands = new ArrayList<>(unloggedDrops);
-    commands.addFirst(new ShardCommand.ReconcileTables(knownIds, shard.lossVersion));
-    commands.addAll(sourceDrops);
     // With a base of 0, the shard's own resolved version decides which of the outcomes it lacks.
     Resolution resolution =
         new Resolution(0, version, survivors.orElseGet(() -> List.copyOf(shard.outcomes)));
-    return new ShardEntry(resolution, true, horizon, List.of(), commands);
+    return new ShardEntry(
+        resolution,
+        new AcceptedLoss(shard.lossVersion, Set.copyOf(tableIds)),
+        horizon,
+        List.of(),
+        List.copyOf(listUnloggedDrops(shard)),
+        clusterVersion);
   }
 
   private List<ShardCommand.DropTable> listUnloggedDrops(Shard shard) {

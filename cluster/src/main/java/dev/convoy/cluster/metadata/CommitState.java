@@ -12,19 +12,12 @@ final class CommitState {
   private final CommitLog commitLog;
   private final CatalogState catalog;
   private final OutcomeArchive archive;
-  private final RewriteArchive rewrites;
 
-  CommitState(
-      Lineage lineage,
-      CommitLog commitLog,
-      CatalogState catalog,
-      OutcomeArchive archive,
-      RewriteArchive rewrites) {
+  CommitState(Lineage lineage, CommitLog commitLog, CatalogState catalog, OutcomeArchive archive) {
     this.lineage = lineage;
     this.commitLog = commitLog;
     this.catalog = catalog;
     this.archive = archive;
-    this.rewrites = rewrites;
   }
 
   /** Validates and applies a commit in the catalog. */
@@ -34,13 +27,7 @@ final class CommitState {
   }
 
   MetadataReply commitTransaction(CommitRequest request) {
-    return publishCommit(
-        request,
-        (version, index) -> {
-          List<Long> droppedIds = catalog.commit(request, version, index);
-          rewrites.addCommit(request, version, droppedIds);
-          return droppedIds;
-        });
+    return publishCommit(request, (version, index) -> catalog.commit(request, version, index));
   }
 
   /** Uses only the transaction and the participants of {@code request}. */

@@ -81,4 +81,22 @@ record LegacyReplay(
             List.of()),
         (version, index) -> catalog.commit(request, version, index));
   }
+
+  /**
+   * Accepts again each loss that a shard has yet to log or whose repair is unfinished, so that the
+   * shard preserves the rows which that repair needed. Call once the catalog is converted.
+   */
+  void resumeLosses(LossState losses, long index) {
+    boolean isMetadataLoss = catalog.isNullCheckPending();
+    List<Integer> unrepairedIds = catalog.listShardsWithLostRewrites();
+    List<Integer> shardIds =
+        IntStream.range(0, commitLog.getShardCount())
+            .filter(
+                id -> isMetadataLoss || commitLog.isLossPending(id) || unrepairedIds.contains(id))
+            .boxed()
+            .toList();
+    if (!shardIds.isEmpty()) {
+      losses.acceptLoss(shardIds, isMetadataLoss, index);
+    }
+  }
 }

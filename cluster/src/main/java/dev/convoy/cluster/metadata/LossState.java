@@ -1,7 +1,11 @@
 package dev.convoy.cluster.metadata;
 
-import dev.convoy.cluster.schema.LostRewrites;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.PendingLoss;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.types.io.ClusterVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -10,43 +14,45 @@ final class LossState {
   private final CommitLog commitLog;
   private final CatalogState catalog;
   private final OutcomeArchive archive;
-  private final RewriteArchive rewrites;
+
   private final CommitState commits;
 
   LossState(
-      CommitLog commitLog,
-      CatalogState catalog,
-      OutcomeArchive archive,
-      RewriteArchive rewrites,
-      CommitState commits) {
+      CommitLog commitLog, CatalogState catalog, OutcomeArchive archive, CommitState commits) {
+
     this.commitLog = commitLog;
     this.catalog = catalog;
     this.archive = archive;
-    this.rewrites = rewrites;
+
     this.commits = commits;
   }
 
-  void acceptLoss(List<Integer> shardIds, long index) {
+  void acceptLoss(List<Integer> shardIds, boolean isMetadataLoss, long index) {
     // A repeated command may follow RecordSurvivingLog, which a running replica never sends again.
     archive.acceptLoss(shardIds.stream().filter(id -> !commitLog.isLossPending(id)).toList());
     commitLog.acceptLoss(shardIds, index);
-    commits.commitChanges(catalog.planRepairs(shardIds));
-    commits.commitChanges(rewrites.planRepairs(catalog.getSchema(), shardIds));
+    List<SchemaChange> changes = new ArrayList<>(catalog.planRepairs(shardIds));
+    for (int shardId : shardIds) {
+      boolean includesMetadata =
+          isMetadataLoss
+              || catalog
+                  .getSchema()
+                  .find(CatalogMap.PENDING_LOSSES, shardId)
+                  .filter(previous -> previous.isMetadataLoss() && !previous.isInspected())
+                  .isPresent();
+      PendingLoss loss = new PendingLoss(commitLog.getVersion(), includesMetadata, false);
+      changes.add(new SchemaChange.Put(CatalogMap.PENDING_LOSSES.createEntry(shardId, loss)));
+    }
+    commits.commitChanges(changes);
   }
 
   void releaseOutcomes(Map<Integer, Long> resolvedVersions) {
     resolvedVersions.forEach(archive::releaseEntries);
-    resolvedVersions.forEach(rewrites::releaseEntries);
   }
 
   /** Returns the entry that ends the pending loss of {@code shardId}. */
-  ShardEntry createLossEntry(int shardId) {
+  ShardEntry createLossEntry(int shardId, ClusterVersion clusterVersion) {
     return commitLog.createLossEntry(
-        shardId,
-        archive.findSurvivors(shardId),
-        catalog.getTableIds(),
-        LostRewrites.listAll(catalog.getSchema()).stream()
-            .flatMap(lost -> lost.listSourceDrops().stream())
-            .toList());
+        shardId, archive.findSurvivors(shardId), catalog.getTableIds(), clusterVersion);
   }
 }

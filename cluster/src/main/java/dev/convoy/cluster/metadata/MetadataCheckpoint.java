@@ -1,9 +1,9 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.membership.HistoryMark;
+import dev.convoy.cluster.migration.catalog.TableRewrite;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.ReplicatedState;
-import dev.convoy.cluster.schema.TableRewrite;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;

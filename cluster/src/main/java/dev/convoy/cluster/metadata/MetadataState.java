@@ -49,13 +49,12 @@ public final class MetadataState implements ReplicatedState {
   private final CommitLog commitLog = new CommitLog();
   private final CatalogState catalog = new CatalogState();
   private final OutcomeArchive archive = new OutcomeArchive(commitLog);
-  private final RewriteArchive rewrites = new RewriteArchive();
+
   private final Lineage lineage = new Lineage();
   private final TopologyState topology = new TopologyState(epochs);
   private final TermState terms = new TermState(lineage, epochs, commitLog, catalog, topology);
-  private final CommitState commits =
-      new CommitState(lineage, commitLog, catalog, archive, rewrites);
-  private final LossState losses = new LossState(commitLog, catalog, archive, rewrites, commits);
+  private final CommitState commits = new CommitState(lineage, commitLog, catalog, archive);
+  private final LossState losses = new LossState(commitLog, catalog, archive, commits);
   private ClusterVersion clusterVersion = ClusterVersion.UNVERSIONED;
   private long index;
 
@@ -129,7 +128,7 @@ public final class MetadataState implements ReplicatedState {
       }
       case MetadataCommand.FenceShard(int shardId, long era) -> lineage.fenceShard(shardId, era);
       case MetadataCommand.AcceptShardLoss(List<Integer> shardIds) ->
-          losses.acceptLoss(shardIds, index);
+          losses.acceptLoss(shardIds, false, index);
     }
     return DONE;
   }
@@ -147,7 +146,8 @@ public final class MetadataState implements ReplicatedState {
       epochs.listLiveEpochs().forEach(epochs::expire);
       commits.commitChanges(LostColumns.planBoundary(catalog.allocateTableId()));
     }
-    losses.acceptLoss(IntStream.range(0, getTopology().getShardCount()).boxed().toList(), index);
+    losses.acceptLoss(
+        IntStream.range(0, getTopology().getShardCount()).boxed().toList(), true, index);
   }
 
   /** Converts the state to the formats of {@code version}, unless it already has them. */
@@ -157,7 +157,7 @@ public final class MetadataState implements ReplicatedState {
     }
     if (legacy != null && clusterVersion.isAtLeast(ClusterVersion.V4)) {
       catalog.replaceContents(legacy.catalog().convertContents(), index);
-      rewrites.restoreImage(legacy.catalog().captureRewrites());
+      legacy.resumeLosses(losses, index);
       legacy = null;
     }
   }
@@ -257,8 +257,8 @@ public final class MetadataState implements ReplicatedState {
   synchronized Optional<ShardEntry> findDueEntry(
       int shardId, long overdueVersion, boolean isHorizonDue) {
     return commitLog.isLossPending(shardId)
-        ? Optional.of(losses.createLossEntry(shardId))
-        : commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue);
+        ? Optional.of(losses.createLossEntry(shardId, clusterVersion))
+        : commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue, clusterVersion);
   }
 
   synchronized boolean hasReleasableOutcome(int shardId, long maxVersion) {
@@ -292,7 +292,7 @@ public final class MetadataState implements ReplicatedState {
             commitLog.capture(),
             catalog.captureImage(legacy == null ? null : legacy.catalog().captureSchema()),
             archive.capture(),
-            legacy == null ? rewrites.captureImage() : legacy.catalog().captureRewrites(),
+            legacy == null ? null : legacy.catalog().captureRewrites(),
             clusterVersion),
         lineage.capture(),
         lineage.getMark());
@@ -316,7 +316,6 @@ public final class MetadataState implements ReplicatedState {
             : createLegacyReplay(
                 new LegacyCatalog(catalog.getTableStates(), legacySchema, image.rewrites()));
     archive.restore(image.archive());
-    rewrites.restoreImage(image.rewrites());
   }
 
   @Override

@@ -14,12 +14,10 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
-import dev.convoy.cluster.gateway.NullabilityRepair;
-import dev.convoy.cluster.gateway.ReplicatedTableRepair;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
-import dev.convoy.cluster.gateway.RewriteRepair;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.RemoteScanService;
+import dev.convoy.cluster.loss.LossRecovery;
 import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.membership.PeerStateExchange;
@@ -267,13 +265,7 @@ public final class ClusterNode implements Cluster {
         Duration.ofMinutes(1),
         _ -> getRetainedSnapshots().releaseExpiredSnapshots());
     repeatOnMetadataLeader(
-        "table-repair",
-        COMPACTION_INTERVAL,
-        _ -> {
-          new RewriteRepair(gateway, shards).repairTables();
-          new ReplicatedTableRepair(gateway).repairTables();
-          new NullabilityRepair(gateway).repairTables();
-        });
+        "loss-recovery", COMPACTION_INTERVAL, _ -> new LossRecovery(gateway, shards).recoverRows());
     repeatOnMetadataLeader(
         "statistics",
         STATISTICS_INTERVAL,

@@ -70,7 +70,11 @@ public sealed interface CatalogEntry {
 
   record DamagedShards(Long key, @Nullable List<Integer> value) implements CatalogEntry {}
 
-  record PendingRewrites(Long key, @Nullable LostRewrites value) implements CatalogEntry {}
-
   record LossBoundary(LostColumns.Boundary key, @Nullable Long value) implements CatalogEntry {}
+
+  record ShardLoss(Integer key, @Nullable PendingLoss value) implements CatalogEntry {}
+
+  record DamagedTable(Long key, @Nullable TableDamage value) implements CatalogEntry {}
+
+  record RecoveredTable(Long key, @Nullable RecoveredRows value) implements CatalogEntry {}
 }

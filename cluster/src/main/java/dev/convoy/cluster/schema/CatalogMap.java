@@ -67,16 +67,25 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   public static final CatalogMap<Long, List<Integer>> DAMAGED_COPIES =
       new CatalogMap<>(CatalogEntry.DamagedShards.class, CatalogEntry.DamagedShards::new);
 
+  /** By shard id. */
+  public static final CatalogMap<Integer, PendingLoss> PENDING_LOSSES =
+      new CatalogMap<>(CatalogEntry.ShardLoss.class, CatalogEntry.ShardLoss::new);
+
   /** By table id. */
-  public static final CatalogMap<Long, LostRewrites> LOST_REWRITES =
-      new CatalogMap<>(CatalogEntry.PendingRewrites.class, CatalogEntry.PendingRewrites::new);
+  public static final CatalogMap<Long, TableDamage> DAMAGED_TABLES =
+      new CatalogMap<>(CatalogEntry.DamagedTable.class, CatalogEntry.DamagedTable::new);
+
+  /** By relation id. */
+  public static final CatalogMap<Long, RecoveredRows> RECOVERED_TABLES =
+      new CatalogMap<>(CatalogEntry.RecoveredTable.class, CatalogEntry.RecoveredTable::new);
 
   /** Table ids: see {@link LostColumns}. */
   public static final CatalogMap<LostColumns.Boundary, Long> LOST_COLUMNS =
       new CatalogMap<>(CatalogEntry.LossBoundary.class, CatalogEntry.LossBoundary::new);
 
   /** The maps by relation id whose entries are dropped with their relation. */
-  static final List<CatalogMap<Long, ?>> RELATION_ATTRIBUTES = List.of(RELATION_PRIVILEGES);
+  static final List<CatalogMap<Long, ?>> RELATION_ATTRIBUTES =
+      List.of(RECOVERED_TABLES, RELATION_PRIVILEGES);
 
   private final EntryFactory<K, V> entryFactory;
 

@@ -7,12 +7,9 @@ import java.util.List;
  * A column that is added to such a table would get the stored ordinal, and the values, of one.
  */
 public final class LostColumns {
-  /** Each applies to the tables whose ids are below its value. */
+  /** The key of the only entry. It applies to the tables whose ids are below its value. */
   public enum Boundary {
-    LOST_COLUMNS,
-
-    /** Present until the NOT NULL columns of all tables have been compared with their rows. */
-    NULL_CHECK
+    LOST_COLUMNS
   }
 
   private LostColumns() {}
@@ -20,8 +17,7 @@ public final class LostColumns {
   /** Returns the changes that mark every table whose id is below {@code tableId}. */
   public static List<SchemaChange> planBoundary(long tableId) {
     return List.of(
-        new SchemaChange.Put(CatalogMap.LOST_COLUMNS.createEntry(Boundary.LOST_COLUMNS, tableId)),
-        new SchemaChange.Put(CatalogMap.LOST_COLUMNS.createEntry(Boundary.NULL_CHECK, tableId)));
+        new SchemaChange.Put(CatalogMap.LOST_COLUMNS.createEntry(Boundary.LOST_COLUMNS, tableId)));
   }
 
   static boolean mayExistIn(CatalogContents schema, long tableId) {

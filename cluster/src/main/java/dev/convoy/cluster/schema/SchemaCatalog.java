@@ -28,11 +28,7 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
           SqlState.CANNOT_CONNECT_NOW,
           "the copies of table \"" + name + "\" are being restored after a loss of data");
     }
-    if (table != null && LostRewrites.isRepairPending(schema, table.tableId())) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "the rows of table \"" + name + "\" are being restored after a loss of data");
-    }
+
     return Optional.ofNullable(table);
   }
 

@@ -4,6 +4,7 @@ import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -52,7 +53,7 @@ public final class ShardClient {
         ShardProtocol.RESERVE,
         ShardProtocol.BULK_APPEND,
         ShardProtocol.MEASURE,
-        ShardProtocol.FIND_COMMIT,
+        ShardProtocol.LIST_TABLES,
         ShardProtocol.SUMMARIZE);
   }
 
@@ -205,17 +206,18 @@ public final class ShardClient {
   }
 
   /**
-   * Returns whether one of {@code tableIds} has a resolved commit, once {@code token} is readable.
+   * Returns the shard's tables. Fails with 57P03 unless it applies the loss at {@code lossVersion}
+   * in time.
    */
-  public CompletableFuture<Boolean> hasCommitInTables(
-      int shardId, ReadToken token, List<Long> tableIds) {
-    ShardProtocol.FindCommit request = new ShardProtocol.FindCommit(shardId, token, tableIds);
+  public CompletableFuture<List<TableInventory>> listTablesAfterLoss(
+      int shardId, long lossVersion) {
+    ShardProtocol.ListTables request = new ShardProtocol.ListTables(shardId, lossVersion);
     return leaders
         .callQueued(
             shardId,
             TIMEOUT,
-            attempt -> attempt.send(ShardProtocol.FIND_COMMIT, request, REPLY_TIMEOUT))
-        .thenApply(ShardProtocol.CommitPresence::isPresent);
+            attempt -> attempt.send(ShardProtocol.LIST_TABLES, request, REPLY_TIMEOUT))
+        .thenApply(ShardProtocol.TableList::tables);
   }
 
   /** Returns the size of the encoded rows that {@code command} inserts. */

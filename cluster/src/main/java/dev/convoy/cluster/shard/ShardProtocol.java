@@ -2,6 +2,7 @@ package dev.convoy.cluster.shard;
 
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -22,8 +23,8 @@ final class ShardProtocol {
   static final Endpoint<Measure, ShardSize> MEASURE =
       new Endpoint<>("shard.measure", TrafficClass.BULK, Measure.class, ShardSize.class);
 
-  static final Endpoint<FindCommit, CommitPresence> FIND_COMMIT =
-      new Endpoint<>("shard.findCommit", TrafficClass.BULK, FindCommit.class, CommitPresence.class);
+  static final Endpoint<ListTables, TableList> LIST_TABLES =
+      new Endpoint<>("shard.listTables", TrafficClass.BULK, ListTables.class, TableList.class);
 
   private ShardProtocol() {}
 
@@ -37,9 +38,10 @@ final class ShardProtocol {
 
   record Reserved() {}
 
-  record FindCommit(int shardId, ReadToken token, List<Long> tableIds) {}
+  /** Asks for the tables of a shard that has applied the loss at {@code lossVersion}. */
+  record ListTables(int shardId, long lossVersion) {}
 
-  record CommitPresence(boolean isPresent) {}
+  record TableList(List<TableInventory> tables) {}
 
   record Measure(int shardId) {}
 

@@ -77,15 +77,16 @@ public final class ShardService {
               () -> new ShardSize(request.shardId(), store.measureTableBytes()), summaryExecutor);
         });
     transport.registerHandler(
-        ShardProtocol.FIND_COMMIT,
+        ShardProtocol.LIST_TABLES,
         (_, request) -> {
-          RunningReplica<ShardState> leader = getLeader(request.shardId());
-          return awaitToken(request.shardId(), leader, request.token())
-              .thenApplyAsync(
-                  _ ->
-                      new ShardProtocol.CommitPresence(
-                          leader.getState().getStore().hasCommitInTables(request.tableIds())),
-                  summaryExecutor);
+          ReplicaStore store = getLeader(request.shardId()).getState().getStore();
+          return CompletableFuture.supplyAsync(
+              () ->
+                  store
+                      .listTablesAfterLoss(request.lossVersion())
+                      .map(ShardProtocol.TableList::new)
+                      .orElseThrow(() -> PendingLossCheck.createPendingFailure(request.shardId())),
+              summaryExecutor);
         });
     transport.registerHandler(
         ShardProtocol.SUMMARIZE,

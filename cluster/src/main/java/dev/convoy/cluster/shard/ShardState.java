@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.cluster.migration.shard.LegacyShardLog;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
 import dev.convoy.storage.CommandResult;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -102,17 +104,18 @@ public final class ShardState implements ReplicatedState {
 
   @Override
   public ShardReply apply(byte[] command, LogPosition position) {
+    Optional<LegacyShardLog.ShardEntry> legacyEntry = LegacyShardLog.tryDecodeEntry(command);
+    if (legacyEntry.isPresent()) {
+      return LegacyShardLog.replayEntry(legacyEntry.get(), store)
+          .<ShardReply>map(
+              results -> new ShardReply.Applied(position, store.getResolvedVersion(), results))
+          .orElseGet(() -> skipEntry(legacyEntry.get().resolution().version()));
+    }
     ShardEntry entry = RecordCodec.decode(command, ShardEntry.class);
-    if (!resolve(entry)) {
-      if (entry.resolution().version() > skippedVersion) {
-        skippedVersion = entry.resolution().version();
-      }
-      return new ShardReply.Incomplete();
+    if (!tryResolve(entry)) {
+      return skipEntry(entry.resolution().version());
     }
-    if (isPrepareAfterUpgrade(entry)) {
-      // Replicas can disagree about their locks, which must not decide a prepare of this release.
-      store.abortEarlierReleaseTransactions();
-    }
+    store.raiseClusterVersion(entry.clusterVersion());
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand shardCommand : entry.commands()) {
       CommandResult result = store.apply(shardCommand);
@@ -124,31 +127,17 @@ public final class ShardState implements ReplicatedState {
     return new ShardReply.Applied(position, store.getResolvedVersion(), results);
   }
 
-  /**
-   * Returns whether {@code entry} has a prepare of this release, and so a resolution with every
-   * commit of earlier ones: releases never run in one cluster, and a gateway reads a view before a
-   * transaction's first write.
-   */
-  private static boolean isPrepareAfterUpgrade(ShardEntry entry) {
-    return entry.resolution().version() > 0
-        && entry.commands().stream()
-            .anyMatch(
-                command ->
-                    command instanceof ShardCommand.Prepare prepare
-                        && !prepare.isFromEarlierRelease());
+  private ShardReply skipEntry(long version) {
+    if (version > skippedVersion) {
+      skippedVersion = version;
+    }
+    return new ShardReply.Incomplete();
   }
 
   /**
    * Returns false, and changes nothing, if the entry names a commit that this shard cannot have.
    */
-  private boolean resolve(ShardEntry entry) {
-    if (entry.isLossAccepted()) {
-      // It needs the resolved version and the horizon from before this entry.
-      entry.commands().stream()
-          .filter(ShardCommand.ReconcileTables.class::isInstance)
-          .forEach(store::apply);
-      store.forgetRejections();
-    }
+  private boolean tryResolve(ShardEntry entry) {
 
     // A resolved transaction is pending again after a delayed duplicate of its prepare. It must
     // not commit twice.
@@ -165,11 +154,16 @@ public final class ShardState implements ReplicatedState {
           .filter(pending::remove)
           .forEach(transaction -> outcomes.add(new Outcome(transaction, Outcome.ABORTED)));
     }
-    if (isComplete || entry.isLossAccepted()) {
-      store.apply(new ShardCommand.Resolve(outcomes, resolution.version(), entry.horizon()));
+    ShardCommand.Resolve resolve =
+        new ShardCommand.Resolve(outcomes, resolution.version(), entry.horizon());
+    if (entry.loss() != null) {
+      store.acceptLoss(entry.loss(), resolve);
       return true;
     }
-    return false;
+    if (isComplete) {
+      store.apply(resolve);
+    }
+    return isComplete;
   }
 
   @Override

@@ -15,7 +15,10 @@ import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,9 +49,9 @@ final class AcceptedMetadataLossTest {
   }
 
   @Test
-  void keepsATableWhoseDropWasLost() throws IOException {
+  void keepsTheRowsOfTablesWhoseDropOrCreationWasLost() throws IOException {
     // This snapshot holds the horizon below the drop.
-    try (Snapshot _ = cluster.getNode(2).acquireSnapshot()) {
+    try (Snapshot earlier = cluster.getNode(2).acquireSnapshot()) {
       try (Transaction transaction = accounts.begin(2)) {
         transaction.dropTable(accounts.table());
         transaction.commit();
@@ -58,17 +61,14 @@ final class AcceptedMetadataLossTest {
       waitUntil(
           "the commit is resolved", () -> cluster.sumMetric("convoy_unresolved_outcomes") == 0);
       loseMetadata();
+      var _ = LossResult.awaitRecovery(cluster);
+      assertFailsWith(SqlState.SNAPSHOT_TOO_OLD, () -> accounts.read(earlier));
     }
-    Snapshot released = cluster.getNode(2).acquireSnapshot();
-    released.close();
-    accounts.commitInsert(2, 10, 20);
-    waitUntil(
-        "the horizon has passed the loss",
-        () ->
-            catchThrowable(() -> accounts.read(released)) instanceof SqlException e
-                && e.getState() == SqlState.SNAPSHOT_TOO_OLD);
-
-    assertThat(accounts.read(2)).hasSize(20);
+    LossResult result = LossResult.awaitRecovery(cluster);
+    assertThat(result.damagedNames()).containsOnly("accounts");
+    assertThat(result.keysBySourceName())
+        .isEqualTo(
+            Map.of("accounts", LongStream.range(0, 10).boxed().toList(), "others", List.of(0L)));
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,18 +51,20 @@ final class AcceptedShardLossTest {
   }
 
   @Test
-  void discardsAnUnresolvedCommitOfWhichAPrefixSurvives() {
+  void recoversTheSurvivingPrefixOfACommitInAnotherTable() {
     try (TestCluster cluster = startCluster()) {
       Accounts accounts = loseMajorityWithUnresolvedCommits(cluster);
       appends.blockEntries(_ -> false);
       cluster.acceptDataLoss(1);
 
       assertKeysBelow(accounts, 10);
+      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
+          .isEqualTo(Map.of("accounts", LongStream.range(20, 30).boxed().toList()));
     }
   }
 
   @Test
-  void discardsThatCommitIfAGatewaySendsItBeforeTheLossEntry() {
+  void omitsThatCommitIfAGatewaySendsItBeforeTheLossEntry() {
     try (TestCluster cluster = startCluster()) {
       Accounts accounts = loseMajorityWithUnresolvedCommits(cluster);
       appends.blockEntries(ShardEntry::isLossAccepted);
@@ -78,7 +81,7 @@ final class AcceptedShardLossTest {
   }
 
   @Test
-  void deletesATableWhoseDropTheSurvivorMissed() {
+  void movesTheRowsOfATableWhoseDropTheSurvivorMissed() {
     try (TestCluster cluster = startCluster()) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       Accounts dropped = Accounts.create(cluster, "dropped");
@@ -96,12 +99,12 @@ final class AcceptedShardLossTest {
       cluster.acceptDataLoss(1);
 
       assertKeysBelow(accounts, 0);
-      waitUntil("the table is deleted", () -> cluster.sumMetric("convoy_stored_bytes") == 0);
+      assertDroppedRowsAreMoved(accounts);
     }
   }
 
   @Test
-  void deletesADroppedTableWithAPendingWrite() {
+  void movesTheRowsOfADroppedTableWithAPendingWrite() {
     try (TestCluster cluster = startCluster()) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       Accounts dropped = Accounts.create(cluster, "dropped");
@@ -121,7 +124,7 @@ final class AcceptedShardLossTest {
       cluster.acceptDataLoss(1);
 
       assertKeysBelow(accounts, 0);
-      waitUntil("the table is deleted", () -> cluster.sumMetric("convoy_stored_bytes") == 0);
+      assertDroppedRowsAreMoved(accounts);
     }
   }
 
@@ -243,6 +246,18 @@ final class AcceptedShardLossTest {
     cluster.start(4);
     var _ = cluster.getNode(1).abandonNode(2);
     var _ = cluster.getNode(1).abandonNode(3);
+  }
+
+  private static void assertDroppedRowsAreMoved(Accounts accounts) {
+    TestCluster cluster = accounts.cluster();
+    LossResult result = LossResult.awaitRecovery(cluster);
+    assertThat(result.damagedNames()).isEmpty();
+    assertThat(result.keysBySourceName().get("dropped")).hasSize(100_000);
+    try (Transaction transaction = accounts.begin(1)) {
+      result.recoveredTables().forEach(transaction::dropTable);
+      transaction.commit();
+    }
+    waitUntil("all rows are deleted", () -> cluster.sumMetric("convoy_stored_bytes") == 0);
   }
 
   private static void assertKeysBelow(Accounts accounts, long endKey) {

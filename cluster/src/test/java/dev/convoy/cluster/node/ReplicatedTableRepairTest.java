@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,36 @@ final class ReplicatedTableRepairTest {
         new Accounts(cluster, table).addToBalance(transaction, 0, 1);
         assertThat(transaction.commit()).isPresent();
       }
+    }
+  }
+
+  @Test
+  void keepsTheRowsThatTheLargestCopyLacks(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(
+            directory, 3, SHARD_COUNT, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      Accounts accounts = Accounts.create(cluster, "accounts", TableDistribution.REPLICATED);
+      accounts.commitInsert(1, 0, ROW_COUNT);
+      cluster.stop(1, 2);
+      cluster.backUpDisk(1);
+      cluster.backUpDisk(2);
+      cluster.start(1, 2);
+      cluster.waitUntilUp();
+      try (Transaction transaction = accounts.begin(3)) {
+        accounts.delete(transaction, 0);
+        accounts.delete(transaction, 1);
+        accounts.insert(transaction, 100, 101, _ -> 0);
+        transaction.commit();
+      }
+      AcceptedShardLossTest.waitUntilResolved(cluster);
+      cluster.stop(1, 2);
+      cluster.restoreDisk(1);
+      cluster.restoreDisk(2);
+      cluster.start(1, 2);
+      cluster.acceptDataLoss(3);
+
+      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
+          .isEqualTo(Map.of("accounts", List.of(100L)));
     }
   }
 

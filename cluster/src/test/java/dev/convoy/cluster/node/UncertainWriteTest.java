@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.storage.CommandResult;
-import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.migration.LegacyCommand;
 import dev.convoy.storage.replica.ReplicaStore;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,10 +36,11 @@ final class UncertainWriteTest {
       waitUntil("the transaction is aborted", () -> countPending(stores) == 0);
 
       for (ReplicaStore store : stores) {
-        ShardCommand delete =
-            new ShardCommand.Prepare(
+        LegacyCommand delete =
+            new LegacyCommand.Prepare(
                 finished, 1, 1, accounts.table(), new long[] {1}, 0, new byte[0], null);
-        assertThat(store.apply(delete)).isEqualTo(new CommandResult.Conflict());
+        CommandResult result = store.replayLegacyEntry(replay -> replay.applyCommand(delete));
+        assertThat(result).isEqualTo(new CommandResult.Conflict());
         waitUntil("the contested prepare is aborted", () -> countPending(stores) == 0);
       }
     }

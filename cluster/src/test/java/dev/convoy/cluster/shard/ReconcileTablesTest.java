@@ -6,6 +6,7 @@ import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
@@ -13,6 +14,7 @@ import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -39,15 +41,15 @@ final class ReconcileTablesTest {
   @Test
   void keepsATableWhoseCreationCommitsAfterTheLoss(@TempDir Path directory) {
     ShardCommand rollback = new ShardCommand.Rollback(CREATOR, 1, 1);
-    ShardCommand reconciliation = new ShardCommand.ReconcileTables(Set.of(), 1);
+    AcceptedLoss loss = new AcceptedLoss(1, Set.of());
     Resolution commit = new Resolution(1, 2, List.of(new Outcome(CREATOR, 2)));
     List<ShardEntry> entries =
         List.of(
             new ShardEntry(Resolution.NONE, List.of(), List.of(createInsert(1), rollback)),
             new ShardEntry(
-                new Resolution(0, 1, List.of()), true, 0, List.of(), List.of(reconciliation)),
+                new Resolution(0, 1, List.of()), loss, 0, List.of(), List.of(), ClusterVersion.V4),
             new ShardEntry(Resolution.NONE, List.of(), List.of(createInsert(2))),
-            new ShardEntry(commit, false, 2, List.of(), List.of()));
+            new ShardEntry(commit, null, 2, List.of(), List.of(), ClusterVersion.V4));
     try (ShardState state =
         ShardState.createFactory(0, Runnable::run, () -> true, new DiskSpace(directory))
             .createState(directory, () -> {})) {

@@ -11,6 +11,7 @@ import dev.convoy.runtime.MemoryPool;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.migration.LegacyCommand;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.write.PayloadEncoder;
@@ -127,22 +128,38 @@ final class ShardStateTest {
   @Test
   void commitsDeleteThatOnlyTheReplayBlocks() {
     Batch rows = new Batch(600, FlatVector.of(SqlType.BIGINT, Collections.nCopies(600, 7L)));
-    ShardCommand insert =
-        new ShardCommand.Prepare(
-            TRANSACTION, 1, 1, TABLE, new long[0], 0, PayloadEncoder.encodeRows(TABLE, rows, 1));
+    LegacyCommand insert =
+        new LegacyCommand.Prepare(
+            TRANSACTION,
+            1,
+            1,
+            TABLE,
+            new long[0],
+            0,
+            PayloadEncoder.encodeRows(TABLE, rows, 1),
+            null);
     TransactionId winner = new TransactionId(1, 3);
-    apply(Resolution.NONE, List.of(), insert);
-    apply(
+    replayLegacyEntry(Resolution.NONE, List.of(), insert);
+    replayLegacyEntry(
         COMMITTED, List.of(), insert, createDelete(new TransactionId(1, 2)), createDelete(winner));
-    apply(COMMITTED, List.of(TRANSACTION), createDelete(winner));
+    replayLegacyEntry(COMMITTED, List.of(TRANSACTION), createDelete(winner));
 
     assertThat(apply(new Resolution(1, 2, List.of(new Outcome(winner, 2))), List.of()))
         .isInstanceOf(ShardReply.Applied.class);
     assertThat(countRows(new Resolution(2, 2, List.of()))).isEqualTo(599);
   }
 
-  private static ShardCommand createDelete(TransactionId transaction) {
-    return new ShardCommand.Prepare(transaction, 1, 1, TABLE, new long[] {1}, 0, new byte[0], null);
+  private void replayLegacyEntry(
+      Resolution resolution, List<TransactionId> finished, LegacyCommand... commands) {
+    state.apply(
+        RecordCodec.encode(
+            UpgradedShardTest.createLegacyEntry(resolution, false, finished, commands)),
+        LogPosition.START);
+  }
+
+  private static LegacyCommand createDelete(TransactionId transaction) {
+    return new LegacyCommand.Prepare(
+        transaction, 1, 1, TABLE, new long[] {1}, 0, new byte[0], null);
   }
 
   @Test

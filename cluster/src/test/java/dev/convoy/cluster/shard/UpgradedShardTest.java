@@ -2,6 +2,7 @@ package dev.convoy.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cluster.migration.shard.LegacyShardLog;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -11,9 +12,11 @@ import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.migration.LegacyCommand;
 import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
@@ -63,7 +66,7 @@ final class UpgradedShardTest {
             TABLE, new Batch(2, FlatVector.of(SqlType.BIGINT, List.of(7L, 8L))), 1);
     applyToBoth(
         Resolution.NONE,
-        new ShardCommand.Prepare(LOAD, 1, 1, TABLE, new long[0], 0, payload, null));
+        new LegacyCommand.Prepare(LOAD, 1, 1, TABLE, new long[0], 0, payload, null));
     applyEntry(replayed, LOADED, createDelete(ORPHAN, 1));
   }
 
@@ -93,11 +96,27 @@ final class UpgradedShardTest {
   @Test
   void keepsAnUnresolvedCommitOfTheEarlierRelease() {
     applyToBoth(LOADED, createDelete(EARLIER, 2));
-    applyToBoth(LOADED, new ShardCommand.PayloadChunk(SECOND, 1, 0, new byte[1], 1));
+    applyToBoth(LOADED, new LegacyCommand.PayloadChunk(SECOND, 1, 0, new byte[1], 1));
 
     assertThat(applyToBoth(createCommit(EARLIER), createDelete(FIRST, 2)))
         .isEqualTo(new CommandResult.Conflict());
     assertThat(replayed.getStore().getPendingTransactions()).containsExactly(SECOND);
+  }
+
+  @Test
+  void abortsTheOrphanAtAPrepareOfFormat3() {
+    var prepare =
+        new LegacyCommand.Prepare(FIRST, 1, 1, TABLE, new long[] {1}, 0, new byte[0], new long[0]);
+    assertThat(applyToBoth(LOADED, prepare)).isEqualTo(CommandResult.ACCEPTED);
+  }
+
+  @Test
+  void keepsTheHighestClusterVersionInCheckpoints() throws IOException {
+    assertThat(replayed.getStore().getClusterVersion()).isEqualTo(ClusterVersion.UNVERSIONED);
+    applyEntry(replayed, LOADED, createDelete(FIRST, 1));
+    reloadState(replayed);
+    applyEntry(replayed, Resolution.NONE, createDelete(SECOND, 2));
+    assertThat(replayed.getStore().getClusterVersion()).isEqualTo(ClusterVersion.V4);
   }
 
   @Test
@@ -126,22 +145,38 @@ final class UpgradedShardTest {
   }
 
   /** Epoch 1 belongs to a gateway of the earlier release. */
-  private static ShardCommand createDelete(TransactionId transaction, long rowId) {
-    long[] checkedRowIds = transaction.epoch() == 1 ? null : new long[0];
-    return new ShardCommand.Prepare(
-        transaction, 1, 1, TABLE, new long[] {rowId}, 0, new byte[0], checkedRowIds);
+  private static Record createDelete(TransactionId transaction, long rowId) {
+    long[] rowIds = {rowId};
+    return transaction.epoch() == 1
+        ? new LegacyCommand.Prepare(transaction, 1, 1, TABLE, rowIds, 0, new byte[0], null)
+        : new ShardCommand.Prepare(transaction, 1, 1, TABLE, rowIds, 0, new byte[0]);
   }
 
-  private CommandResult applyToBoth(Resolution resolution, ShardCommand command) {
+  private CommandResult applyToBoth(Resolution resolution, Record command) {
     ShardReply reply = applyEntry(restored, resolution, command);
     assertThat(applyEntry(replayed, resolution, command)).isEqualTo(reply);
     return ((ShardReply.Applied) reply).results().getFirst();
   }
 
-  private static ShardReply applyEntry(
-      ShardState state, Resolution resolution, ShardCommand command) {
-    return state.apply(
-        RecordCodec.encode(new ShardEntry(resolution, List.of(), List.of(command))),
-        LogPosition.START);
+  private static ShardReply applyEntry(ShardState state, Resolution resolution, Record command) {
+    Record entry =
+        command instanceof LegacyCommand legacy
+            ? createLegacyEntry(resolution, false, List.of(), legacy)
+            : new ShardEntry(resolution, List.of(), List.of((ShardCommand) command));
+    return state.apply(RecordCodec.encode(entry), LogPosition.START);
+  }
+
+  static Record createLegacyEntry(
+      Resolution resolution,
+      boolean isLossAccepted,
+      List<TransactionId> finished,
+      LegacyCommand... commands) {
+    return new LegacyShardLog.ShardEntry(
+        new LegacyShardLog.Resolution(
+            resolution.baseVersion(), resolution.version(), resolution.outcomes()),
+        isLossAccepted,
+        0,
+        finished,
+        List.of(commands));
   }
 }

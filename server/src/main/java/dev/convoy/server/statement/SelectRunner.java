@@ -65,6 +65,7 @@ public final class SelectRunner {
             new PrivilegeChecker(
                 context.authorizer(), context.getCatalog(), statement, context.trace()));
     plan.get().reportReads((schema, name, _) -> context.recordRead(schema, name));
+    plan.get().reportReads(new DamageChecker(context.snapshot().getContents()));
     return runner.runSelect(plan.get(), query);
   }
 

@@ -67,10 +67,12 @@ public record StatementContext(
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
     long startNanos = System.nanoTime();
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
+    DamageChecker damageChecker = new DamageChecker(snapshot.getContents());
     Set<CatalogContents.Name> readNames = new HashSet<>();
     ReadListener listener =
         (schema, name, enclosingView) -> {
           checker.handleRead(schema, name, enclosingView);
+          damageChecker.handleRead(schema, name, enclosingView);
           readNames.add(new CatalogContents.Name(schema, name));
         };
     BoundStatement bound =
@@ -79,6 +81,7 @@ public record StatementContext(
                 new Binder(getCatalog(), settings.getSearchPath(), evaluation, getSystemFunctions())
                     .bind(statement, parameters, listener));
     checker.checkChanges(bound);
+    damageChecker.checkChanges(bound);
     boolean returnsRows = bound instanceof BoundQuery || bound instanceof BoundStatement.CopyTo;
     if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
       returnsRows = true;

@@ -6,6 +6,7 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.schema.LossReport;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
@@ -49,7 +50,21 @@ final class ConvoyTables {
             .addColumn("creation_order", INTEGER, Definition::creationOrder)
             .addColumn("kind", TEXT, Definition::kind)
             .addColumn("name", TEXT, Definition::name)
-            .addColumn("definition", TEXT, Definition::sql));
+            .addColumn("definition", TEXT, Definition::sql),
+        createLossTable());
+  }
+
+  private static VirtualTable<LossReport.Item> createLossTable() {
+    return new VirtualTable<>(
+            SCHEMA,
+            "data_loss",
+            context -> LossReport.readFrom(context.snapshot().getContents()).items())
+        .addColumn("kind", TEXT, item -> item.kind().name().toLowerCase(Locale.ROOT))
+        .addColumn("table_name", TEXT, LossReport.Item::tableName)
+        .addColumn("source_name", TEXT, LossReport.Item::sourceName)
+        .addColumn("shard_ids", SqlType.createArray(INTEGER), LossReport.Item::shardIds)
+        .addColumn("row_count", BIGINT, LossReport.Item::rowCount)
+        .addColumn("detail", TEXT, LossReport.Item::detail);
   }
 
   private static VirtualTable<NodeRow> createNodeTable() {

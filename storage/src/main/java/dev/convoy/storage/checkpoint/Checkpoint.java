@@ -65,10 +65,12 @@ public final class Checkpoint implements AutoCloseable {
             state.nextSegmentId,
             state.compactionCount,
             new TreeMap<>(state.dropVersions),
-            List.copyOf(state.compactionJobs)));
+            state.clusterVersion));
+    state.compactionJobs.forEach(job -> leadingEntries.add(new ManifestEntry.Job(job)));
+    leadingEntries.add(new ManifestEntry.Loss(state.preservedRows.captureImage()));
     state.transactions.forEach(this::captureTransaction);
-    state.earlierReleaseTransactions.forEach(
-        id -> leadingEntries.add(new ManifestEntry.EarlierRelease(id)));
+    state.unverifiedTransactions.forEach(
+        id -> leadingEntries.add(new ManifestEntry.Unverified(id)));
     tables =
         state.tables.values().stream()
             .map(
@@ -230,7 +232,7 @@ public final class Checkpoint implements AutoCloseable {
           IntStream.range(start, end)
               .mapToLong(row -> getReference(capture.deleteStamps().get(row)))
               .toArray(),
-          columnCount == capture.descriptor().columns().size() ? null : columnCount);
+          columnCount);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.convoy.storage.checkpoint;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
@@ -13,6 +12,7 @@ import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.UnreadableSegment;
 import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
@@ -62,9 +62,9 @@ public final class CheckpointLoader {
    * After a failure, the state lists the segments that were linked, so that discarding it deletes
    * them.
    */
-  public void loadState() throws IOException {
+  public void loadState(ManifestFiles.Decoder decoder) throws IOException {
     try (ExecutorService executor = Executors.newFixedThreadPool(OPENING_THREAD_COUNT)) {
-      ManifestFiles.readEntries(directory, this::loadEntry);
+      ManifestFiles.readEntries(directory, decoder, this::loadEntry);
       segmentsByTable.forEach(
           (table, segments) ->
               openSegments(
@@ -82,8 +82,10 @@ public final class CheckpointLoader {
         state.nextSegmentId = replica.nextSegmentId();
         state.compactionCount = replica.compactionCount();
         state.dropVersions.putAll(replica.dropVersions());
-        state.compactionJobs.addAll(replica.compactionJobs());
+        state.clusterVersion = replica.clusterVersion().requireKnown();
       }
+      case ManifestEntry.Job(CompactionJob job) -> state.compactionJobs.add(job);
+      case ManifestEntry.Loss loss -> state.preservedRows.restoreImage(loss.image());
       case ManifestEntry.Transaction stored -> {
         TransactionState transaction = state.getOrCreateTransaction(stored.id());
         transaction.version = stored.version();
@@ -91,16 +93,10 @@ public final class CheckpointLoader {
         transaction.rollbacks.addAll(stored.rollbacks());
         transaction.firstSegmentIds.putAll(stored.firstSegmentIds());
         transaction.markCounts.putAll(stored.markCounts());
-        transaction.rowBytesByStatement.putAll(
-            requireNonNullElse(stored.rowBytesByStatement(), Map.of()));
-        if (stored.rowBytesByStatement() == null) {
-          state.earlierReleaseTransactions.add(stored.id());
-          // The replicas of an earlier release could disagree about a delete.
-          transaction.hasUncertainWrite = true;
-        }
+        transaction.rowBytesByStatement.putAll(stored.rowBytesByStatement());
       }
-      case ManifestEntry.EarlierRelease marker ->
-          state.earlierReleaseTransactions.add(marker.transaction());
+      case ManifestEntry.Unverified marker ->
+          state.unverifiedTransactions.add(marker.transaction());
       case ManifestEntry.Uncertainty uncertainty -> {
         TransactionState transaction = state.getOrCreateTransaction(uncertainty.transaction());
         transaction.hasUncertainWrite = true;
@@ -128,10 +124,10 @@ public final class CheckpointLoader {
       case ManifestEntry.Damage _ -> requireNonNull(currentTable).markDamaged();
       case ManifestEntry.Chunk(ShardCommand.PayloadChunk chunk) ->
           state.getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
-      case ManifestEntry.Table(TableDescriptor descriptor, Long lastCommitVersion) -> {
+      case ManifestEntry.Table(TableDescriptor descriptor, long lastCommitVersion) -> {
         currentTable = new StoredTable(descriptor, state.files);
         currentTable.widenTo(descriptor);
-        currentTable.recordCommit(requireNonNullElse(lastCommitVersion, 0L));
+        currentTable.recordCommit(lastCommitVersion);
         state.tables.put(descriptor.tableId(), currentTable);
         segmentsByTable.put(currentTable, new ArrayList<>());
       }
@@ -180,7 +176,7 @@ public final class CheckpointLoader {
 
   private void loadRows(StoredTable table, ManifestEntry.Rows entry) {
     TableDescriptor columns =
-        entry.columnCount() == null
+        entry.columnCount() == table.getDescriptor().columns().size()
             ? table.getDescriptor()
             : StoredColumns.describe(table.getDescriptor(), entry.columnCount());
     Batch rows = PayloadEncoder.readRowList(entry.rows(), StoredTable.getTypesWithRowId(columns));

@@ -4,8 +4,9 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.write.CompactionJob;
+import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.RejectedWrite;
-import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <em>stamp reference</em> is an outcome, or from {@link #FIRST_PENDING_STAMP} downward the index
  * of a pending {@link Write}.
  */
-sealed interface ManifestEntry {
+public sealed interface ManifestEntry {
   long FIRST_PENDING_STAMP = -2;
 
   record Replica(
@@ -24,8 +25,13 @@ sealed interface ManifestEntry {
       long nextSegmentId,
       long compactionCount,
       Map<Long, Long> dropVersions,
-      List<CompactionJob> compactionJobs)
+      ClusterVersion clusterVersion)
       implements ManifestEntry {}
+
+  /** An unfinished compaction. These entries are in log order. */
+  record Job(CompactionJob job) implements ManifestEntry {}
+
+  record Loss(PreservedRows.Image image) implements ManifestEntry {}
 
   /** Precedes its writes, rejections and chunks. */
   record Transaction(
@@ -35,7 +41,7 @@ sealed interface ManifestEntry {
       List<ShardCommand.Rollback> rollbacks,
       Map<Long, Long> firstSegmentIds,
       Map<Long, Long> markCounts,
-      @Appended @Nullable Map<Integer, Long> rowBytesByStatement)
+      Map<Integer, Long> rowBytesByStatement)
       implements ManifestEntry {}
 
   record Write(
@@ -43,7 +49,7 @@ sealed interface ManifestEntry {
       int writeNumber,
       int statementNumber,
       long version,
-      @Appended @Nullable TableDescriptor widerTable)
+      @Nullable TableDescriptor widerTable)
       implements ManifestEntry {}
 
   record Rejection(TransactionId transaction, int writeNumber, RejectedWrite write)
@@ -55,14 +61,13 @@ sealed interface ManifestEntry {
   record Uncertainty(TransactionId transaction, Map<Long, Integer> retriableWriteNumbers)
       implements ManifestEntry {}
 
-  /** The transaction has a prepare of an earlier release. */
-  record EarlierRelease(TransactionId transaction) implements ManifestEntry {}
+  /** The transaction has an unverified prepare. */
+  record Unverified(TransactionId transaction) implements ManifestEntry {}
 
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}
 
   /** The entries up to the next table belong to this one. */
-  record Table(TableDescriptor descriptor, @Appended @Nullable Long lastCommitVersion)
-      implements ManifestEntry {}
+  record Table(TableDescriptor descriptor, long lastCommitVersion) implements ManifestEntry {}
 
   /** The table lacks a committed write. */
   record Damage() implements ManifestEntry {}
@@ -82,14 +87,9 @@ sealed interface ManifestEntry {
   /**
    * Some recent rows. The delete stamp of a row without a mark is aborted.
    *
-   * @param columnCount the stored columns in {@code rows}, or null for all; the others have their
-   *     initial values
+   * @param columnCount the stored columns in {@code rows}; the others have their initial values
    */
-  record Rows(
-      byte[] rows,
-      long[] insertStamps,
-      long[] deleteStamps,
-      @Appended @Nullable Integer columnCount)
+  record Rows(byte[] rows, long[] insertStamps, long[] deleteStamps, int columnCount)
       implements ManifestEntry {}
 
   /** The merged distinct-count sketches of the segments before {@code nextSegmentId}. */

@@ -22,12 +22,18 @@ import java.util.function.Consumer;
 public final class ManifestFiles {
   public static final String FIRST_PART_NAME = "manifest";
 
-  private static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
   private static final int PART_BYTES = 2 << 20;
 
   private final Path directory;
   private final List<Checkpoint.File> parts = new ArrayList<>();
   private final ByteWriter output = new ByteWriter();
+
+  /** Decodes the parts of one manifest, in order. */
+  public interface Decoder {
+    /** {@code input} follows the format version. Returns whether another part follows. */
+    boolean decodePart(int formatVersion, ByteReader input, Consumer<ManifestEntry> consumer);
+  }
 
   ManifestFiles(Path directory) {
     this.directory = directory;
@@ -71,29 +77,30 @@ public final class ManifestFiles {
             name, SegmentFiles.computeChecksum(output.getBuffer(), output.getSize())));
   }
 
-  /**
-   * Passes the entries of the manifest in {@code directory}, of any format version, to {@code
-   * consumer}.
-   */
-  static void readEntries(Path directory, Consumer<ManifestEntry> consumer) throws IOException {
+  /** Passes the entries of the manifest in {@code directory} to {@code consumer}. */
+  static void readEntries(Path directory, Decoder decoder, Consumer<ManifestEntry> consumer)
+      throws IOException {
     boolean hasNextPart = true;
     for (int partIndex = 0; hasNextPart; partIndex++) {
       Path path = directory.resolve(getPartName(partIndex));
       ByteReader input = readPart(path);
       int formatVersion = input.readInt();
-      if (formatVersion == Manifest.FORMAT_VERSION) {
-        RecordCodec.read(input, Manifest.class).drainEntries(consumer);
-        return;
-      }
-      if (formatVersion != FORMAT_VERSION) {
+      if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
         throw SqlException.createUnsupported(
             "format version " + formatVersion + " of checkpoint manifest " + path);
       }
-      hasNextPart = input.readInt() != 0;
-      while (input.getRemaining() > 0) {
-        consumer.accept(RecordCodec.read(input, ManifestEntry.class));
-      }
+      hasNextPart = decoder.decodePart(formatVersion, input, consumer);
     }
+  }
+
+  /** As {@link Decoder#decodePart}, for a part whose entries have {@code entryType}. */
+  public static <T> boolean decodeEntries(
+      ByteReader input, Class<T> entryType, Consumer<T> consumer) {
+    boolean hasNextPart = input.readInt() != 0;
+    while (input.getRemaining() > 0) {
+      consumer.accept(RecordCodec.read(input, entryType));
+    }
+    return hasNextPart;
   }
 
   private static ByteReader readPart(Path path) throws IOException {

@@ -72,9 +72,7 @@ public final class Compaction implements AutoCloseable {
     this.files = files;
     inputs.addAll(findInputs());
     descriptor =
-        job.columnCount() == null
-            ? StoredColumns.describeOriginal(table.getDescriptor())
-            : StoredColumns.describe(table.getDescriptor(), countOutputColumns(job.columnCount()));
+        StoredColumns.describe(table.getDescriptor(), countOutputColumns(job.columnCount()));
     types =
         Stream.concat(StoredTable.getTypesWithRowId(descriptor).stream(), Stream.of(SqlType.BIGINT))
             .toList();
@@ -143,9 +141,7 @@ public final class Compaction implements AutoCloseable {
     List<Long> ids = Arrays.stream(job.command().segmentIds()).boxed().toList();
     return table.getSegmentIndex().findByIds(ValueSet.ofValues(job.command().segmentIds())).stream()
         .filter(stored -> stored.stamp().isCommitted())
-        .filter(
-            stored ->
-                job.columnCount() == null || stored.segment().getColumnCount() <= job.columnCount())
+        .filter(stored -> stored.segment().getColumnCount() <= job.columnCount())
         .sorted(Comparator.comparingInt(stored -> ids.indexOf(stored.id())))
         .toList();
   }

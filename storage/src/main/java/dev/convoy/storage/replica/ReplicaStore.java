@@ -3,14 +3,18 @@ package dev.convoy.storage.replica;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.checkpoint.Checkpoint;
 import dev.convoy.storage.checkpoint.CheckpointLoader;
 import dev.convoy.storage.compaction.Compaction;
 import dev.convoy.storage.compaction.CompactionPlanner;
+import dev.convoy.storage.migration.CommandReplay;
+import dev.convoy.storage.migration.ManifestConverter;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.storage.statistics.TableSummarizer;
 import dev.convoy.storage.statistics.TableSummary;
@@ -18,9 +22,11 @@ import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.write.CompactionJob;
+import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.io.ClusterVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -38,6 +44,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -119,41 +126,80 @@ public final class ReplicaStore implements AutoCloseable {
   public CommandResult apply(ShardCommand command) {
     CommandResult result;
     synchronized (commandLock) {
-      if (isClosed) {
-        throw new IllegalStateException("the store is closed");
-      }
-      result = state.apply(command);
+      result = getOpenState().apply(command);
     }
     if (command instanceof ShardCommand.Compact) {
-      boolean hasProgressed = true;
-      while (hasProgressed && getRecentBytes() > STALL_FACTOR * recentByteLimit) {
-        hasProgressed = tryRunCompaction();
-      }
-    }
-    if (command instanceof ShardCommand.Compact || command instanceof ShardCommand.Resolve) {
+      startLoggedCompaction();
+    } else if (command instanceof ShardCommand.Resolve) {
       scheduleCompaction();
     }
     return result;
   }
 
-  /** See {@link ReplicaState#hasCommitInTables}. */
-  public boolean hasCommitInTables(List<Long> tableIds) {
+  /** As {@link #apply}, for a log entry that precedes the first cluster version. */
+  public <T> T replayLegacyEntry(Function<CommandReplay, T> entry) {
+    T result;
+    boolean hasNewJob;
     synchronized (commandLock) {
-      return state.hasCommitInTables(tableIds);
+      ReplicaState current = getOpenState();
+      long compactionCount = current.compactionCount;
+      result = entry.apply(new CommandReplay(current));
+      hasNewJob = current.compactionCount > compactionCount;
+    }
+    if (hasNewJob) {
+      startLoggedCompaction();
+    }
+    return result;
+  }
+
+  private ReplicaState getOpenState() {
+    if (isClosed) {
+      throw new IllegalStateException("the store is closed");
+    }
+    return state;
+  }
+
+  private void startLoggedCompaction() {
+    boolean hasProgressed = true;
+    while (hasProgressed && getRecentBytes() > STALL_FACTOR * recentByteLimit) {
+      hasProgressed = tryRunCompaction();
+    }
+    scheduleCompaction();
+  }
+
+  /**
+   * Makes later commands follow the rules of {@code clusterVersion}, unless the store has a higher
+   * one. Every commit that precedes the first cluster version must be resolved.
+   */
+  public void raiseClusterVersion(ClusterVersion clusterVersion) {
+    synchronized (commandLock) {
+      ReplicaState current = getOpenState();
+      if (!current.clusterVersion.isAtLeast(clusterVersion)) {
+        new CommandReplay(current).abortUnverifiedTransactions();
+        current.clusterVersion = clusterVersion.requireKnown();
+      }
     }
   }
 
-  /** See {@link ReplicaState#forgetRejections}. */
-  public void forgetRejections() {
+  public ClusterVersion getClusterVersion() {
+    return state.clusterVersion;
+  }
+
+  /** See {@link PreservedRows#acceptLoss}. */
+  public void acceptLoss(AcceptedLoss loss, ShardCommand.Resolve survivors) {
     synchronized (commandLock) {
-      state.forgetRejections();
+      getOpenState().preservedRows.acceptLoss(loss, survivors);
     }
   }
 
-  /** See {@link ReplicaState#abortEarlierReleaseTransactions}. */
-  public void abortEarlierReleaseTransactions() {
+  /**
+   * Returns the tables that had a commit at the loss at {@code lossVersion}, once that is applied.
+   */
+  public Optional<List<TableInventory>> listTablesAfterLoss(long lossVersion) {
     synchronized (commandLock) {
-      state.abortEarlierReleaseTransactions();
+      return Optional.of(state.preservedRows)
+          .filter(rows -> rows.getLossVersion() >= lossVersion)
+          .map(PreservedRows::listTables);
     }
   }
 
@@ -517,7 +563,7 @@ public final class ReplicaStore implements AutoCloseable {
     ReplicaState restored = new ReplicaState(files);
     ReplicaState discarded = restored;
     try {
-      new CheckpointLoader(checkpointDirectory, restored).loadState();
+      new CheckpointLoader(checkpointDirectory, restored).loadState(new ManifestConverter());
       synchronized (commandLock) {
         if (!isClosed) {
           discarded = state;

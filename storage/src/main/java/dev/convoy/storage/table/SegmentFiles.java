@@ -92,15 +92,28 @@ public final class SegmentFiles {
 
   /** {@code source} is a file of a checkpoint, and so durable. */
   public Segment link(Path source) throws IOException {
+    Segment segment = openLink(source);
+    segment.markSynced();
+    return segment;
+  }
+
+  private Segment openLink(Path source) throws IOException {
     long fileNumber = createFileNumber();
     Path path = Files.createLink(Segment.getPath(directory, fileNumber), source);
     try {
-      Segment segment = open(fileNumber);
-      segment.markSynced();
-      return segment;
+      return open(fileNumber);
     } catch (IOException | SqlException e) {
       deleteFile(path);
       throw e;
+    }
+  }
+
+  /** Returns a segment that shares the file of {@code original}, and outlives its deletion. */
+  public Segment duplicateSegment(Segment original) {
+    try {
+      return openLink(original.getPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot link " + original.getPath(), e);
     }
   }
 

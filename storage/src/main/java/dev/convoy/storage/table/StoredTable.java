@@ -55,7 +55,7 @@ public final class StoredTable {
     }
   }
 
-  /** Returns 0 if there was no commit since the checkpoint of an earlier release. */
+  /** Returns 0 if there was no commit, or if its version is unknown. */
   public long getLastCommitVersion() {
     return lastCommitVersion;
   }
@@ -78,8 +78,8 @@ public final class StoredTable {
     return hasInsert(WriteStamp::isPending);
   }
 
-  public boolean hasCommittedRows() {
-    return hasInsert(WriteStamp::isCommitted);
+  public boolean hasCommit() {
+    return lastCommitVersion > 0 || hasInsert(WriteStamp::isCommitted);
   }
 
   private boolean hasInsert(Predicate<WriteStamp> condition) {

@@ -1,23 +1,25 @@
 package dev.convoy.storage.write;
 
 import dev.convoy.storage.ShardCommand;
-import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.Arrays;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A logged compaction. Its output depends only on the log: rows and marks through {@code horizon}
  * and the command's {@code recentRowsVersion} are final when it is logged, and jobs with common
  * rows run in log order.
  *
- * @param columnCount the stored columns of the output, or null for the original ones
+ * @param columnCount the stored columns of the output
+ * @param clusterVersion that of the shard when the job was logged; it selects the segment format
+ *     and the algorithm, whenever a replica runs the job
  */
 public record CompactionJob(
     ShardCommand.Compact command,
     long horizon,
     long outputSegmentId,
-    @Appended @Nullable Integer columnCount) {
+    int columnCount,
+    ClusterVersion clusterVersion) {
   /** Returns the ids of the inputs and of the output. */
   public Stream<Long> streamSegmentIds() {
     return Stream.concat(Arrays.stream(command.segmentIds()).boxed(), Stream.of(outputSegmentId));

@@ -28,10 +28,9 @@ import org.jspecify.annotations.Nullable;
  * replaying a prepare that it accepted before the corruption. So it answers XX001, but stores what
  * it can. The outcome of the transaction then decides.
  *
- * <p>The log has no results, and an earlier release blocked some deletes that a replay accepts.
- * Such a write, and one that may have passed only because another was rejected, is
- * <em>uncertain</em>. A prepare whose rejection may be wrong is <em>contested</em>, and is kept
- * until its outcome.
+ * <p>The log has no results. Such a stored write, an accepted delete of an unverified prepare, and
+ * one that may have passed only because another was rejected, is <em>uncertain</em>. A prepare
+ * whose rejection may be wrong is <em>contested</em>, and is kept until its outcome.
  */
 final class PrepareExecution {
   private final ReplicaState state;
@@ -40,6 +39,7 @@ final class PrepareExecution {
   private final WriteStamp stamp;
   private @Nullable SqlException corruption;
   private boolean isCommitted;
+  private boolean isUnverified;
   private @Nullable WriteStamp blockingStamp;
 
   PrepareExecution(ReplicaState state, ShardCommand.Prepare prepare, TransactionState transaction) {
@@ -57,6 +57,12 @@ final class PrepareExecution {
     isCommitted = true;
     var _ = applyPrepare();
     return Optional.ofNullable(blockingStamp);
+  }
+
+  /** See {@link ReplicaState#applyUnverifiedPrepare}. */
+  CommandResult applyUnverifiedPrepare() {
+    isUnverified = true;
+    return applyPrepare();
   }
 
   CommandResult applyPrepare() {
@@ -114,12 +120,12 @@ final class PrepareExecution {
 
   private boolean isAcceptanceUncertain() {
     return corruption != null
-        || (prepare.isFromEarlierRelease() && prepare.deletedRowIds().length > 0)
+        || (isUnverified && prepare.deletedRowIds().length > 0)
         || state.hasContestedPrepare(prepare.table().tableId());
   }
 
   private boolean isRejectionUncertain(CommandResult result) {
-    return prepare.isFromEarlierRelease()
+    return isUnverified
         || !transaction.contestedPrepares.isEmpty()
         || state.findHolder(result).filter(holder -> holder.hasUncertainWrite).isPresent();
   }
@@ -181,7 +187,7 @@ final class PrepareExecution {
 
   private CommandResult checkRows(StoredTable table) {
     long[] rowIds = prepare.checkedRowIds();
-    return rowIds == null || rowIds.length == 0 || isCommitted
+    return rowIds.length == 0 || isCommitted
         ? CommandResult.ACCEPTED
         : ConflictChecks.checkRowsExist(table, rowIds, prepare.transaction());
   }

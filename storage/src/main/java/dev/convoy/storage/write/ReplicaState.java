@@ -16,6 +16,7 @@ import dev.convoy.storage.table.Visibility;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -50,8 +51,10 @@ public final class ReplicaState {
   public final Map<TransactionId, TransactionState> transactions = new ConcurrentHashMap<>();
   public final Map<Long, Long> dropVersions = new TreeMap<>();
 
-  /** Includes every pending transaction that has a prepare of an earlier release. */
-  public final Set<TransactionId> earlierReleaseTransactions = new HashSet<>();
+  /** Includes every pending transaction that has a prepare of {@link #applyUnverifiedPrepare}. */
+  public final Set<TransactionId> unverifiedTransactions = new HashSet<>();
+
+  public final PreservedRows preservedRows = new PreservedRows(this);
 
   /** The logged compactions that are not finished, in log order. */
   public final Deque<CompactionJob> compactionJobs = new ArrayDeque<>();
@@ -68,6 +71,9 @@ public final class ReplicaState {
   /** The damaged tables whose missing writes are only in this replica's log. */
   private final Set<Long> tableIdsAwaitingReplay = new HashSet<>();
 
+  /** Selects every rule that affects a result or stored bytes. */
+  public volatile ClusterVersion clusterVersion = ClusterVersion.UNVERSIONED;
+
   public volatile long resolvedVersion;
   public volatile long horizon;
   public long nextSegmentId;
@@ -80,9 +86,6 @@ public final class ReplicaState {
   public CommandResult apply(ShardCommand command) {
     switch (command) {
       case ShardCommand.Prepare prepare -> {
-        if (prepare.isFromEarlierRelease()) {
-          earlierReleaseTransactions.add(prepare.transaction());
-        }
         return new PrepareExecution(this, prepare, findOrCreateTransaction(prepare.transaction()))
             .applyPrepare();
       }
@@ -91,20 +94,24 @@ public final class ReplicaState {
       case ShardCommand.Rollback rollback -> applyRollback(rollback);
       case ShardCommand.Resolve resolve -> applyResolve(resolve);
       case ShardCommand.DropTable drop -> {
-        dropVersions.putIfAbsent(drop.tableId(), drop.version());
-        removeDroppedTables();
-      }
-      case ShardCommand.ReconcileTables(var tableIds, long lossVersion) ->
-          reconcileTables(tableIds, lossVersion);
-      case ShardCommand.DropRewrittenTable(long tableId, long version, var successorIds) -> {
-        if (hasCommitInTables(successorIds)) {
-          return apply(new ShardCommand.DropTable(tableId, version));
+        if (!preservedRows.isPreserved(drop.tableId())) {
+          dropVersions.putIfAbsent(drop.tableId(), drop.version());
+          removeDroppedTables();
         }
       }
+      case ShardCommand.ReleasePreservedRows(long lossVersion) ->
+          preservedRows.releaseRows(lossVersion);
       case ShardCommand.RemoveEmptyTable removal -> applyRemoval(removal);
       case ShardCommand.Compact compact -> applyCompact(compact);
     }
     return CommandResult.ACCEPTED;
+  }
+
+  /** Applies a prepare whose result on the leader that logged it may have been another. */
+  public CommandResult applyUnverifiedPrepare(ShardCommand.Prepare prepare) {
+    unverifiedTransactions.add(prepare.transaction());
+    return new PrepareExecution(this, prepare, findOrCreateTransaction(prepare.transaction()))
+        .applyUnverifiedPrepare();
   }
 
   public TransactionState getOrCreateTransaction(TransactionId id) {
@@ -144,12 +151,6 @@ public final class ReplicaState {
         .forEach(
             transaction ->
                 transaction.rejectedWrites.values().removeIf(write -> !write.isStored()));
-  }
-
-  /** Call only once every commit of an earlier release is resolved. */
-  public void abortEarlierReleaseTransactions() {
-    List.copyOf(earlierReleaseTransactions)
-        .forEach(id -> applyOutcome(new Outcome(id, Outcome.ABORTED)));
   }
 
   /** Keeps {@code prepare} until the outcome of its transaction, which is pending from now on. */
@@ -230,7 +231,7 @@ public final class ReplicaState {
     // A transaction that is pending below the resolved version consists of late duplicates.
     boolean isCommit = outcome.isCommitted() && outcome.version() > resolvedVersion;
     rejectedTransactions.remove(outcome.transaction());
-    earlierReleaseTransactions.remove(outcome.transaction());
+    unverifiedTransactions.remove(outcome.transaction());
 
     TransactionState transaction = transactions.get(outcome.transaction());
     if (transaction == null && isCommit) {
@@ -308,34 +309,6 @@ public final class ReplicaState {
             + ", but this replica has no prepare of it");
   }
 
-  private void reconcileTables(Set<Long> tableIds, long lossVersion) {
-    dropVersions
-        .entrySet()
-        .removeIf(drop -> tableIds.contains(drop.getKey()) && drop.getValue() <= lossVersion);
-    // A table without a commit before the loss may belong to a transaction that is creating it.
-    tables.forEach(
-        (tableId, table) -> {
-          if (!tableIds.contains(tableId)
-              && hasCommit(table)
-              && table.getLastCommitVersion() <= lossVersion) {
-            dropVersions.putIfAbsent(tableId, lossVersion);
-          }
-        });
-    removeDroppedTables();
-  }
-
-  /** Returns whether one of {@code tableIds} has a resolved commit. */
-  public boolean hasCommitInTables(List<Long> tableIds) {
-    return tableIds.stream()
-        .flatMap(id -> findTable(id).stream())
-        .anyMatch(ReplicaState::hasCommit);
-  }
-
-  private static boolean hasCommit(StoredTable table) {
-    // The checkpoint of an earlier release has no commit versions.
-    return table.getLastCommitVersion() > 0 || table.hasCommittedRows();
-  }
-
   private void removeDroppedTables() {
     dropVersions
         .entrySet()
@@ -363,7 +336,7 @@ public final class ReplicaState {
     }
   }
 
-  private void removeTable(long tableId) {
+  void removeTable(long tableId) {
     compactionJobs.removeIf(job -> job.command().tableId() == tableId);
     tableIdsAwaitingReplay.remove(tableId);
     StoredTable table = tables.remove(tableId);
@@ -382,7 +355,8 @@ public final class ReplicaState {
               compact,
               horizon,
               nextSegmentId++,
-              findTable(compact.tableId()).orElseThrow().getDescriptor().columns().size()));
+              findTable(compact.tableId()).orElseThrow().getDescriptor().columns().size(),
+              clusterVersion));
     }
   }
 
@@ -416,6 +390,14 @@ public final class ReplicaState {
         throw new SqlException(
             SqlState.SNAPSHOT_TOO_OLD,
             "snapshot too old: version " + snapshot.version() + " is below the horizon " + horizon);
+      }
+      if (snapshot.version() < preservedRows.getLossVersion()) {
+        contents.pin().close();
+        throw new SqlException(
+            SqlState.SNAPSHOT_TOO_OLD,
+            "snapshot too old: version "
+                + snapshot.version()
+                + " precedes an accepted loss of data");
       }
       if (resolvedVersion == initialResolvedVersion) {
         BatchSource scan = new TableScan(filter, visibility, contents, task);

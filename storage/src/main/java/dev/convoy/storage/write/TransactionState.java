@@ -110,21 +110,20 @@ public final class TransactionState {
   }
 
   private boolean isRolledBack(ShardCommand.PayloadChunk chunk) {
-    return chunk.statementNumber() != null && isRolledBack(chunk.statementNumber());
+    return isRolledBack(chunk.statementNumber());
   }
 
   /** Aborts the writes of the statements in {@code rollback}, and releases what they hold. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time applies commands.
   void rollBack(ShardCommand.Rollback rollback) {
     rollbacks.add(rollback);
-    if (rollback.releasesHeapBytes() != null) {
-      Map<Integer, Long> released =
-          rowBytesByStatement.subMap(
-              rollback.firstStatementNumber(), true, rollback.lastStatementNumber(), true);
-      long releasedBytes = released.values().stream().mapToLong(Long::longValue).sum();
-      heapBytes -= releasedBytes;
-      released.clear();
-    }
+
+    Map<Integer, Long> released =
+        rowBytesByStatement.subMap(
+            rollback.firstStatementNumber(), true, rollback.lastStatementNumber(), true);
+    long releasedBytes = released.values().stream().mapToLong(Long::longValue).sum();
+    heapBytes -= releasedBytes;
+    released.clear();
     stampsByWriteNumber.forEach(
         (writeNumber, stamp) -> {
           if (stamp.getStatementNumber() >= rollback.firstStatementNumber()

@@ -306,7 +306,7 @@ public final class BatchCodec {
     }
   }
 
-  /** Logs of version 0.1.0 hold intervals as boxed values. */
+  /** A stored row list has its intervals either packed or as boxed values. */
   private static void readIntervals(ByteReader input, IntervalVector intervals, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       int tag = input.readByte();

@@ -91,6 +91,14 @@ public final class RecordCodec {
     return read(new ByteReader(bytes), type);
   }
 
+  /**
+   * Returns whether {@code bytes} encodes a {@code type}, which has no {@link Appended} component.
+   */
+  public static boolean isEncodingOf(byte[] bytes, Class<? extends Record> type) {
+    ByteReader input = new ByteReader(bytes);
+    return input.readByte() == INLINE && input.readInt() == Tags.getTag(type).hashCode();
+  }
+
   public static <T> T read(ByteReader input, Class<T> type) {
     return type.cast(
         requireNonNull(CODECS.get(type).reader().apply(new Decoder(input, new ArrayList<>()))));

@@ -4,7 +4,6 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.LostColumns;
-import dev.convoy.cluster.schema.LostRewrites;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -146,17 +145,10 @@ final class CatalogConverter {
       case LegacyRepairs.DAMAGED_COPIES_PREFIX ->
           putEntry(
               CatalogMap.DAMAGED_COPIES, Long.valueOf(name), LegacyRepairs.parseShardIds(value));
-      case LegacyRepairs.LOST_REWRITES_PREFIX -> {
-        var pending = LegacyProperties.decodeRecord(value, LegacyRepairs.PendingRewrites.class);
-        putEntry(
-            CatalogMap.LOST_REWRITES,
-            Long.valueOf(name),
-            new LostRewrites(pending.rewrites(), pending.lostShardIds()));
-      }
+
       case LegacyRepairs.LOST_COLUMNS_KEY ->
           putEntry(CatalogMap.LOST_COLUMNS, LostColumns.Boundary.LOST_COLUMNS, Long.valueOf(value));
-      case LegacyRepairs.NULL_CHECK_KEY ->
-          putEntry(CatalogMap.LOST_COLUMNS, LostColumns.Boundary.NULL_CHECK, Long.valueOf(value));
+      // LegacyReplay.resumeLosses replaces the other unfinished repairs.
       // Identities have become ids. Reference counts and reservations concern only open
       // transactions.
       default -> {}

@@ -3,7 +3,6 @@ package dev.convoy.cluster.migration.catalog;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
-import dev.convoy.cluster.schema.TableRewrite;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -227,5 +226,14 @@ public final class LegacyCatalog {
                     "could not serialize access due to a concurrent CREATE INDEX");
               }
             });
+  }
+
+  public List<Integer> listShardsWithLostRewrites() {
+    return LegacyRepairs.listShardsWithLostRewrites(schema);
+  }
+
+  /** Returns whether the repair after a loss of metadata is unfinished. */
+  public boolean isNullCheckPending() {
+    return schema.properties().containsKey(LegacyRepairs.NULL_CHECK_KEY);
   }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.migration.catalog;
 
-import dev.convoy.cluster.schema.TableRewrite;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -89,5 +88,14 @@ final class LegacyRepairs {
   private static Optional<PendingRewrites> findRewrites(LegacySchema schema, String key) {
     return Optional.ofNullable(schema.properties().get(key))
         .map(value -> LegacyProperties.decodeRecord(value, PendingRewrites.class));
+  }
+
+  /** Returns the shards that keep the sources of rewrites which they lack. */
+  static List<Integer> listShardsWithLostRewrites(LegacySchema schema) {
+    return schema.properties().keySet().stream()
+        .filter(key -> key.startsWith(LOST_REWRITES_PREFIX))
+        .flatMap(key -> findRewrites(schema, key).stream())
+        .flatMap(pending -> pending.lostShardIds().stream())
+        .toList();
   }
 }

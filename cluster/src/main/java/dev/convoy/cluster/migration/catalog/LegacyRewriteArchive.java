@@ -1,6 +1,5 @@
 package dev.convoy.cluster.migration.catalog;
 
-import dev.convoy.cluster.schema.TableRewrite;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.io.RecordCodec;

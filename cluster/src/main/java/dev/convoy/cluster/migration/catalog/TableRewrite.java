@@ -1,4 +1,4 @@
-package dev.convoy.cluster.schema;
+package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.io.Appended;

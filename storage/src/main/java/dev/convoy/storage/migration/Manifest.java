@@ -1,11 +1,10 @@
-package dev.convoy.storage.checkpoint;
+package dev.convoy.storage.migration;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
-import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.checkpoint.ManifestEntry;
 import dev.convoy.storage.table.WriteStamp;
-import dev.convoy.storage.write.CompactionJob;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,7 @@ record Manifest(
     List<TransactionEntry> transactions,
     List<TableEntry> tables,
     Map<Long, Long> dropVersions,
-    List<CompactionJob> compactionJobs) {
+    List<LegacyManifestEntry.CompactionJob> compactionJobs) {
   static final int FORMAT_VERSION = 1;
   private static final int NO_STAMP = -1;
 
@@ -33,8 +32,8 @@ record Manifest(
       long version,
       long heapBytes,
       Map<Integer, Integer> stampsByWriteNumber,
-      List<ShardCommand.Rollback> rollbacks,
-      List<ShardCommand.PayloadChunk> chunks,
+      List<LegacyCommand.Rollback> rollbacks,
+      List<LegacyCommand.PayloadChunk> chunks,
       List<Long> segmentTableIds) {}
 
   record TableEntry(
@@ -49,9 +48,9 @@ record Manifest(
   /**
    * Passes the equivalent entries to {@code consumer}, and removes each table once it is passed.
    */
-  void drainEntries(Consumer<ManifestEntry> consumer) {
+  void drainEntries(Consumer<LegacyManifestEntry> consumer) {
     consumer.accept(
-        new ManifestEntry.Replica(
+        new LegacyManifestEntry.Replica(
             resolvedVersion,
             horizon,
             nextSegmentId,
@@ -68,7 +67,7 @@ record Manifest(
                     table -> table.descriptor().tableId(), _ -> (long) Integer.MAX_VALUE));
     for (TransactionEntry entry : transactions) {
       consumer.accept(
-          new ManifestEntry.Transaction(
+          new LegacyManifestEntry.Transaction(
               entry.id(),
               entry.version(),
               entry.heapBytes(),
@@ -76,11 +75,11 @@ record Manifest(
               entry.segmentTableIds().stream().collect(Collectors.toMap(id -> id, _ -> 0L)),
               markCounts,
               null));
-      entry.chunks().forEach(chunk -> consumer.accept(new ManifestEntry.Chunk(chunk)));
+      entry.chunks().forEach(chunk -> consumer.accept(new LegacyManifestEntry.Chunk(chunk)));
       for (Map.Entry<Integer, Integer> write : entry.stampsByWriteNumber().entrySet()) {
         StampEntry stamp = stamps.get(write.getValue());
         consumer.accept(
-            new ManifestEntry.Write(
+            new LegacyManifestEntry.Write(
                 entry.id(), write.getKey(), stamp.statementNumber(), stamp.version(), null));
         if (stamp.version() == WriteStamp.PENDING) {
           references[write.getValue()] = nextReference--;
@@ -89,10 +88,10 @@ record Manifest(
     }
     while (!tables.isEmpty()) {
       TableEntry table = tables.removeLast();
-      consumer.accept(new ManifestEntry.Table(table.descriptor(), null));
+      consumer.accept(new LegacyManifestEntry.Table(table.descriptor(), null));
       for (SegmentEntry segment : table.segments()) {
         consumer.accept(
-            new ManifestEntry.SegmentFile(
+            new LegacyManifestEntry.SegmentFile(
                 segment.id(),
                 segment.checksum(),
                 references[segment.stamp()],
@@ -101,7 +100,7 @@ record Manifest(
                 List.of()));
       }
       consumer.accept(
-          new ManifestEntry.Rows(
+          new LegacyManifestEntry.Rows(
               table.recentRows(),
               translateStamps(table.insertStamps(), references),
               translateStamps(table.deleteStamps(), references),

@@ -1,0 +1,143 @@
+package dev.convoy.cluster.loss;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.PendingLoss;
+import dev.convoy.cluster.schema.TableDamage;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.storage.LossFinding;
+import dev.convoy.storage.TableInventory;
+import dev.convoy.storage.table.StoredColumns;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Compares the catalog with the shards' tables. In doubt, it takes a table for damaged. */
+final class DamageDetector {
+  private final Gateway gateway;
+  private final Snapshot snapshot;
+  private final ShardInventories inventories;
+  private final boolean isMetadataLoss;
+
+  /** The stored tables that the catalog lacks, by the id of each table that they may belong to. */
+  private final Multimap<Long, UnknownTable> relatedTables = ArrayListMultimap.create();
+
+  private record UnknownTable(long tableId, Set<Integer> shardIds) {}
+
+  DamageDetector(Gateway gateway, Snapshot snapshot, ShardInventories inventories) {
+    this.gateway = gateway;
+    this.snapshot = snapshot;
+    this.inventories = inventories;
+    Map<Integer, PendingLoss> newLosses =
+        Maps.filterValues(inventories.getLosses(), loss -> !loss.isInspected());
+    isMetadataLoss = newLosses.values().stream().anyMatch(PendingLoss::isMetadataLoss);
+    for (Map<Integer, TableInventory> parts : inventories.listParts(LossFinding.UNKNOWN_TABLE)) {
+      TableDescriptor stored = ShardInventories.getWidestPart(parts).descriptor();
+      for (long tableId : listRelatedTableIds(snapshot.getContents(), stored)) {
+        relatedTables.put(
+            tableId,
+            new UnknownTable(
+                stored.tableId(), Sets.intersection(parts.keySet(), newLosses.keySet())));
+      }
+    }
+  }
+
+  /**
+   * A relation's id is its first table id, and later ones ascend. The name also finds a table that
+   * has replaced another, but shards do not learn of a rename.
+   */
+  private static Set<Long> listRelatedTableIds(CatalogContents contents, TableDescriptor stored) {
+    Set<Long> tableIds = new HashSet<>();
+    contents
+        .findTable(CatalogContents.Name.of(stored))
+        .ifPresent(table -> tableIds.add(table.tableId()));
+    if (contents.findRelation(stored.tableId()).orElse(null)
+        instanceof RelationDescriptor.Table table) {
+      tableIds.add(table.descriptor().tableId());
+    }
+    if (tableIds.isEmpty()) {
+      for (RelationDescriptor relation :
+          contents.getMap(CatalogMap.RELATIONS).headMap(stored.tableId()).values()) {
+        if (relation instanceof RelationDescriptor.Table table
+            && table.descriptor().tableId() > stored.tableId()) {
+          tableIds.add(table.descriptor().tableId());
+        }
+      }
+    }
+    return tableIds;
+  }
+
+  Optional<TableDamage.Cause> findDamage(TableDescriptor table) {
+    Map<Integer, TableInventory> parts = inventories.getParts(table.tableId());
+    if (hasMissedReplacement(table, parts.keySet())) {
+      return Optional.of(TableDamage.Cause.MISSED_REPLACEMENT);
+    }
+    if (!isMetadataLoss) {
+      return Optional.empty();
+    }
+    if (hasForgottenDrop(table.tableId(), parts.values())) {
+      return Optional.of(TableDamage.Cause.FORGOTTEN_DROP);
+    }
+    TableDescriptor knownColumns = StoredColumns.describe(table);
+    if (!parts.values().stream()
+        .allMatch(part -> StoredColumns.startsWith(knownColumns, part.descriptor()))) {
+      return Optional.of(TableDamage.Cause.FORGOTTEN_COLUMNS);
+    }
+    return violatesNotNull(table, parts.keySet())
+        ? Optional.of(TableDamage.Cause.VIOLATED_NOT_NULL)
+        : Optional.empty();
+  }
+
+  /** A shard with a commit in a table has the commit that created it. */
+  private boolean hasMissedReplacement(TableDescriptor table, Set<Integer> committedShardIds) {
+    if (table.distribution() == TableDistribution.REPLICATED
+        && (!committedShardIds.isEmpty()
+            || inventories.getLosses().size() < snapshot.getShardCount())) {
+      // One copy that has the replacement restores the others.
+      return false;
+    }
+    return relatedTables.get(table.tableId()).stream()
+        .anyMatch(
+            stored ->
+                stored.tableId() < table.tableId()
+                    && !committedShardIds.containsAll(stored.shardIds()));
+  }
+
+  private boolean hasForgottenDrop(long tableId, Collection<TableInventory> parts) {
+    return parts.stream().anyMatch(part -> part.finding() == LossFinding.CANCELLED_DROP)
+        || relatedTables.get(tableId).stream().anyMatch(stored -> stored.tableId() > tableId)
+        || (parts.isEmpty() && snapshot.getCatalog().getStatistics(tableId).rowCount() > 0);
+  }
+
+  /** The lost entries may have dropped the constraint or its column, and plans rely on it. */
+  private boolean violatesNotNull(TableDescriptor table, Set<Integer> shardIds) {
+    ShardScanner scanner =
+        new ShardScanner(gateway, snapshot, RecoveredColumns.removeConstraints(table));
+    try {
+      // Dropping a key column gives the table a new id.
+      return IntStream.range(0, table.columns().size())
+          .filter(ordinal -> !table.columns().get(ordinal).isNullable())
+          .filter(ordinal -> !table.primaryKey().contains(ordinal))
+          .anyMatch(ordinal -> scanner.hasNull(shardIds, ordinal));
+    } catch (SqlException e) {
+      if (e.getState() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      // Its queries fail too. One corrupt file must not keep all tables unavailable.
+      return false;
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.convoy.cluster.loss;
+
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.RecoveredRows;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.vector.Batch;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
+
+/** Copies rows to a new recovered table, which only superusers can read until they grant more. */
+final class RecoveredTableWriter {
+  private static final String SCHEMA = "public";
+
+  private final Transaction transaction;
+  private final ShardScanner source;
+  private final SortedSet<Integer> nonEmptyShardIds = new TreeSet<>();
+  private @Nullable TableDescriptor target;
+  private long rowCount;
+
+  RecoveredTableWriter(Transaction transaction, ShardScanner source) {
+    this.transaction = transaction;
+    this.source = source;
+  }
+
+  /**
+   * Call once. Creates no table if there is no row. See {@link ShardScanner#readRows} for {@code
+   * rowIds}.
+   */
+  void copyRows(RecoveredRows.Reason reason, Collection<Integer> shardIds, Roaring64Bitmap rowIds) {
+    shardIds.forEach(
+        shardId -> source.readRows(shardId, rowIds, rows -> insertRows(shardId, rows)));
+    if (target != null) {
+      // The id of a new table is also its relation id.
+      transaction.putEntry(
+          CatalogMap.RECOVERED_TABLES,
+          target.tableId(),
+          new RecoveredRows(
+              source.table().name(),
+              reason,
+              source.table().tableId(),
+              List.copyOf(nonEmptyShardIds),
+              source.snapshot().getVersion(),
+              rowCount));
+    }
+  }
+
+  private void insertRows(int shardId, Batch rows) {
+    if (rows.getRowCount() == 0) {
+      return;
+    }
+    if (target == null) {
+      TableDescriptor table = RecoveredColumns.removeConstraints(source.table());
+      String name = "recovered_rows_" + source.gateway().allocateTableId();
+      target =
+          transaction.createTable(
+              new TableDescriptor(
+                  0,
+                  SCHEMA,
+                  name,
+                  table.columns(),
+                  table.distribution(),
+                  table.shardKey(),
+                  List.of(),
+                  List.of()));
+    }
+    transaction.insertRows(target, rows);
+    nonEmptyShardIds.add(shardId);
+    rowCount += rows.getRowCount();
+  }
+}

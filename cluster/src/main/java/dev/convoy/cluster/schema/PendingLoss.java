@@ -1,0 +1,17 @@
+package dev.convoy.cluster.schema;
+
+import java.util.Map;
+
+/**
+ * An accepted loss of one shard, whose preserved rows are not yet all in recovered tables.
+ *
+ * @param isMetadataLoss whether the catalog may lack changes that the shard has
+ * @param isInspected whether every table that the loss has damaged has its {@link TableDamage}
+ */
+public record PendingLoss(long version, boolean isMetadataLoss, boolean isInspected) {
+  /** Returns whether it is still unknown which tables of {@code contents} are damaged. */
+  public static boolean isInspectionPending(CatalogContents contents) {
+    Map<Integer, PendingLoss> losses = contents.getMap(CatalogMap.PENDING_LOSSES);
+    return !losses.isEmpty() && !losses.values().stream().allMatch(PendingLoss::isInspected);
+  }
+}

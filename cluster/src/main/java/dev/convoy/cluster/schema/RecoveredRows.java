@@ -1,0 +1,31 @@
+package dev.convoy.cluster.schema;
+
+import java.util.List;
+
+/**
+ * The origin of a <em>recovered table</em>: an ordinary table without constraints, which received
+ * rows that an accepted loss left in no readable table.
+ *
+ * @param storageId the table id under which the shards stored the rows
+ * @param version the snapshot that the rows were read at
+ */
+public record RecoveredRows(
+    String sourceName,
+    Reason reason,
+    long storageId,
+    List<Integer> shardIds,
+    long version,
+    long rowCount) {
+  public enum Reason {
+    UNKNOWN_OUTCOME("inserted by transactions that may be incomplete or may not have committed"),
+    UNKNOWN_TABLE("committed to a dropped, truncated, rewritten or forgotten table"),
+    DAMAGED_TABLE("the contents of the damaged table"),
+    DIVERGED_COPY("absent from the copy from which the replicated table was restored");
+
+    final String description;
+
+    Reason(String description) {
+      this.description = description;
+    }
+  }
+}

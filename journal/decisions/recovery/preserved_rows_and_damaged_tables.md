@@ -1,0 +1,41 @@
+# Preserve unattributed rows, and mark damaged tables
+
+Closes survivors-2, survivors-5, rebuild-2 and leads-19.
+
+**Problem.** `accept-data-loss` deleted surviving rows in four known cases. All had one cause: a shard deleted whatever an archive in the metadata group
+did not tell it to keep. The archives are bounded, and formats 1 and 2 had none. Reading the code showed four more cases of that kind:
+
+- A migration that copies a table and drops the source, if the survivor missed both.
+- A table whose creation the metadata group had lost.
+- The values of a column whose addition it had lost.
+- Rows of a replicated table that its largest copy lacks.
+
+**Decision.** The default is reversed. At the loss entry a shard keeps every stored table that the catalog lacks, unless it has logged the drop itself, and copies the
+inserts of all pending transactions. It needs no history for that. The metadata leader's node then compares the shards' tables with the catalog, marks the damaged ones,
+copies all those rows to ordinary tables, and only then lets the shards delete them.
+
+| Option | Result |
+|---|---|
+| Larger archives | No bound is enough (leads-19), and old directories have no archive. |
+| Roll the cluster back to the last version that all survivors hold | Discards commits that survive whole, and needs old row versions for as long as a replica lags. |
+| Show the preserved storage in place, in a read-only schema | Copies nothing. But it needs its own `DROP`, privileges and backup, and one relation per shard for a replicated table. Not built. |
+| Copy to ordinary tables (chosen) | Needs room for a second copy. `TRUNCATE`, `DROP`, `COPY`, `GRANT` and backups work without new syntax. |
+
+**Details that decided the design.**
+
+- Pending rows are copied, by hard links for segments, and not moved. Moving them would abort the transaction, and after an upgrade a live one may be pending at that entry.
+- The id of a copy is a hash. Replicas that replayed a log of format 1 or 2 can disagree about pending transactions, so a counter would differ.
+- A shard ignores `DropTable` for a preserved table. The leader's retry of an entry from before the loss can arrive after it.
+- The shard records which tables had a commit at the loss. A statement that was bound before it can write the new storage before the check, which would hide the damage.
+- All tables are unavailable until the check ends, because only the shard knows which ones it lacks a change of.
+- An unknown stored table belongs to the catalog's table with its name or its id as relation id. Without either, it belongs to every table whose ids enclose its own.
+  That can mark a table needlessly. It misses only a table whose name has changed too, and that was rewritten before relation ids existed or replaced by a copy. Its rows are recovered all the same.
+
+**Kept.** `OutcomeArchive` now only decides whether rows return to their table or go to a recovered one. Without it, an operator would have to sort out the last commits after every loss.
+`LostColumns` stays for directories that accepted a loss of metadata under format 3, and to fail transactions that span one.
+
+**Deleted.** `RewriteRepair`, `RewriteProjection`, `NullabilityRepair`, `RewriteArchive` and `LostRewrites`. A frozen archive replays old logs, in which its repairs consumed versions.
+The upgrade accepts an unfinished loss again, so the sources that the old repair needed are preserved.
+
+**Cost.** A missed rewrite now needs an operator's `TRUNCATE` and `INSERT`, where it was repeated by itself in the simple cases. Tables that were dropped on purpose while the survivor was away come back
+as recovered tables. A statement looks into two empty catalog maps for each relation.

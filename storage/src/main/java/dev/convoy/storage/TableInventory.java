@@ -1,0 +1,14 @@
+package dev.convoy.storage;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica stores of one table, for the comparison with the catalog after a loss.
+ *
+ * @param descriptor has the stored columns
+ * @param originId the table that the rows were written to; it differs from the id in {@code
+ *     descriptor} only for {@link LossFinding#UNKNOWN_OUTCOME}
+ */
+public record TableInventory(
+    TableDescriptor descriptor, long originId, @Nullable LossFinding finding) {}
