@@ -36,3 +36,5 @@ in 5.1 to 9.1 s, the JVM's start included. Four of five killed processes served 
 One of the first 100,000 simulated schedules with records lost a write (seed 5096708). Node 2 was restored on a new machine and then abandoned through node 1, whose disk was erased before
 it told anyone. That leaves an old and an empty disk, of which no node knows. The generator excludes such losses, but had replaced "restored" by "abandoned"; it now keeps both.
 Node 1's record did name a later entry than any log had. That is no proof of a loss: a leader that crashes with an uncommitted entry, and loses its disk, leaves the same.
+The same seeds then passed in both kinds of schedule with records, as they had in the three other kinds: 500,000 schedules. With the comparison of the record disabled,
+156 of 200 schedules of restarts beside a dead member fail, and 796 of 2,160 with rolled-back volumes.
