@@ -114,7 +114,7 @@ class StatementOutcomeTest extends WireProtocolFixture {
         "UPDATE outcomes SET day = day + 9",
         "INSERT INTO outcomes VALUES (3, 0, DATE '5874897-12-31' + 1)",
         "CREATE TABLE outcome_copy AS SELECT ARRAY[day + 9] AS days FROM outcomes",
-        "CREATE TABLE outcome_copy AS SELECT TIMESTAMP '294000-12-30' + INTERVAL '9 days' FROM outcomes"
+        "CREATE TABLE outcome_copy AS SELECT TIMESTAMP '4714-11-25 BC' - INTERVAL '9 days' FROM outcomes"
       })
   void refusesToStoreATimeOutsideItsRange(String write) throws IOException {
     assertThat(runQuery(write)).isEqualTo("EZ");

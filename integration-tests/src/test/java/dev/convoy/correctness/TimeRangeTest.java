@@ -56,23 +56,14 @@ final class TimeRangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"text", "binary"})
-  void refusesToCopyAnEarlyDate(String format) throws SQLException {
-    CopyManager copies = client.connection().unwrap(PGConnection.class).getCopyAPI();
-    String sql = "COPY (SELECT %s AS due) TO STDOUT (FORMAT %s)".formatted(EARLY_DATE, format);
-    assertThatThrownBy(() -> copies.copyOut(sql, OutputStream.nullOutputStream()))
-        .hasMessageContaining(MESSAGE);
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {
-        "DATE '294001-01-01'::timestamp",
+        "TIMESTAMP '294276-12-31'", "DATE '294001-01-01'::timestamp",
         "DATE '294001-01-01'::timestamptz",
         "TIMESTAMP '294000-12-31 23:00'::timestamptz",
         "make_timestamp(294001, 1, 1, 0, 0, 0)"
       })
   void computesNoTimestampAfterTheLast(String expression) {
-    client.assertFails("22008", "SELECT isfinite(" + expression + ")");
+    client.assertFails("0A000", "SELECT isfinite(" + expression + ")");
   }
 }

@@ -16,7 +16,7 @@ class AddedColumnDefaultTest {
         List.of(
             "date DEFAULT DATE '5874897-12-31' + 5",
             "date[] DEFAULT ARRAY[DATE '5874897-12-31' + 5]",
-            "timestamp DEFAULT TIMESTAMP '294000-12-31' + INTERVAL '5 days'")) {
+            "timestamp DEFAULT TIMESTAMP '4714-11-24 BC' - INTERVAL '5 days'")) {
       try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy")) {
         client.execute("BEGIN; CREATE TABLE added_default_parcels AS SELECT 1 AS id");
         client.assertFails("22008", "ALTER TABLE added_default_parcels ADD due " + column);

@@ -1,5 +1,6 @@
 package dev.convoy.parser;
 
+import java.util.Set;
 import dev.convoy.parser.syntax.Statement;
 import java.util.Collections;
 import java.util.List;
@@ -9,16 +10,17 @@ import java.util.List;
  *
  * @param fromAndJoinCount how often the text has the keywords FROM and JOIN
  * @param parameterNumbers the number of each parameter reference, in the order of the text
+ * @param longNames the identifiers that exceed 63 bytes
  */
 public record ParsedStatement(
     Statement statement,
     String sql,
     int tokenCount,
     int fromAndJoinCount,
-    List<Integer> parameterNumbers) {
+    List<Integer> parameterNumbers, Set<String> longNames) {
   /** Returns the statement that PREPARE or DECLARE contains, with the text of the whole. */
   public ParsedStatement withStatement(Statement inner) {
-    return new ParsedStatement(inner, sql, tokenCount, fromAndJoinCount, parameterNumbers);
+    return new ParsedStatement(inner, sql, tokenCount, fromAndJoinCount, parameterNumbers, longNames);
   }
 
   /**

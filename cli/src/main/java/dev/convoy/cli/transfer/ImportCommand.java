@@ -1,5 +1,7 @@
 package dev.convoy.cli.transfer;
 
+import java.util.stream.Stream;
+import dev.convoy.types.format.Strings;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
@@ -137,7 +139,7 @@ public final class ImportCommand implements Callable<Integer> {
           tableName != null ? tableName : path.getFileName().toString().replaceFirst("\\..*", "");
       filesByTable
           .computeIfAbsent(
-              tables.containsKey(baseName) ? baseName : TableColumn.normalizeName(baseName),
+              Stream.of(baseName, TableColumn.normalizeName(baseName), Strings.truncateName(baseName)).filter(tables::containsKey).findFirst().orElse(TableColumn.createName(baseName)),
               _ -> new ArrayList<>())
           .add(
               getFormat(path) == Format.PARQUET

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.IdAllocator;
@@ -160,6 +162,22 @@ final class CommonTables {
       }
     }
     return plan;
+  }
+
+  /**
+   * Raises 0A000 for a volatile definition that PostgreSQL evaluates once, and that a correlated
+   * subquery of {@code plan} would evaluate for each outer row.
+   */
+  static void rejectRepeatedDefinitions(PlanProperties properties, PlanNode plan, boolean isRepeated) {
+    if (isRepeated && plan instanceof With with && properties.isVolatile(with.producer()) && !properties.isCorrelated(with.producer())) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "an uncorrelated volatile WITH query inside a correlated subquery is not supported; define it outside the subquery");
+    }
+    if (plan instanceof Apply apply) {
+      rejectRepeatedDefinitions(properties, apply.left(), isRepeated);
+      rejectRepeatedDefinitions(properties, apply.right(), properties.isCorrelated(apply.right()));
+    } else {
+      plan.getInputs().forEach(input -> rejectRepeatedDefinitions(properties, input, isRepeated));
+    }
   }
 
   private static int countReferences(PlanNode plan, int spoolId) {

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.types.format.Strings;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
@@ -240,8 +241,7 @@ final class DefinitionBinder {
                     ? name
                     : name.startsWith("\"")
                         ? name.replace("\"", "")
-                        : name.toLowerCase(Locale.ROOT))
-        .toList();
+                        : name.toLowerCase(Locale.ROOT)).map(name -> columnNames.contains(name) ? name : Strings.truncateName(name)).toList();
   }
 
   private static List<Integer> getKeyOrdinals(

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.types.format.Strings;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.SqlParser;
@@ -32,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -252,20 +254,23 @@ public final class IndexBinder {
                     key.removeCollation() instanceof Term.Name(List<String> parts)
                         ? parts.getLast()
                         : "expr");
-    String baseName =
-        create.table().name()
-            + "_"
-            + Stream.concat(keyNames, create.includedNames().stream())
-                .collect(Collectors.joining("_"))
-            + "_idx";
-    String name = baseName;
+    String columnNames = Stream.concat(keyNames, create.includedNames().stream()).collect(Collectors.joining("_"));
+    String name = joinNames(create.table().name(), columnNames, "_idx");
     for (int number = 1; isNameInUse.test(name); number++) {
-      name = baseName + number;
+      name = joinNames(create.table().name(), columnNames, "_idx" + number);
     }
     return name;
   }
 
-  private boolean isNameInUse(String name) {
+  /** As PostgreSQL does, shortens the longer of the two names until the whole fits an identifier. */
+  private static String joinNames(String tableName, String columnNames, String suffix) {
+    int byteCount = Strings.MAX_NAME_BYTES - 1 - suffix.length();
+    int tableBytes = Math.max((byteCount + 1) / 2, byteCount - columnNames.getBytes(UTF_8).length);
+    int columnBytes = Math.max(byteCount / 2, byteCount - tableName.getBytes(UTF_8).length);
+    return Strings.truncateToBytes(tableName, tableBytes) + "_" + Strings.truncateToBytes(columnNames, columnBytes) + suffix;
+  }
+
+private boolean isNameInUse(String name) {
     QualifiedName qualifiedName = new QualifiedName(BindingContext.USER_SCHEMA, name);
     return context.catalog.findIndex(name).isPresent()
         || context.findTable(qualifiedName).isPresent()

@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.types.format.Strings;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -107,7 +108,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
 
   @Override
   public void sendNotice(SqlState state, String message) {
-    boolean isNotice = state == SqlState.SUCCESSFUL_COMPLETION;
+    boolean isNotice = state == SqlState.SUCCESSFUL_COMPLETION || state == SqlState.NAME_TOO_LONG;
     String minLevel = session.getSettings().getValue(Setting.CLIENT_MIN_MESSAGES);
     if (!minLevel.equals("error") && !(isNotice && minLevel.equals("warning"))) {
       writer.writeNotice(isNotice ? "NOTICE" : "WARNING", state, message);
@@ -261,7 +262,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   private void parseQuery(Message message) throws IOException {
-    String name = message.readString();
+    String name = Strings.truncateName(message.readString());
     if (name.isEmpty()) {
       session.getObjects().removePreparedQuery(name);
     }
@@ -292,8 +293,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   private void bindPortal(Message message) {
-    String portalName = message.readString();
-    PreparedQuery query = session.getObjects().getPreparedQuery(message.readString());
+    String portalName = Strings.truncateName(message.readString());
+    PreparedQuery query = session.getObjects().getPreparedQuery(Strings.truncateName(message.readString()));
     analyzePendingParseUnless(query);
     session.checkAllowed(query);
     Portal portal;
@@ -358,13 +359,13 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     Optional<ResultColumns> columns;
     List<Boolean> formats = List.of();
     if (message.readCharacter() == 'S') {
-      PreparedQuery query = session.getObjects().getPreparedQuery(message.readString());
+      PreparedQuery query = session.getObjects().getPreparedQuery(Strings.truncateName(message.readString()));
       analyzePendingParseUnless(query);
       columns = session.describeQuery(query);
       pendingParse = null;
       writer.writeParameterDescription(query);
     } else {
-      Portal portal = session.getObjects().getPortal(message.readString());
+      Portal portal = session.getObjects().getPortal(Strings.truncateName(message.readString()));
       analyzePendingParseUnless(portal.getQuery());
       columns = session.describePortal(portal);
       formats = portal.getBinaryColumns();
@@ -377,7 +378,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   private void executePortal(Message message) throws IOException {
-    Portal portal = session.getObjects().getPortal(message.readString());
+    Portal portal = session.getObjects().getPortal(Strings.truncateName(message.readString()));
     int maxRowCount = message.readInt();
     analyzePendingParseUnless(portal.getQuery());
     ParsedStatement parsed = portal.getQuery().getParsed();
@@ -467,9 +468,9 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
 
   private void closeObject(Message message) {
     if (message.readCharacter() == 'S') {
-      session.getObjects().removePreparedQuery(message.readString());
+      session.getObjects().removePreparedQuery(Strings.truncateName(message.readString()));
     } else {
-      session.getObjects().closePortal(message.readString());
+      session.getObjects().closePortal(Strings.truncateName(message.readString()));
     }
     writer.writeEmpty('3');
   }

@@ -65,7 +65,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
     return sendRows(
         source.readBatch(),
         source,
-        _ -> {},
+        
         target -> {
           ValueWriter[] writers = new ValueWriter[types.size()];
           Arrays.setAll(
@@ -90,8 +90,6 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
         sendRows(
             firstBatch,
             rows.source(),
-            // A backup must not contain a value that COPY FROM refuses.
-            batch -> TimeRanges.checkRows(batch, rows.columns().names()::get),
             target -> {
               CopyFormatter formatter = target == writer ? firstFormatter : formatters.get();
               return (vectors, row) ->
@@ -105,7 +103,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
   private long sendRows(
       @Nullable Batch firstBatch,
       BatchSource source,
-      Consumer<Batch> checkBatch,
+      
       Function<MessageWriter, RowEncoder> encoders)
       throws IOException {
     RowEncoder encoder = encoders.apply(writer);
@@ -113,7 +111,6 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
     long rowCount = 0;
     for (Batch encoded = firstBatch; encoded != null; encoded = source.readBatch()) {
       Batch batch = new Batch(encoded.getRowCount(), Tuples.flattenVectors(encoded));
-      checkBatch.accept(batch);
       if (PARALLELISM == 1
           || rowCount < Batch.MAX_ROW_COUNT
           || batch.getRetainedBytes() > MAX_PARALLEL_BATCH_BYTES) {

@@ -1,5 +1,6 @@
 package dev.convoy.server.security;
 
+import dev.convoy.types.format.Strings;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.NodeState;
@@ -71,7 +72,7 @@ public record AccessPolicy(
   }
 
   public Challenge getChallenge(AccessCatalog catalog, String userName) {
-    Role role = catalog.findRole(userName).filter(Role::canLogin).orElse(null);
+    Role role = catalog.findRole(userName).or(() -> catalog.findRole(Strings.truncateName(userName))).filter(Role::canLogin).orElse(null);
     PasswordVerifier password =
         role == null || role.passwordVerifier() == null
             ? null

@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import java.util.HashSet;
 import static dev.convoy.server.statement.StatementResult.runCommand;
 import static java.util.Objects.requireNonNull;
 
@@ -48,7 +49,7 @@ public final class Session implements AutoCloseable {
 
   private final NodeServices node;
   private final SessionActivity activity;
-  private final SessionMemory memory;
+  private final ClientChannel client; private final SessionMemory memory;
   private final SessionObjects objects;
   private final TransactionState transactions;
   private final StatementContexts contexts;
@@ -62,7 +63,7 @@ public final class Session implements AutoCloseable {
   public Session(
       NodeServices node, SessionActivity activity, Settings settings, ClientChannel client) {
     this.node = node;
-    this.activity = activity;
+    this.activity = activity; this.client = client;
     memory = new SessionMemory(node.sessionMemory());
     objects = new SessionObjects(activity.getPortalNames(), memory);
     transactions =
@@ -152,7 +153,7 @@ public final class Session implements AutoCloseable {
               node.sessionScheduler()
                   .callInSlices(
                       activity.getCanceller()::checkCancellation,
-                      () -> memory.parseStatements(sql)));
+                      () -> parseWithTruncatedNames(sql)));
     } catch (RuntimeException | VirtualMachineError failure) {
       SqlException exception = SqlException.from(failure);
       String loggedSql = PasswordRedaction.redactUnparsedText(sql);
@@ -162,6 +163,15 @@ public final class Session implements AutoCloseable {
               loggedSql.equals(sql) ? exception : PasswordRedaction.redactFailure(exception));
       throw exception;
     }
+  }
+
+  private List<ParsedStatement> parseWithTruncatedNames(String sql) {
+    List<ParsedStatement> statements = memory.parseStatements(sql);
+    Set<String> longNames = new HashSet<>();
+    statements.forEach(statement -> longNames.addAll(statement.longNames()));
+    return longNames.isEmpty() || getSettings().isEnabled(Setting.ALLOW_LONG_NAMES)
+        ? statements
+        : memory.parseStatements(LongNames.truncateNames(sql, longNames, node.cluster(), client));
   }
 
   /** Infers the parameter types of {@code query}, and returns its result columns, if it has any. */

@@ -6,7 +6,7 @@ import java.io.InputStream;
 
 /** What a running statement may exchange with its client. */
 public interface ClientChannel {
-  /** Sends a notice if {@code state} is 00000, else a warning. */
+  /** Sends a notice if {@code state} is 00000 or 42622, else a warning. */
   void sendNotice(SqlState state, String message);
 
   /** Asks for the data of COPY FROM STDIN. */

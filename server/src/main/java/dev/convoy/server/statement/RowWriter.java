@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.server.settings.Setting;
 import com.google.common.collect.Sets;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.Concatenation;
@@ -142,9 +143,7 @@ public record RowWriter(StatementContext context) {
     CopyLoader loader =
         new CopyLoader(
             copy,
-            context.getObjectNames(),
-            context.evaluation(),
-            context.node().resources(),
+            context.getObjectNames(), context.evaluation().withOutOfRangeTimes(context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)), context.node().resources(),
             batch -> insertRows(copy.table(), batch));
     try {
       long rowCount =
@@ -262,7 +261,7 @@ public record RowWriter(StatementContext context) {
 
   private void checkRows(TableDescriptor table, Batch rows) {
     NotNullConstraint.checkRows(table, rows);
-    TimeRanges.checkRows(rows, index -> table.columns().get(index).name());
+    if (!context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)) { TimeRanges.checkRows(rows, index -> table.columns().get(index).name()); }
     long maxRowBytes = RowSizeLimit.getNodeLimit(context.settings());
     if (rows.getRetainedBytes() <= maxRowBytes) {
       return;

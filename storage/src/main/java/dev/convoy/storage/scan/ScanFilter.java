@@ -1,5 +1,7 @@
 package dev.convoy.storage.scan;
 
+import dev.convoy.plan.expression.Or;
+import java.util.stream.Stream;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.CompiledFilter;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
@@ -220,7 +222,7 @@ public final class ScanFilter implements RowFilter {
     private final Expression predicate;
     private final List<Column> columns;
     private final int[] columnIndexes;
-    private final boolean isPure;
+    private final boolean isPure; private final @Nullable ValueSet sufficientValues;
     private @Nullable CompiledFilter compiled;
 
     private Residual(Expression predicate, List<Column> columns) {
@@ -228,9 +230,14 @@ public final class ScanFilter implements RowFilter {
       this.columns = columns;
       columnIndexes = columns.stream().mapToInt(ScanFilter.this::getColumnIndex).toArray();
       isPure = !ExpressionFailures.needsGuard(predicate) && !Expressions.isVolatile(predicate);
-    }
+ sufficientValues = columns.size() == 1 && columns.getFirst().type().getPhysicalType() == PhysicalType.LONG && predicate instanceof Or(List<Expression> operands)
+   ? operands.stream().flatMap(operand -> Stream.ofNullable(PredicateSets.findValues(operand, true))).reduce(ValueSet::union).orElse(null) : null; }
 
-    Expression getPredicate() {
+ /** Returns true only if the header of {@code segment} shows that the predicate holds for all rows. */
+ boolean holdsFor(Segment segment) {
+   return sufficientValues != null && segment.getColumn(storedOrdinals[columnIndexes[0]]).isWithin(sufficientValues);}
+
+Expression getPredicate() {
       return predicate;
     }
 

@@ -51,7 +51,7 @@ final class SegmentPart implements SplittableScan.Part {
               }
             });
     List<Expression> residuals =
-        filter.getResiduals().stream()
+        filter.getResiduals().stream().filter(residual -> !residual.holdsFor(segment))
             .map(
                 residual ->
                     Expressions.rewrite(

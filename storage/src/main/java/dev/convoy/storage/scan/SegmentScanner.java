@@ -137,7 +137,7 @@ final class SegmentScanner {
     readsInversions = inversions != null;
     for (BlockFilter.Conjunct conjunct : conjuncts) {
       if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
-        addConjunct(conjunct);
+        addConjunct(conjunct, segment);
       }
     }
     pureFilters.removeIf(
@@ -197,8 +197,8 @@ final class SegmentScanner {
     }
   }
 
-  private void addConjunct(BlockFilter.Conjunct conjunct) {
-    ScanFilter.Residual residual = conjunct.getResidual();
+  private void addConjunct(BlockFilter.Conjunct conjunct, Segment segment) { ScanFilter.Residual residual = conjunct.getResidual();
+ if (residual.holdsFor(segment)){ return; }
     if (!residual.isPure()) {
       orderedFilters.add(conjunct);
       return;

@@ -144,7 +144,7 @@ final class DateTimeParser {
           Timestamps.convertLocal(today + Timestamps.MICROSECONDS_PER_DAY, type, zone);
       case "yesterday" ->
           Timestamps.convertLocal(today - Timestamps.MICROSECONDS_PER_DAY, type, zone);
-      default -> parseFields(type, text, input, zone);
+      default -> parseFields(type, text, input, context);
     };
   }
 
@@ -161,7 +161,7 @@ final class DateTimeParser {
     return 0;
   }
 
-  private static long parseFields(SqlType type, String text, String input, ZoneId sessionZone) {
+  private static long parseFields(SqlType type, String text, String input, EvaluationContext context) {
     Matcher fields = DATE_TIME.matcher(input);
     if (input.length() > MAX_LENGTH || !fields.matches() || !hasDistinctFields(fields, input)) {
       throw TextFormat.createSyntaxError(type, text);
@@ -170,19 +170,20 @@ final class DateTimeParser {
     try {
       long date = parseDate(fields);
       long time = parseTime(fields);
-      ZoneId zone = zoneName == null ? sessionZone : TimeZones.resolveLiteralZone(zoneName);
-      return type.kind() == TypeKind.DATE
-          ? date
-          : Timestamps.checkTimestamp(
-              Timestamps.convertLocal(Timestamps.fromDate(date) + time, type, zone));
-    } catch (NumberFormatException e) {
+      ZoneId zone = zoneName == null ? context.getZone() : TimeZones.resolveLiteralZone(zoneName);
+      if (context.allowsOutOfRangeTimes()) {
+  return type.kind() == TypeKind.DATE ? Math.toIntExact(date) : Timestamps.convertLocal(Math.addExact(Math.multiplyExact(date, Timestamps.MICROSECONDS_PER_DAY), time), type, zone);
+}
+return type.kind() == TypeKind.DATE ? Timestamps.checkDate(date) : Timestamps.checkTimestamp(Timestamps.convertLocal(Timestamps.fromDate(date) + time, type, zone));
+} catch (ArithmeticException _) { throw Timestamps.createOutOfRange(type.toString());
+} catch (NumberFormatException e) {
       throw TextFormat.createSyntaxError(type, text);
     } catch (SqlException e) {
       if (e.getState() == SqlState.DATETIME_FIELD_OVERFLOW) {
         throw new SqlException(
             e.getState(), "date/time field value out of range: \"" + text + "\"", e);
       }
-      throw zoneName != null && zoneName.matches("[+-].*|.*/.*")
+      throw Timestamps.isRangeError(e) || (zoneName != null && zoneName.matches("[+-].*|.*/.*"))
           ? e
           : TextFormat.createSyntaxError(type, text);
     }
@@ -238,7 +239,7 @@ final class DateTimeParser {
     String compact = fields.group("compact");
     if (compact != null) {
       int yearEnd = compact.length() - 4;
-      return Timestamps.createDate(
+      return Timestamps.createUnboundedDate(
           parseYear(compact.substring(0, yearEnd), isBeforeChrist),
           Integer.parseInt(compact.substring(yearEnd, yearEnd + 2)),
           Integer.parseInt(compact.substring(yearEnd + 2)));
@@ -248,7 +249,7 @@ final class DateTimeParser {
       if (dayOfYear < 1 || dayOfYear > 366) {
         throw new NumberFormatException("day of the year " + dayOfYear);
       }
-      return Timestamps.createDate(parseYear(fields.group("year"), isBeforeChrist), 1, 1)
+      return Timestamps.createUnboundedDate(parseYear(fields.group("year"), isBeforeChrist), 1, 1)
           + dayOfYear
           - 1;
     }
@@ -268,7 +269,7 @@ final class DateTimeParser {
         || (fields.group("separator") == null && year.length() > 5)) {
       throw new NumberFormatException("ambiguous year " + year);
     }
-    return Timestamps.createDate(
+    return Timestamps.createUnboundedDate(
         parseYear(year, isBeforeChrist), month, parseShortField(numbers.getFirst()));
   }
 

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 
 /** Validation, length limits and padding of the string types. Lengths count code points. */
 public final class Strings {
-  private static final int MAX_NAME_BYTES = 63;
+  public static final int MAX_NAME_BYTES = 63;
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-7]{3}");
 
   private Strings() {}
@@ -81,7 +81,7 @@ public final class Strings {
   }
 
   /** Returns the longest prefix of {@code text} that fits an identifier. */
-  static String truncateName(String text) {
+  public static String truncateName(String text) {
     return truncateName(text, "");
   }
 
@@ -89,13 +89,16 @@ public final class Strings {
    * Returns the identifier of the longest prefix of {@code text} that leaves room for the ASCII
    * {@code suffix}, and that suffix.
    */
-  public static String truncateName(String text, String suffix) {
+  public static String truncateName(String text, String suffix) { return truncateToBytes(text, MAX_NAME_BYTES - suffix.length()) + suffix; }
+
+  /** Returns the longest prefix of {@code text} that has at most {@code byteCount} bytes. */
+  public static String truncateToBytes(String text, int byteCount) {
     CharBuffer characters = CharBuffer.wrap(text);
     // The encoder stops before the first character that does not fit.
     UTF_8
         .newEncoder()
-        .encode(characters, ByteBuffer.allocate(MAX_NAME_BYTES - suffix.length()), true);
-    return text.substring(0, characters.position()) + suffix;
+        .encode(characters, ByteBuffer.allocate(byteCount), true);
+    return text.substring(0, characters.position());
   }
 
   private static String takeFirstByte(String text) {

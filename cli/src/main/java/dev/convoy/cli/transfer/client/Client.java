@@ -28,7 +28,7 @@ public record Client(Connection connection) implements AutoCloseable {
           "lock_timeout = 0",
           "idle_in_transaction_session_timeout = 0",
           "convoy.query_memory_limit = 0",
-          "convoy.snapshot_id = 0",
+          "convoy.snapshot_id = 0", "convoy.allow_long_names = on", "convoy.allow_out_of_range_times = on",
           "default_transaction_read_only = off",
           "default_transaction_isolation = 'read committed'",
           "search_path = public",

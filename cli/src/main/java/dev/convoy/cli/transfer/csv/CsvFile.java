@@ -66,7 +66,7 @@ public final class CsvFile implements TableFile {
           .toList();
     }
     found.checkPrecedingRows(CsvHeader.Evidence.TYPES);
-    List<String> names = found.row().getNames().stream().map(TableColumn::normalizeName).toList();
+    List<String> names = found.row().getNames().stream().map(TableColumn::createName).toList();
     if (names.stream().anyMatch(name -> !name.matches(".*\\p{L}.*"))
         || Set.copyOf(names).size() < names.size()) {
       throw new IllegalArgumentException(

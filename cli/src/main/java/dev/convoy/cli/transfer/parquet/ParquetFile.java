@@ -63,7 +63,7 @@ public record ParquetFile(Path path, ValueOptions valueOptions) implements Table
 
   @Override
   public List<String> readColumnNames() throws IOException {
-    return readSchema().stream().map(column -> TableColumn.normalizeName(column.name())).toList();
+    return readSchema().stream().map(column -> TableColumn.createName(column.name())).toList();
   }
 
   @Override

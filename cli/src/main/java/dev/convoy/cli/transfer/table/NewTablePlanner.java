@@ -56,7 +56,7 @@ public record NewTablePlanner(
     Map<TableColumn, TableColumn> typedColumns = new LinkedHashMap<>();
     for (TableColumn column : untypedColumns) {
       boolean isText =
-          textColumnNames.stream().map(TableColumn::normalizeName).anyMatch(column.name()::equals);
+          textColumnNames.stream().map(TableColumn::createName).anyMatch(column.name()::equals);
       typedColumns.put(
           column,
           isText ? column : requireNonNull(combined.get(column)).createColumn(column.name()));

@@ -1,6 +1,7 @@
 package dev.convoy.cli.transfer.table;
 
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.types.format.Strings;
 import dev.convoy.server.system.SchemaFormatter;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public record TableColumn(String name, String type, String constraints) {
   }
 
   /**
-   * Returns the form in which names are compared, and in which new tables and columns are named.
+   * Returns the form in which names are compared.
    */
   public static String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT)
@@ -41,16 +42,19 @@ public record TableColumn(String name, String type, String constraints) {
         .replaceAll("^_|_$", "");
   }
 
-  /**
+/** Returns the name of a new table or column. */
+public static String createName(String name) { return Strings.truncateName(normalizeName(name)); }
+
+/**
    * Returns the columns that a header cell can name: by its exact spelling, else apart from letter
-   * case, else apart from symbols too.
+   * case, else apart from symbols too, else cut to 63 bytes.
    */
   public static List<TableColumn> listMatches(List<TableColumn> columns, String name) {
     String normalizedName = normalizeName(name);
     return Stream.<Predicate<String>>of(
             name::equals,
             name::equalsIgnoreCase,
-            other -> !normalizedName.isEmpty() && normalizedName.equals(normalizeName(other)))
+            other -> !normalizedName.isEmpty() && normalizedName.equals(normalizeName(other)), Strings.truncateName(name)::equalsIgnoreCase, createName(name)::equals)
         .map(matcher -> columns.stream().filter(column -> matcher.test(column.name())).toList())
         .filter(matches -> !matches.isEmpty())
         .findFirst()
