@@ -46,8 +46,8 @@ class BackupFidelityTest {
   @BeforeEach
   void connect() throws SQLException {
     client = new SqlClient(cluster.connect(1));
- // Clearing changes privileges, so the first test must start from that state too.
- TransferCommands.clearCluster(client);
+    // Clearing changes privileges, so the first test must start from that state too.
+    TransferCommands.clearCluster(client);
   }
 
   @AfterEach
@@ -216,7 +216,8 @@ class BackupFidelityTest {
   @Test
   void restoresTimesBeforeTheFirstDate() throws Exception {
     client.execute("SET convoy.allow_out_of_range_times = on; SET TimeZone = 'America/New_York'");
-    client.execute("CREATE TABLE early AS SELECT day, ARRAY[day] AS days FROM (SELECT (timestamptz '4714-11-24 00:00+00 BC')::date AS day) days");
+    client.execute(
+        "CREATE TABLE early AS SELECT day, ARRAY[day] AS days FROM (SELECT (timestamptz '4714-11-24 00:00+00 BC')::date AS day) days");
     assertThat(client.queryValue("SELECT day FROM early")).isEqualTo("4714-11-23 BC");
     assertRestoredEqual("TABLE early");
   }
@@ -225,17 +226,20 @@ class BackupFidelityTest {
   void restoresNamesThatDifferOnlyAfter63Bytes() throws Exception {
     String prefix = "n".repeat(63);
     client.execute("SET convoy.allow_long_names = on");
-    client.execute("""
+    client.execute(
+        """
         CREATE TABLE %1$s_a AS SELECT 1 AS %1$s_x, 2 AS %1$s_y;
         CREATE TABLE %1$s_b AS SELECT 3 AS %1$s_z;
-        CREATE VIEW %1$s_v AS SELECT %1$s_p.*, %1$s_q.* FROM %1$s_a %1$s_p, %1$s_b %1$s_q""".formatted(prefix));
+        CREATE VIEW %1$s_v AS SELECT %1$s_p.*, %1$s_q.* FROM %1$s_a %1$s_p, %1$s_b %1$s_q"""
+            .formatted(prefix));
     client.execute("RESET convoy.allow_long_names");
     String query = "SELECT concat(%1$s_x, %1$s_y, %1$s_z) FROM %1$s_v".formatted(prefix);
     assertThat(client.queryValue(query)).isEqualTo("123");
     assertRestoredEqual(query);
   }
 
-  @Test void takesABackupOfTheLastInstantInAnyZone() throws Exception {
+  @Test
+  void takesABackupOfTheLastInstantInAnyZone() throws Exception {
     client.execute(
         "CREATE TABLE ends AS SELECT timestamptz '294000-12-31 23:59:59.999999+00' AS instant");
     TransferCommands.runCommandInZone("Asia/Tokyo", cluster, "backup", "--directory", directory)

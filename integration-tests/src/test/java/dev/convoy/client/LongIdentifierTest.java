@@ -1,18 +1,19 @@
 package dev.convoy.client;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import dev.convoy.testing.ReferenceServer;
-import java.sql.SQLException;
-import dev.convoy.testing.SqlClient;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.ReferenceServer;
+import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +46,8 @@ final class LongIdentifierTest {
   @ValueSource(strings = {"N", "é", "港"})
   void cutsNamesAsPostgres(String letter) throws IOException, SQLException {
     String script = SCRIPT.replace("@", letter.repeat(64));
-    assertThat(runScript(TestCluster.getShared().connect(1), script)).containsExactlyElementsOf(runScript(ReferenceServer.getShared().connect(), script));
+    assertThat(runScript(TestCluster.getShared().connect(1), script))
+        .containsExactlyElementsOf(runScript(ReferenceServer.getShared().connect(), script));
   }
 
   @Test
@@ -70,7 +72,9 @@ final class LongIdentifierTest {
             output.add(results.getMetaData().getColumnLabel(1));
             output.addAll(SqlClient.readRows(results));
           }
-          for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
+          for (SQLWarning notice = statement.getWarnings();
+              notice != null;
+              notice = notice.getNextWarning()) {
             output.add(notice.getSQLState() + " " + notice.getMessage());
           }
         } catch (SQLException failure) {

@@ -1,18 +1,14 @@
 package dev.convoy.correctness;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import java.io.OutputStream;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyManager;
 
 /** A time outside the range of its type is printed, but neither stored nor copied. */
 final class TimeRangeTest {
@@ -58,7 +54,8 @@ final class TimeRangeTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "TIMESTAMP '294276-12-31'", "DATE '294001-01-01'::timestamp",
+        "TIMESTAMP '294276-12-31'",
+        "DATE '294001-01-01'::timestamp",
         "DATE '294001-01-01'::timestamptz",
         "TIMESTAMP '294000-12-31 23:00'::timestamptz",
         "make_timestamp(294001, 1, 1, 0, 0, 0)"

@@ -1,9 +1,9 @@
 package dev.convoy.parser;
 
-import java.util.Set;
 import dev.convoy.parser.syntax.Statement;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A statement and its text, without the terminating semicolon.
@@ -17,10 +17,12 @@ public record ParsedStatement(
     String sql,
     int tokenCount,
     int fromAndJoinCount,
-    List<Integer> parameterNumbers, Set<String> longNames) {
+    List<Integer> parameterNumbers,
+    Set<String> longNames) {
   /** Returns the statement that PREPARE or DECLARE contains, with the text of the whole. */
   public ParsedStatement withStatement(Statement inner) {
-    return new ParsedStatement(inner, sql, tokenCount, fromAndJoinCount, parameterNumbers, longNames);
+    return new ParsedStatement(
+        inner, sql, tokenCount, fromAndJoinCount, parameterNumbers, longNames);
   }
 
   /**

@@ -1,9 +1,5 @@
 package dev.convoy.parser;
 
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.Set;
-import dev.convoy.types.format.Strings;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
@@ -11,18 +7,22 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.format.Strings;
 import dev.convoy.types.function.StringFunctions;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.nio.charset.StandardCharsets;
-import org.antlr.v4.runtime.Token;
-import org.antlr.v4.runtime.misc.Interval;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
 
 /**
  * Parses PostgreSQL-dialect SQL. Errors are 42601, 0A000 for syntax that is not implemented, and
@@ -34,7 +34,7 @@ public final class SqlParser {
 
   private static final int MAX_BYTES_PER_CODE_POINT = 4;
 
- private SqlParser() {}
+  private SqlParser() {}
 
   /** Parses statements separated by semicolons; empty ones are skipped. */
   public static List<ParsedStatement> parseStatements(String sql) {
@@ -59,15 +59,22 @@ public final class SqlParser {
               Lexemes.getSourceText(context),
               tokens.size(),
               countFromAndJoin(tokens),
-              listParameterNumbers(tokens), tokens.stream().filter(SqlParser::isLongName).map(Lexemes::getTokenName).collect(Collectors.toUnmodifiableSet())));
+              listParameterNumbers(tokens),
+              tokens.stream()
+                  .filter(SqlParser::isLongName)
+                  .map(Lexemes::getTokenName)
+                  .collect(Collectors.toUnmodifiableSet())));
     }
     return statements;
   }
 
   private static boolean isLongName(Token token) {
-    return (token.getType() == PostgresParser.IDENTIFIER || token.getType() == PostgresParser.QUOTED_IDENTIFIER)
-        && (token.getStopIndex() - token.getStartIndex() + 1) * MAX_BYTES_PER_CODE_POINT > Strings.MAX_NAME_BYTES
-        && Lexemes.getTokenName(token).getBytes(StandardCharsets.UTF_8).length > Strings.MAX_NAME_BYTES;
+    return (token.getType() == PostgresParser.IDENTIFIER
+            || token.getType() == PostgresParser.QUOTED_IDENTIFIER)
+        && (token.getStopIndex() - token.getStartIndex() + 1) * MAX_BYTES_PER_CODE_POINT
+            > Strings.MAX_NAME_BYTES
+        && Lexemes.getTokenName(token).getBytes(StandardCharsets.UTF_8).length
+            > Strings.MAX_NAME_BYTES;
   }
 
   /**
@@ -77,18 +84,25 @@ public final class SqlParser {
   public static String truncateNames(String sql, Set<String> names, Consumer<String> listener) {
     return replaceRanges(
         sql,
-        listTokens(sql).stream().filter(token -> isLongName(token) && names.contains(Lexemes.getTokenName(token))).toList(),
+        listTokens(sql).stream()
+            .filter(token -> isLongName(token) && names.contains(Lexemes.getTokenName(token)))
+            .toList(),
         token -> Interval.of(token.getStartIndex(), token.getStopIndex()),
         token -> {
           String name = Lexemes.getTokenName(token);
           listener.accept(name);
           String prefix = Strings.truncateName(name);
-          return token.getType() == PostgresParser.IDENTIFIER ? prefix : '"' + prefix.replace("\"", "\"\"") + '"';
+          return token.getType() == PostgresParser.IDENTIFIER
+              ? prefix
+              : '"' + prefix.replace("\"", "\"\"") + '"';
         });
   }
 
   private static List<CommonToken> listTokens(String sql) {
-    return Stream.generate(new StatementTokenizer(sql)::readStatement).takeWhile(statement -> !statement.isEmpty()).flatMap(List::stream).toList();
+    return Stream.generate(new StatementTokenizer(sql)::readStatement)
+        .takeWhile(statement -> !statement.isEmpty())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static int countFromAndJoin(List<CommonToken> tokens) {
@@ -115,7 +129,7 @@ public final class SqlParser {
   public static int findNamePosition(String sql, String name) {
     List<String> words = List.of(name.splitWithDelimiters("\\.", -1));
     List<CommonToken> tokens = listTokens(sql);
-List<String> names = tokens.stream().map(Lexemes::getTokenName).toList();
+    List<String> names = tokens.stream().map(Lexemes::getTokenName).toList();
     int index = Collections.indexOfSubList(names, words);
     return index < 0 || index != Collections.lastIndexOfSubList(names, words)
         ? 0
@@ -177,14 +191,25 @@ List<String> names = tokens.stream().map(Lexemes::getTokenName).toList();
     ParserRuleContext tree =
         BoundedParser.parse(
             new StatementTokenizer(sql).readStatement(), PostgresParser::singleStatement);
-    return replaceRanges(sql, finder.apply(tree), node -> Interval.of(node.getStart().getStartIndex(), node.getStop().getStopIndex()), replacer);
+    return replaceRanges(
+        sql,
+        finder.apply(tree),
+        node -> Interval.of(node.getStart().getStartIndex(), node.getStop().getStopIndex()),
+        replacer);
   }
 
-  /** {@code locator} returns the code points of each of {@code nodes}, which are in the order of the text. */
-  private static <T> String replaceRanges(String sql, List<T> nodes, Function<T, Interval> locator, Function<T, String> replacer) {
-StringBuilder text = new StringBuilder(); int copiedEnd = 0;
+  /**
+   * {@code locator} returns the code points of each of {@code nodes}, which are in the order of the
+   * text.
+   */
+  private static <T> String replaceRanges(
+      String sql, List<T> nodes, Function<T, Interval> locator, Function<T, String> replacer) {
+    StringBuilder text = new StringBuilder();
+    int copiedEnd = 0;
     int copiedCodePointCount = 0;
-    for (T node : nodes) { Interval range = locator.apply(node); int startIndex = range.a;
+    for (T node : nodes) {
+      Interval range = locator.apply(node);
+      int startIndex = range.a;
       int start = sql.offsetByCodePoints(copiedEnd, startIndex - copiedCodePointCount);
       text.append(sql, copiedEnd, start).append(replacer.apply(node));
       copiedCodePointCount = range.b + 1;

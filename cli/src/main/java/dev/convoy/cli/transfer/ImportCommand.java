@@ -1,7 +1,5 @@
 package dev.convoy.cli.transfer;
 
-import java.util.stream.Stream;
-import dev.convoy.types.format.Strings;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
@@ -18,6 +16,7 @@ import dev.convoy.cli.transfer.table.TableFile;
 import dev.convoy.cli.transfer.table.UpsertTarget;
 import dev.convoy.cli.transfer.table.ValueOptions;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.format.Strings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -139,7 +139,11 @@ public final class ImportCommand implements Callable<Integer> {
           tableName != null ? tableName : path.getFileName().toString().replaceFirst("\\..*", "");
       filesByTable
           .computeIfAbsent(
-              Stream.of(baseName, TableColumn.normalizeName(baseName), Strings.truncateName(baseName)).filter(tables::containsKey).findFirst().orElse(TableColumn.createName(baseName)),
+              Stream.of(
+                      baseName, TableColumn.normalizeName(baseName), Strings.truncateName(baseName))
+                  .filter(tables::containsKey)
+                  .findFirst()
+                  .orElse(TableColumn.createName(baseName)),
               _ -> new ArrayList<>())
           .add(
               getFormat(path) == Format.PARQUET

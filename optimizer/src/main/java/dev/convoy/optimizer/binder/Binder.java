@@ -205,7 +205,8 @@ public final class Binder {
 
   /** Returns the query that yields the values of {@code relation} in its order. */
   static BoundQuery createQuery(BindingContext context, Relation relation) {
-    checkDepth(relation.plan(), 1); CommonTables.rejectRepeatedDefinitions(context.properties, relation.plan(), false);
+    checkDepth(relation.plan(), 1);
+    CommonTables.rejectRepeatedDefinitions(context.properties, relation.plan(), false);
     PlanNode top = relation.plan();
     while (top instanceof Project project) {
       top = project.input();

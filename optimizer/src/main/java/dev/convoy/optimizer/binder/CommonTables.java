@@ -1,16 +1,16 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.node.Apply;
-import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayDeque;
@@ -168,9 +168,15 @@ final class CommonTables {
    * Raises 0A000 for a volatile definition that PostgreSQL evaluates once, and that a correlated
    * subquery of {@code plan} would evaluate for each outer row.
    */
-  static void rejectRepeatedDefinitions(PlanProperties properties, PlanNode plan, boolean isRepeated) {
-    if (isRepeated && plan instanceof With with && properties.isVolatile(with.producer()) && !properties.isCorrelated(with.producer())) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "an uncorrelated volatile WITH query inside a correlated subquery is not supported; define it outside the subquery");
+  static void rejectRepeatedDefinitions(
+      PlanProperties properties, PlanNode plan, boolean isRepeated) {
+    if (isRepeated
+        && plan instanceof With with
+        && properties.isVolatile(with.producer())
+        && !properties.isCorrelated(with.producer())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an uncorrelated volatile WITH query inside a correlated subquery is not supported; define it outside the subquery");
     }
     if (plan instanceof Apply apply) {
       rejectRepeatedDefinitions(properties, apply.left(), isRepeated);

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.format.Strings;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
@@ -12,6 +11,7 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.format.Strings;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -241,7 +241,9 @@ final class DefinitionBinder {
                     ? name
                     : name.startsWith("\"")
                         ? name.replace("\"", "")
-                        : name.toLowerCase(Locale.ROOT)).map(name -> columnNames.contains(name) ? name : Strings.truncateName(name)).toList();
+                        : name.toLowerCase(Locale.ROOT))
+        .map(name -> columnNames.contains(name) ? name : Strings.truncateName(name))
+        .toList();
   }
 
   private static List<Integer> getKeyOrdinals(

@@ -1,6 +1,6 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.format.Strings;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.SqlParser;
@@ -27,13 +27,13 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.Strings;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -254,7 +254,8 @@ public final class IndexBinder {
                     key.removeCollation() instanceof Term.Name(List<String> parts)
                         ? parts.getLast()
                         : "expr");
-    String columnNames = Stream.concat(keyNames, create.includedNames().stream()).collect(Collectors.joining("_"));
+    String columnNames =
+        Stream.concat(keyNames, create.includedNames().stream()).collect(Collectors.joining("_"));
     String name = joinNames(create.table().name(), columnNames, "_idx");
     for (int number = 1; isNameInUse.test(name); number++) {
       name = joinNames(create.table().name(), columnNames, "_idx" + number);
@@ -262,15 +263,20 @@ public final class IndexBinder {
     return name;
   }
 
-  /** As PostgreSQL does, shortens the longer of the two names until the whole fits an identifier. */
+  /**
+   * As PostgreSQL does, shortens the longer of the two names until the whole fits an identifier.
+   */
   private static String joinNames(String tableName, String columnNames, String suffix) {
     int byteCount = Strings.MAX_NAME_BYTES - 1 - suffix.length();
     int tableBytes = Math.max((byteCount + 1) / 2, byteCount - columnNames.getBytes(UTF_8).length);
     int columnBytes = Math.max(byteCount / 2, byteCount - tableName.getBytes(UTF_8).length);
-    return Strings.truncateToBytes(tableName, tableBytes) + "_" + Strings.truncateToBytes(columnNames, columnBytes) + suffix;
+    return Strings.truncateToBytes(tableName, tableBytes)
+        + "_"
+        + Strings.truncateToBytes(columnNames, columnBytes)
+        + suffix;
   }
 
-private boolean isNameInUse(String name) {
+  private boolean isNameInUse(String name) {
     QualifiedName qualifiedName = new QualifiedName(BindingContext.USER_SCHEMA, name);
     return context.catalog.findIndex(name).isPresent()
         || context.findTable(qualifiedName).isPresent()

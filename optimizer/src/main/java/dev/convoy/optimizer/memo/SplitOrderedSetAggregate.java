@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * the large groups makes it repeat: it computes the same percentiles of {@code coarsen(x)}, which
  * are the buckets that hold the results. The second pass replaces x by {@code coarsen(x)} in all
  * other buckets. That keeps every rank within the buckets that matter. Requires one sort column and
- * constant fractions.
+ * constant, valid fractions.
  */
 final class SplitOrderedSetAggregate implements ExplorationRule {
   private static final double MIN_ROW_COUNT = 100_000;
@@ -82,7 +82,9 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
     Map<Column, Constant> fractions = new LinkedHashMap<>();
     for (Column column : calls.stream().flatMap(call -> call.arguments().stream()).toList()) {
       Constant constant = findConstant(column, aggregate.input());
-      if (constant == null || aggregate.keys().contains(column)) {
+      if (constant == null
+          || OrderedSets.isInvalidFraction(constant.value())
+          || aggregate.keys().contains(column)) {
         return List.of();
       }
       fractions.put(column, constant);

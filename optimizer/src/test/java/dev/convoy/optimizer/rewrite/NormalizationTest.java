@@ -63,7 +63,10 @@ final class NormalizationTest {
         SELECT (SELECT count(*) FROM shipments p WHERE date_trunc('month', p.promised_at) = date_trunc('month', s.shipped_at))
         FROM shipments s WHERE s.shipped_at >= '2026-05-10' AND s.shipped_at < '2026-07-01'""");
     assertThat(plan.selectForms("unnest").listScanFilters())
-        .anyMatch(filter -> filter.startsWith("promised_at >= '2026-05-01 00:00:00' AND promised_at < '2026-07-01 00:00:00'"));
+        .anyMatch(
+            filter ->
+                filter.startsWith(
+                    "promised_at >= '2026-05-01 00:00:00' AND promised_at < '2026-07-01 00:00:00'"));
   }
 
   @ParameterizedTest

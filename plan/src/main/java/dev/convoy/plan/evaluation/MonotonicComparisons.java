@@ -1,6 +1,5 @@
 package dev.convoy.plan.evaluation;
 
-import dev.convoy.plan.expression.IsNull;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.And;
@@ -12,6 +11,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.types.BoxedValues;
@@ -130,14 +130,27 @@ final class MonotonicComparisons {
             && isOnlyBound(end, isAboveTarget, context.getZone()))) {
       return comparison;
     }
-    Expression range = createRange(comparison.operator(), column, new Constant(column.type(), first), new Constant(column.type(), end));
+    Expression range =
+        createRange(
+            comparison.operator(),
+            column,
+            new Constant(column.type(), first),
+            new Constant(column.type(), end));
     ComparisonOperator operator = comparison.operator();
     boolean isDate = column.type().kind() == TypeKind.DATE;
     boolean isUnequal = operator == ComparisonOperator.NOT_EQUAL;
-    boolean includesFirst = isUnequal || operator == ComparisonOperator.LESS || operator == ComparisonOperator.LESS_OR_EQUAL;
-    boolean includesLast = isUnequal || operator == ComparisonOperator.GREATER || operator == ComparisonOperator.GREATER_OR_EQUAL;
-    return (includesFirst && overflowsAt(compareAt, isDate ? Timestamps.MIN_DATE : Timestamps.MIN_TIMESTAMP))
-            || (includesLast && overflowsAt(compareAt, isDate ? Timestamps.MAX_DATE : Timestamps.MAX_TIMESTAMP))
+    boolean includesFirst =
+        isUnequal
+            || operator == ComparisonOperator.LESS
+            || operator == ComparisonOperator.LESS_OR_EQUAL;
+    boolean includesLast =
+        isUnequal
+            || operator == ComparisonOperator.GREATER
+            || operator == ComparisonOperator.GREATER_OR_EQUAL;
+    return (includesFirst
+                && overflowsAt(compareAt, isDate ? Timestamps.MIN_DATE : Timestamps.MIN_TIMESTAMP))
+            || (includesLast
+                && overflowsAt(compareAt, isDate ? Timestamps.MAX_DATE : Timestamps.MAX_TIMESTAMP))
         ? new And(List.of(range, createOverflowCheck(comparison.left(), column, minimum, maximum)))
         : range;
   }
@@ -153,18 +166,23 @@ final class MonotonicComparisons {
   }
 
   /**
-   * Returns a predicate that is true unless {@code function} overflows. It evaluates the function only
-   * outside the given bounds of {@code column}, so a scan omits it for a segment within them.
+   * Returns a predicate that is true unless {@code function} overflows. It evaluates the function
+   * only outside the given bounds of {@code column}, so a scan omits it for a segment within them.
    */
-  private static Expression createOverflowCheck(Expression function, Column column, long minimum, long maximum) {
+  private static Expression createOverflowCheck(
+      Expression function, Column column, long minimum, long maximum) {
     return new Or(
         List.of(
-            createRange(ComparisonOperator.EQUAL, column, new Constant(column.type(), minimum), new Constant(column.type(), maximum)),
+            createRange(
+                ComparisonOperator.EQUAL,
+                column,
+                new Constant(column.type(), minimum),
+                new Constant(column.type(), maximum)),
             new IsNull(column),
             new Not(new IsNull(function))));
   }
 
-/**
+  /**
    * Returns whether {@code predicate} keeps its value across the changes of offset near the
    * timestamp {@code bound}.
    */

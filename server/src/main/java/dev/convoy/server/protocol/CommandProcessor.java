@@ -1,6 +1,5 @@
 package dev.convoy.server.protocol;
 
-import dev.convoy.types.format.Strings;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -23,6 +22,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.types.format.Strings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
@@ -294,7 +294,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
 
   private void bindPortal(Message message) {
     String portalName = Strings.truncateName(message.readString());
-    PreparedQuery query = session.getObjects().getPreparedQuery(Strings.truncateName(message.readString()));
+    PreparedQuery query =
+        session.getObjects().getPreparedQuery(Strings.truncateName(message.readString()));
     analyzePendingParseUnless(query);
     session.checkAllowed(query);
     Portal portal;
@@ -359,7 +360,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     Optional<ResultColumns> columns;
     List<Boolean> formats = List.of();
     if (message.readCharacter() == 'S') {
-      PreparedQuery query = session.getObjects().getPreparedQuery(Strings.truncateName(message.readString()));
+      PreparedQuery query =
+          session.getObjects().getPreparedQuery(Strings.truncateName(message.readString()));
       analyzePendingParseUnless(query);
       columns = session.describeQuery(query);
       pendingParse = null;

@@ -10,7 +10,6 @@ import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.time.EvaluationContext;
-import dev.convoy.types.time.TimeRanges;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
@@ -23,7 +22,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +63,6 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
     return sendRows(
         source.readBatch(),
         source,
-        
         target -> {
           ValueWriter[] writers = new ValueWriter[types.size()];
           Arrays.setAll(
@@ -101,10 +98,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
   }
 
   private long sendRows(
-      @Nullable Batch firstBatch,
-      BatchSource source,
-      
-      Function<MessageWriter, RowEncoder> encoders)
+      @Nullable Batch firstBatch, BatchSource source, Function<MessageWriter, RowEncoder> encoders)
       throws IOException {
     RowEncoder encoder = encoders.apply(writer);
     Deque<CompletableFuture<EncodingTask>> tasks = new ArrayDeque<>();

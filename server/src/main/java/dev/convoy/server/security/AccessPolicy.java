@@ -1,11 +1,10 @@
 package dev.convoy.server.security;
 
-import dev.convoy.types.format.Strings;
-
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.format.Strings;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +71,12 @@ public record AccessPolicy(
   }
 
   public Challenge getChallenge(AccessCatalog catalog, String userName) {
-    Role role = catalog.findRole(userName).or(() -> catalog.findRole(Strings.truncateName(userName))).filter(Role::canLogin).orElse(null);
+    Role role =
+        catalog
+            .findRole(userName)
+            .or(() -> catalog.findRole(Strings.truncateName(userName)))
+            .filter(Role::canLogin)
+            .orElse(null);
     PasswordVerifier password =
         role == null || role.passwordVerifier() == null
             ? null

@@ -1,18 +1,19 @@
 package dev.convoy.server.session;
 
-import dev.convoy.server.security.AccessCatalog;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.cluster.Cluster;
-import java.util.HashSet;
-import java.util.Set;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.parser.SqlParser;
-import dev.convoy.types.SqlState;
-import java.util.stream.Stream;
-import dev.convoy.types.format.Strings;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.security.AccessCatalog;
+import dev.convoy.server.statement.ClientChannel;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.format.Strings;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /**
  * Cuts the identifiers of a client's SQL to 63 bytes. It changes the text, so that stored
  * definitions and other nodes see the same names. An identifier that is exactly the name of an
@@ -22,7 +23,8 @@ final class LongNames {
   private LongNames() {}
 
   /** {@code names} are the long identifiers of {@code sql}. */
-  static String truncateNames(String sql, Set<String> names, Cluster cluster, ClientChannel client) {
+  static String truncateNames(
+      String sql, Set<String> names, Cluster cluster, ClientChannel client) {
     Set<String> newNames = new HashSet<>(names);
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
       streamStoredNames(snapshot).forEach(newNames::remove);
@@ -30,7 +32,11 @@ final class LongNames {
     return SqlParser.truncateNames(
         sql,
         newNames,
-        name -> client.sendNotice(SqlState.NAME_TOO_LONG, "identifier \"%s\" will be truncated to \"%s\"".formatted(name, Strings.truncateName(name))));
+        name ->
+            client.sendNotice(
+                SqlState.NAME_TOO_LONG,
+                "identifier \"%s\" will be truncated to \"%s\""
+                    .formatted(name, Strings.truncateName(name))));
   }
 
   private static Stream<String> streamStoredNames(Snapshot snapshot) {

@@ -1,6 +1,5 @@
 package dev.convoy.server.session;
 
-import java.util.HashSet;
 import static dev.convoy.server.statement.StatementResult.runCommand;
 import static java.util.Objects.requireNonNull;
 
@@ -33,6 +32,7 @@ import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -49,7 +49,8 @@ public final class Session implements AutoCloseable {
 
   private final NodeServices node;
   private final SessionActivity activity;
-  private final ClientChannel client; private final SessionMemory memory;
+  private final ClientChannel client;
+  private final SessionMemory memory;
   private final SessionObjects objects;
   private final TransactionState transactions;
   private final StatementContexts contexts;
@@ -63,7 +64,8 @@ public final class Session implements AutoCloseable {
   public Session(
       NodeServices node, SessionActivity activity, Settings settings, ClientChannel client) {
     this.node = node;
-    this.activity = activity; this.client = client;
+    this.activity = activity;
+    this.client = client;
     memory = new SessionMemory(node.sessionMemory());
     objects = new SessionObjects(activity.getPortalNames(), memory);
     transactions =

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.server.settings.Setting;
 import com.google.common.collect.Sets;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.Concatenation;
@@ -14,6 +13,7 @@ import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.copy.CopyLoader;
 import dev.convoy.server.copy.NotNullConstraint;
 import dev.convoy.server.settings.RowSizeLimit;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
@@ -143,7 +143,12 @@ public record RowWriter(StatementContext context) {
     CopyLoader loader =
         new CopyLoader(
             copy,
-            context.getObjectNames(), context.evaluation().withOutOfRangeTimes(context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)), context.node().resources(),
+            context.getObjectNames(),
+            context
+                .evaluation()
+                .withOutOfRangeTimes(
+                    context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)),
+            context.node().resources(),
             batch -> insertRows(copy.table(), batch));
     try {
       long rowCount =
@@ -261,7 +266,9 @@ public record RowWriter(StatementContext context) {
 
   private void checkRows(TableDescriptor table, Batch rows) {
     NotNullConstraint.checkRows(table, rows);
-    if (!context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)) { TimeRanges.checkRows(rows, index -> table.columns().get(index).name()); }
+    if (!context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)) {
+      TimeRanges.checkRows(rows, index -> table.columns().get(index).name());
+    }
     long maxRowBytes = RowSizeLimit.getNodeLimit(context.settings());
     if (rows.getRetainedBytes() <= maxRowBytes) {
       return;

@@ -1,7 +1,5 @@
 package dev.convoy.storage.scan;
 
-import dev.convoy.plan.expression.Or;
-import java.util.stream.Stream;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.CompiledFilter;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
@@ -9,6 +7,7 @@ import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Or;
 import dev.convoy.storage.segment.Chunk;
 import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.ColumnReader;
@@ -29,6 +28,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -222,7 +222,8 @@ public final class ScanFilter implements RowFilter {
     private final Expression predicate;
     private final List<Column> columns;
     private final int[] columnIndexes;
-    private final boolean isPure; private final @Nullable ValueSet sufficientValues;
+    private final boolean isPure;
+    private final @Nullable ValueSet sufficientValues;
     private @Nullable CompiledFilter compiled;
 
     private Residual(Expression predicate, List<Column> columns) {
@@ -230,14 +231,27 @@ public final class ScanFilter implements RowFilter {
       this.columns = columns;
       columnIndexes = columns.stream().mapToInt(ScanFilter.this::getColumnIndex).toArray();
       isPure = !ExpressionFailures.needsGuard(predicate) && !Expressions.isVolatile(predicate);
- sufficientValues = columns.size() == 1 && columns.getFirst().type().getPhysicalType() == PhysicalType.LONG && predicate instanceof Or(List<Expression> operands)
-   ? operands.stream().flatMap(operand -> Stream.ofNullable(PredicateSets.findValues(operand, true))).reduce(ValueSet::union).orElse(null) : null; }
+      sufficientValues =
+          columns.size() == 1
+                  && columns.getFirst().type().getPhysicalType() == PhysicalType.LONG
+                  && predicate instanceof Or(List<Expression> operands)
+              ? operands.stream()
+                  .flatMap(operand -> Stream.ofNullable(PredicateSets.findValues(operand, true)))
+                  .reduce(ValueSet::union)
+                  .orElse(null)
+              : null;
+    }
 
- /** Returns true only if the header of {@code segment} shows that the predicate holds for all rows. */
- boolean holdsFor(Segment segment) {
-   return sufficientValues != null && segment.getColumn(storedOrdinals[columnIndexes[0]]).isWithin(sufficientValues);}
+    /**
+     * Returns true only if the header of {@code segment} shows that the predicate holds for all
+     * rows.
+     */
+    boolean holdsFor(Segment segment) {
+      return sufficientValues != null
+          && segment.getColumn(storedOrdinals[columnIndexes[0]]).isWithin(sufficientValues);
+    }
 
-Expression getPredicate() {
+    Expression getPredicate() {
       return predicate;
     }
 

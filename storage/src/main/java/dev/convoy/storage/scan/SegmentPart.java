@@ -51,7 +51,8 @@ final class SegmentPart implements SplittableScan.Part {
               }
             });
     List<Expression> residuals =
-        filter.getResiduals().stream().filter(residual -> !residual.holdsFor(segment))
+        filter.getResiduals().stream()
+            .filter(residual -> !residual.holdsFor(segment))
             .map(
                 residual ->
                     Expressions.rewrite(

@@ -197,8 +197,11 @@ final class SegmentScanner {
     }
   }
 
-  private void addConjunct(BlockFilter.Conjunct conjunct, Segment segment) { ScanFilter.Residual residual = conjunct.getResidual();
- if (residual.holdsFor(segment)){ return; }
+  private void addConjunct(BlockFilter.Conjunct conjunct, Segment segment) {
+    ScanFilter.Residual residual = conjunct.getResidual();
+    if (residual.holdsFor(segment)) {
+      return;
+    }
     if (!residual.isPure()) {
       orderedFilters.add(conjunct);
       return;

@@ -107,7 +107,9 @@ final class SummaryReader {
       return false;
     }
     for (ScanFilter.Residual residual : filter.getResiduals()) {
-      if (!residual.isPure() ? !residual.holdsFor(segment) : !Arrays.stream(residual.getColumnIndexes())
+      if (!residual.isPure()
+          ? !residual.holdsFor(segment)
+          : !Arrays.stream(residual.getColumnIndexes())
               .allMatch(index -> candidate.hasKey(filter.getStoredOrdinals()[index]))) {
         return false;
       }
@@ -298,9 +300,11 @@ final class SummaryReader {
     }
     for (ScanFilter.Residual residual : filter.getResiduals()) {
       if (!residual.isPure()) {
- // canRead has shown that it holds.
- continue; }
- Vector[] keys = Arrays.stream(residual.getColumnIndexes())
+        // canRead has shown that it holds.
+        continue;
+      }
+      Vector[] keys =
+          Arrays.stream(residual.getColumnIndexes())
               .mapToObj(index -> getKeyPage(ordinals[index]))
               .toArray(Vector[]::new);
       count =

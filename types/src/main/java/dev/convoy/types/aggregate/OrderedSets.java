@@ -76,9 +76,16 @@ public final class OrderedSets {
     return percentiles;
   }
 
+  /** Returns whether {@code fractions}, a double or an array of them, has one outside 0 to 1. */
+  public static boolean isInvalidFraction(@Nullable Object fractions) {
+    return fractions instanceof List<?> list
+        ? list.stream().anyMatch(OrderedSets::isInvalidFraction)
+        : fractions instanceof Double fraction && !(fraction >= 0 && fraction <= 1);
+  }
+
   /** Raises 22003 unless {@code fraction} is NULL or from 0 to 1. */
   public static void checkFraction(@Nullable Double fraction) {
-    if (fraction != null && !(fraction >= 0 && fraction <= 1)) {
+    if (isInvalidFraction(fraction)) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           "percentile value " + fraction + " is not between 0 and 1");

@@ -161,7 +161,8 @@ final class DateTimeParser {
     return 0;
   }
 
-  private static long parseFields(SqlType type, String text, String input, EvaluationContext context) {
+  private static long parseFields(
+      SqlType type, String text, String input, EvaluationContext context) {
     Matcher fields = DATE_TIME.matcher(input);
     if (input.length() > MAX_LENGTH || !fields.matches() || !hasDistinctFields(fields, input)) {
       throw TextFormat.createSyntaxError(type, text);
@@ -172,11 +173,20 @@ final class DateTimeParser {
       long time = parseTime(fields);
       ZoneId zone = zoneName == null ? context.getZone() : TimeZones.resolveLiteralZone(zoneName);
       if (context.allowsOutOfRangeTimes()) {
-  return type.kind() == TypeKind.DATE ? Math.toIntExact(date) : Timestamps.convertLocal(Math.addExact(Math.multiplyExact(date, Timestamps.MICROSECONDS_PER_DAY), time), type, zone);
-}
-return type.kind() == TypeKind.DATE ? Timestamps.checkDate(date) : Timestamps.checkTimestamp(Timestamps.convertLocal(Timestamps.fromDate(date) + time, type, zone));
-} catch (ArithmeticException _) { throw Timestamps.createOutOfRange(type.toString());
-} catch (NumberFormatException e) {
+        return type.kind() == TypeKind.DATE
+            ? Math.toIntExact(date)
+            : Timestamps.convertLocal(
+                Math.addExact(Math.multiplyExact(date, Timestamps.MICROSECONDS_PER_DAY), time),
+                type,
+                zone);
+      }
+      return type.kind() == TypeKind.DATE
+          ? Timestamps.checkDate(date)
+          : Timestamps.checkTimestamp(
+              Timestamps.convertLocal(Timestamps.fromDate(date) + time, type, zone));
+    } catch (ArithmeticException _) {
+      throw Timestamps.createOutOfRange(type.toString());
+    } catch (NumberFormatException e) {
       throw TextFormat.createSyntaxError(type, text);
     } catch (SqlException e) {
       if (e.getState() == SqlState.DATETIME_FIELD_OVERFLOW) {

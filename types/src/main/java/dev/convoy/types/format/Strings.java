@@ -89,15 +89,15 @@ public final class Strings {
    * Returns the identifier of the longest prefix of {@code text} that leaves room for the ASCII
    * {@code suffix}, and that suffix.
    */
-  public static String truncateName(String text, String suffix) { return truncateToBytes(text, MAX_NAME_BYTES - suffix.length()) + suffix; }
+  public static String truncateName(String text, String suffix) {
+    return truncateToBytes(text, MAX_NAME_BYTES - suffix.length()) + suffix;
+  }
 
   /** Returns the longest prefix of {@code text} that has at most {@code byteCount} bytes. */
   public static String truncateToBytes(String text, int byteCount) {
     CharBuffer characters = CharBuffer.wrap(text);
     // The encoder stops before the first character that does not fit.
-    UTF_8
-        .newEncoder()
-        .encode(characters, ByteBuffer.allocate(byteCount), true);
+    UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(byteCount), true);
     return text.substring(0, characters.position());
   }
 

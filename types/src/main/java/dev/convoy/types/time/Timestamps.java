@@ -44,7 +44,8 @@ public final class Timestamps {
   /** The date of PostgreSQL's last timestamp. Its microseconds since 1970 exceed a long. */
   private static final long MAX_POSTGRES_DATE = LocalDate.of(294_276, 12, 31).toEpochDay();
 
-  private static final String UNSUPPORTED_YEAR = "a timestamp after the year 294000 is not supported";
+  private static final String UNSUPPORTED_YEAR =
+      "a timestamp after the year 294000 is not supported";
 
   private Timestamps() {}
 
@@ -64,9 +65,15 @@ public final class Timestamps {
     return date;
   }
 
-  /** Returns {@code timestamp}. Raises 22008 outside the finite range, or 0A000 if PostgreSQL has the value. */
-  public static long checkTimestamp(long timestamp) { if (timestamp > MAX_TIMESTAMP && !isInfinite(timestamp)) { throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, UNSUPPORTED_YEAR); }
- if (timestamp < MIN_TIMESTAMP || timestamp > MAX_TIMESTAMP) {
+  /**
+   * Returns {@code timestamp}. Raises 22008 outside the finite range, or 0A000 if PostgreSQL has
+   * the value.
+   */
+  public static long checkTimestamp(long timestamp) {
+    if (timestamp > MAX_TIMESTAMP && !isInfinite(timestamp)) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, UNSUPPORTED_YEAR);
+    }
+    if (timestamp < MIN_TIMESTAMP || timestamp > MAX_TIMESTAMP) {
       throw createOutOfRange("timestamp");
     }
     return timestamp;
@@ -79,7 +86,9 @@ public final class Timestamps {
 
   /** Returns whether {@code failure} reports a computed date or timestamp outside its range. */
   public static boolean isRangeError(SqlException failure) {
-    return UNSUPPORTED_YEAR.equals(failure.getMessage()) || (failure.getState() == SqlState.DATETIME_FIELD_OVERFLOW && failure.getMessage().matches("(date|timestamp) out of range.*"));
+    return UNSUPPORTED_YEAR.equals(failure.getMessage())
+        || (failure.getState() == SqlState.DATETIME_FIELD_OVERFLOW
+            && failure.getMessage().matches("(date|timestamp) out of range.*"));
   }
 
   public static SqlException createOutOfRange(String typeName) {
@@ -88,11 +97,13 @@ public final class Timestamps {
 
   /** Returns the date of an ISO year (0 is 1 BC), a month and a day. Raises 22008. */
   public static long createDate(int year, int month, int day) {
-    return checkDate(createUnboundedDate(year, month, day)); }
+    return checkDate(createUnboundedDate(year, month, day));
+  }
 
   /** As {@link #createDate}, for a date that may lie outside the range. */
   public static long createUnboundedDate(int year, int month, int day) {
-try { return LocalDate.of(year, month, day).toEpochDay();
+    try {
+      return LocalDate.of(year, month, day).toEpochDay();
     } catch (DateTimeException e) {
       throw new SqlException(
           SqlState.DATETIME_FIELD_OVERFLOW,
@@ -136,8 +147,10 @@ try { return LocalDate.of(year, month, day).toEpochDay();
     if (isInfiniteDate(date)) {
       return Long.signum(date) * INFINITE_TIMESTAMP;
     }
-    if (date > MAX_LOCAL_DATE && date <= MAX_POSTGRES_DATE) { throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, UNSUPPORTED_YEAR); }
- if (Math.abs(date) > MAX_LOCAL_DATE) {
+    if (date > MAX_LOCAL_DATE && date <= MAX_POSTGRES_DATE) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, UNSUPPORTED_YEAR);
+    }
+    if (Math.abs(date) > MAX_LOCAL_DATE) {
       throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date out of range for timestamp");
     }
     return date * MICROSECONDS_PER_DAY;

@@ -1,8 +1,8 @@
 package dev.convoy.cli.transfer.table;
 
 import dev.convoy.cli.transfer.client.Client;
-import dev.convoy.types.format.Strings;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.format.Strings;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,19 +33,19 @@ public record TableColumn(String name, String type, String constraints) {
         .toList();
   }
 
-  /**
-   * Returns the form in which names are compared.
-   */
+  /** Returns the form in which names are compared. */
   public static String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT)
         .replaceAll("[^\\p{L}\\p{N}]+", "_")
         .replaceAll("^_|_$", "");
   }
 
-/** Returns the name of a new table or column. */
-public static String createName(String name) { return Strings.truncateName(normalizeName(name)); }
+  /** Returns the name of a new table or column. */
+  public static String createName(String name) {
+    return Strings.truncateName(normalizeName(name));
+  }
 
-/**
+  /**
    * Returns the columns that a header cell can name: by its exact spelling, else apart from letter
    * case, else apart from symbols too, else cut to 63 bytes.
    */
@@ -54,7 +54,9 @@ public static String createName(String name) { return Strings.truncateName(norma
     return Stream.<Predicate<String>>of(
             name::equals,
             name::equalsIgnoreCase,
-            other -> !normalizedName.isEmpty() && normalizedName.equals(normalizeName(other)), Strings.truncateName(name)::equalsIgnoreCase, createName(name)::equals)
+            other -> !normalizedName.isEmpty() && normalizedName.equals(normalizeName(other)),
+            Strings.truncateName(name)::equalsIgnoreCase,
+            createName(name)::equals)
         .map(matcher -> columns.stream().filter(column -> matcher.test(column.name())).toList())
         .filter(matches -> !matches.isEmpty())
         .findFirst()
