@@ -38,6 +38,7 @@
 ## Storage
 
 - [Audit of apply, flush, merge and checkpoint](storage/apply_audit.md)
+- [Freeze the old shard formats, and log the cluster version on each shard](storage/frozen_shard_formats.md)
 - [Writing and building indexes](storage/index_maintenance.md)
 - [Storage: layout, decoding and compaction](storage/storage.md)
 - [Bounding a replica's heap and mappings](storage/storage_memory.md)
@@ -50,10 +51,16 @@
 
 ## Recovery
 
+- [An explicit cluster id for directories that have none](recovery/cluster_id_assignment.md)
 - [Disk errors](recovery/disk_errors.md)
+- [A memory limit that cannot block a new leader](recovery/log_memory_limit_and_new_leaders.md)
+- [Repairing a log entry by entry](recovery/log_repair_by_term_and_index.md)
+- [Preserve unattributed rows, and mark damaged tables](recovery/preserved_rows_and_damaged_tables.md)
 - [Raft under overload, and the cost of writes](recovery/raft_overload.md)
 - [Raft storage and the recovery gate](recovery/raft_storage_and_recovery.md)
 - [One protocol for recovery and membership](recovery/recovery_protocol.md)
+- [The last sync in shared memory](recovery/sync_record.md)
+- [Telling a damaged last commit from a torn write](recovery/torn_writes_and_damaged_commits.md)
 
 ## Cluster
 
@@ -67,6 +74,7 @@
 ## Catalog
 
 - [The size of the catalog](catalog/catalog_size.md)
+- [Real OID types, and where their names come from](catalog/oid_types_and_object_names.md)
 - [Table privileges and role limits](catalog/privileges.md)
 
 ## SQL
@@ -74,17 +82,21 @@
 - [Parser and binder](sql/parser_and_binder.md)
 - [Recursive queries](sql/recursive_queries.md)
 - [Regular expressions](sql/regular_expressions.md)
+- [Resolving names in search_path](sql/search_path.md)
 - [Refusing unimplemented features](sql/unimplemented_features.md)
 
 ## Clients
 
+- [Passwords while the roles cannot be read](clients/passwords_during_an_outage.md)
 - [The server: connections, statements and catalogs](clients/server.md)
 - [What a session may hold, and how it ends](clients/session_limits.md)
 
 ## Transfer
 
 - [CSV import: delimiters and types](transfer/csv_import.md)
+- [An import keeps PostgreSQL's answers, or is refused](transfer/import_keeps_answers.md)
 - [Parallel backup](transfer/parallel_backup.md)
+- [Restoring old backups whole](transfer/restoring_old_backups_whole.md)
 
 ## Testing
 
