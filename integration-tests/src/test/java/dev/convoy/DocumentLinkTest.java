@@ -23,7 +23,8 @@ class DocumentLinkTest {
   private static final Pattern CODE_SPAN = Pattern.compile("`[^`\n]*`");
   private static final Pattern LINK = Pattern.compile("]\\(([^)\\s]+)\\)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
-  private static final Pattern DOCUMENT_PATH = Pattern.compile("\\b((?:journal|docs)/[\\w/-]+\\.md(?:#[\\w-]+)?)");
+  private static final Pattern DOCUMENT_PATH =
+      Pattern.compile("\\b((?:journal|docs)/[\\w/-]+\\.md(?:#[\\w-]+)?)");
 
   @Test
   void resolvesEveryLinkAndAnchor() throws IOException {
@@ -56,7 +57,8 @@ class DocumentLinkTest {
     List<Path> unlistedEntries = new ArrayList<>();
     for (Path entry : listFiles("journal/*/*/*.md")) {
       Path directory = entry.getParent().getParent();
-      if (!Files.readString(directory.resolve("README.md")).contains("(" + directory.relativize(entry) + ")")) {
+      if (!Files.readString(directory.resolve("README.md"))
+          .contains("(" + directory.relativize(entry) + ")")) {
         unlistedEntries.add(ROOT.relativize(entry));
       }
     }
@@ -69,12 +71,15 @@ class DocumentLinkTest {
       return true;
     }
     Path target = Path.of(link.getPath());
-    return Files.exists(target) && (link.getFragment() == null || listAnchors(target).contains(link.getFragment()));
+    return Files.exists(target)
+        && (link.getFragment() == null || listAnchors(target).contains(link.getFragment()));
   }
 
   private static List<String> listAnchors(Path document) throws IOException {
     return findMatches(HEADING, readProse(document)).stream()
-        .map(heading -> heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
+        .map(
+            heading ->
+                heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
         .toList();
   }
 
@@ -94,7 +99,9 @@ class DocumentLinkTest {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-            return SKIPPED_DIRECTORY_NAMES.contains(directory.getFileName().toString()) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+            return SKIPPED_DIRECTORY_NAMES.contains(directory.getFileName().toString())
+                ? FileVisitResult.SKIP_SUBTREE
+                : FileVisitResult.CONTINUE;
           }
 
           @Override

@@ -23,13 +23,13 @@ final class NodeDirectoryTest {
     assertThatThrownBy(() -> openDirectory(8)).hasMessageContaining("node 7");
     assertThat(readIdentity()).isEqualTo(new Identity(1, 7));
     openDirectory(7).close();
-    assertThat(readIdentity()).isEqualTo(new Identity(3, 7));
+    assertThat(readIdentity()).isEqualTo(new Identity(4, 7));
   }
 
   @Test
   void refusesALaterFormatVersion() throws IOException {
-    writeIdentity(new Identity(4, 7));
-    assertThatThrownBy(() -> openDirectory(7)).hasMessageContaining("format version 4");
+    writeIdentity(new Identity(5, 7));
+    assertThatThrownBy(() -> openDirectory(7)).hasMessageContaining("format version 5");
   }
 
   private NodeDirectory openDirectory(int nodeId) throws IOException {

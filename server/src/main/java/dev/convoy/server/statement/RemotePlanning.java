@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets the nodes without shards plan for the data nodes of a large cluster. A data node there plans
  * so rarely that its optimizer is uncompiled and outside the CPU's caches
- * (journal/decisions/optimizer/remote_planning.md). After any refusal or failure, the caller plans by itself.
+ * (journal/decisions/optimizer/remote_planning.md). After any refusal or failure, the caller plans
+ * by itself.
  */
 public final class RemotePlanning {
   private static final int MAX_REQUEST_BYTES = 16 << 10;
