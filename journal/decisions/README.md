@@ -79,10 +79,14 @@
 
 ## SQL
 
+- [The ends of the calendar](sql/ends_of_the_calendar.md)
+- [Grouping keys are matched as bound expressions](sql/grouping_keys_as_bound_expressions.md)
+- [Identifiers are cut in the statement's text](sql/identifier_length.md)
 - [Parser and binder](sql/parser_and_binder.md)
 - [Recursive queries](sql/recursive_queries.md)
 - [Regular expressions](sql/regular_expressions.md)
 - [Resolving names in search_path](sql/search_path.md)
+- [One rule for functions with a side effect](sql/side_effects_in_plans.md)
 - [Refusing unimplemented features](sql/unimplemented_features.md)
 
 ## Clients

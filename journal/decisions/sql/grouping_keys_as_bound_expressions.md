@@ -24,6 +24,8 @@ the text must agree too, but for qualifiers and casts, because binding turns `n 
 
 For the last mismatch, PostgreSQL 18 fails with an internal error (`wrong varnullingrels`); Convoy reads the key, and 15 computes it again.
 
+An independent tester (a model) then found two forms that the generator lacked: `COLLATE` makes another key, and `(a AND b) AND c` is one chain. Both are fixed and generated now.
+
 **Wrong guesses.**
 
 - That PostgreSQL 18 makes a constant NULL inside another item. Neither release does, and 18 treats `current_date` and uncorrelated subqueries the same way.

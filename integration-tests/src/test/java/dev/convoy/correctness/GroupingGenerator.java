@@ -35,6 +35,11 @@ final class GroupingGenerator {
           code || 'x'; code::text || 'x'; concat(code, '!'); coalesce(code, 'all'); left(code, 1); nullif(code, 'ab');
           code IN (SELECT 'ab'); (code, 1) < ('b', 1); CASE code WHEN 'ab' THEN 1 END
 
+          code; code; code COLLATE "C"; g.code COLLATE "C"; upper(code); upper(code COLLATE "C"); upper(code) COLLATE "C"
+
+          n; flag; flag AND n > 4; (flag AND n > 4) AND n < 9; n < 9 AND (flag AND n > 4); flag AND n > 4 AND n < 9;
+          (flag AND n > 4) OR n < 5
+
           padded; padded::text; upper(padded); length(padded); length(padded::text); padded = 'x'; padded = 'x'::text;
           padded LIKE 'x%'; padded || 'y'
 

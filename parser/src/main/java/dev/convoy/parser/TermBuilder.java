@@ -6,6 +6,7 @@ import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.parser.syntax.WindowDefinition;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
@@ -49,6 +50,18 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
       terms.add(buildTerm(context));
     }
     return List.copyOf(terms);
+  }
+
+  /**
+   * As in PostgreSQL, {@code (a AND b) AND c} is one chain, which decides whether it equals a
+   * grouping key.
+   */
+  private static Term createChain(boolean isAnd, List<Term> operands) {
+    return new Term.Logical(
+        isAnd,
+        operands.getFirst() instanceof Term.Logical first && first.isAnd() == isAnd
+            ? ImmutableLists.concatenate(first.operands(), operands.subList(1, operands.size()))
+            : operands);
   }
 
   private static Term negateIfPresent(@Nullable TerminalNode not, Term term) {
@@ -163,12 +176,12 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
 
   @Override
   public Term visitConjunction(PostgresParser.ConjunctionContext context) {
-    return new Term.Logical(true, buildChain(context));
+    return createChain(true, buildChain(context));
   }
 
   @Override
   public Term visitDisjunction(PostgresParser.DisjunctionContext context) {
-    return new Term.Logical(false, buildChain(context));
+    return createChain(false, buildChain(context));
   }
 
   /**
@@ -224,9 +237,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
   public Term visitCollate(PostgresParser.CollateContext context) {
     Lexemes.checkCollation(context.qualifiedName());
     Term operand = buildTerm(context.valueExpression());
-    return operand instanceof Term.Name name && name.parts().size() == 1
-        ? new Term.CollatedName(name)
-        : operand;
+    return new Term.Collated(operand, Lexemes.getQualifiedName(context.qualifiedName()).name());
   }
 
   @Override

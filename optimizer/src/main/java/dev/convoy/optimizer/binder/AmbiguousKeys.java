@@ -25,9 +25,14 @@ import java.util.stream.Stream;
  *
  * @param values the expressions above the aggregation that PostgreSQL does not cast
  * @param operands the others
+ * @param sortKeys the keys of ORDER BY and DISTINCT
  */
 record AmbiguousKeys(
-    BindingContext context, GroupingKeys keys, List<Expression> values, List<Expression> operands) {
+    BindingContext context,
+    GroupingKeys keys,
+    List<Expression> values,
+    List<Expression> operands,
+    List<Expression> sortKeys) {
   static SqlException createFailure(String construct) {
     return new SqlException(
         SqlState.FEATURE_NOT_SUPPORTED,
@@ -47,8 +52,8 @@ record AmbiguousKeys(
                 throw createFailure(
                     "an expression that resembles a key, and can be computed from other keys");
               }
-              if (keys.isSetDependent(key) && isRelabeledWindowKey(key)) {
-                throw createFailure("a window on one of two keys that differ only in their type");
+              if (keys.isSetDependent(key) && isRelabeledSortKey(key)) {
+                throw createFailure("a sort on one of two keys that differ only in their type");
               }
             });
   }
@@ -68,12 +73,13 @@ record AmbiguousKeys(
   }
 
   /** For sorting, PostgreSQL confuses a cast that changes no value with its operand. */
-  private boolean isRelabeledWindowKey(Column key) {
+  private boolean isRelabeledSortKey(Column key) {
     return keys.getColumns().stream()
         .anyMatch(
             other ->
                 !other.equals(key)
-                    && (operands.contains(key) || operands.contains(other))
+                    && Stream.of(key, other)
+                        .anyMatch(value -> operands.contains(value) || sortKeys.contains(value))
                     && keys.isSameValue(removeRelabeling(key), removeRelabeling(other)));
   }
 

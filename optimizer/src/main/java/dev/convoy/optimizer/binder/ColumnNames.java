@@ -17,7 +17,7 @@ final class ColumnNames {
     if (name != null) {
       return name;
     }
-    return switch (term) {
+    return switch (term.removeCollation()) {
       case Term.TypeCast cast -> TypeResolver.getInternalName(cast.type());
       case Term.CaseWhen _ -> "case";
       default -> ANONYMOUS;
@@ -28,7 +28,7 @@ final class ColumnNames {
   private static @Nullable String findSpecificName(Term term) {
     return switch (term) {
       case Term.Name name -> name.parts().getLast();
-      case Term.CollatedName(Term.Name name) -> findSpecificName(name);
+      case Term.Collated(Term operand, _) -> findSpecificName(operand);
       case Term.FieldSelection selection -> selection.field();
       case Term.FunctionCall call ->
           call.name().equals("array_slice")

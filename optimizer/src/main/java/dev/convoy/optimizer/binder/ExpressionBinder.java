@@ -96,7 +96,7 @@ final class ExpressionBinder {
               ? context.parameters.getParameter(number)
               : scope.arguments().get(number - 1);
       case Term.Name(List<String> parts) -> scope.resolveColumn(parts);
-      case Term.CollatedName(Term.Name name) -> translateTerm(name);
+      case Term.Collated(Term operand, _) -> bindTerm(operand);
       case Term.Star _, Term.Row _ ->
           throw SqlException.createUnsupported("a row value that is neither compared nor printed");
       case Term.FieldSelection selection ->

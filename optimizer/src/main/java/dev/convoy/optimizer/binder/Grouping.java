@@ -135,11 +135,15 @@ final class Grouping {
    * @param values the items and the condition of HAVING
    * @param callInputs the inputs of window and set-returning calls
    */
-  void addToPlan(PlanBuilder builder, List<Expression> values, List<Expression> callInputs) {
+  void addToPlan(
+      PlanBuilder builder,
+      List<Expression> values,
+      List<Expression> callInputs,
+      List<Expression> sortKeys) {
     Map<Column, Expression> derivedColumns = keys.findDerivedColumns();
     List<Expression> operands = new ArrayList<>(callInputs);
     aggregates.values().forEach(call -> operands.addAll(getDirectArguments(call)));
-    AmbiguousKeys ambiguousKeys = new AmbiguousKeys(context, keys, values, operands);
+    AmbiguousKeys ambiguousKeys = new AmbiguousKeys(context, keys, values, operands, sortKeys);
     Set<Column> readColumns =
         context.deferredValues.getBaseColumns(ImmutableLists.concatenate(values, operands));
     for (Column column : readColumns) {

@@ -48,6 +48,9 @@ final class GroupingKeys {
    */
   private final Map<Expression, Column> mergedColumns = new LinkedHashMap<>();
 
+  /** The COLLATE clauses of each key that is an input column. Binding drops them. */
+  private final Map<Column, List<String>> columnCollations = new HashMap<>();
+
   private final Map<Column, Column> copiedKeys = new LinkedHashMap<>();
   private final Map<Column, List<Column>> primaryKeys = new HashMap<>();
 
@@ -118,6 +121,10 @@ final class GroupingKeys {
     Expression value = Objects.requireNonNullElse(mergedColumns.get(original), original);
     if (value instanceof Column column
         && (input.containsColumn(column) || columns.contains(column))) {
+      List<String> collations =
+          SyntaxTrees.streamNodes(term, Term.Collated.class).map(Term.Collated::collation).toList();
+      hasRespelledKey |=
+          !collations.equals(columnCollations.computeIfAbsent(column, _ -> collations));
       columns.add(column);
       return column;
     }
@@ -155,7 +162,11 @@ final class GroupingKeys {
    * Raises 0A000 if two keys became one, although PostgreSQL's grouping sets may tell them apart.
    */
   void rejectRespelledKeys() {
-    if (hasRespelledKey) {
+    // A grouped primary key makes the column without COLLATE a key too.
+    boolean hasCollatedDependentColumn =
+        columnCollations.entrySet().stream()
+            .anyMatch(entry -> !entry.getValue().isEmpty() && isDependent(entry.getKey()));
+    if (hasRespelledKey || hasCollatedDependentColumn) {
       throw AmbiguousKeys.createFailure("two spellings of one key");
     }
   }
@@ -319,13 +330,15 @@ final class GroupingKeys {
    * whether it is a key now.
    */
   boolean tryAddDependentColumn(Column column) {
-    List<Column> primaryKey = primaryKeys.getOrDefault(column, List.of());
-    if (!primaryKey.isEmpty()
-        && sets.stream().allMatch(set -> set.containsAll(primaryKey))
-        && columns.add(column)) {
+    if (isDependent(column) && columns.add(column)) {
       sets = sets.stream().map(set -> GroupingSets.uniteKeys(set, Set.of(column))).toList();
     }
     return columns.contains(column);
+  }
+
+  private boolean isDependent(Column column) {
+    List<Column> primaryKey = primaryKeys.getOrDefault(column, List.of());
+    return !primaryKey.isEmpty() && sets.stream().allMatch(set -> set.containsAll(primaryKey));
   }
 
   /** Returns the merged columns that are no keys themselves, and whose values read only keys. */

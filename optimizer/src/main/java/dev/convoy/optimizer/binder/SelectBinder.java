@@ -94,10 +94,10 @@ final class SelectBinder {
       block.clause = Clause.GROUP_BY;
       List<Set<Column>> sets =
           GroupingSets.expandItems(select.groupBy(), term -> items.bindGroupingKey(term, builder));
+      block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
       if (sets.size() > 1) {
         block.grouping.keys.rejectRespelledKeys();
       }
-      block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
     }
     Expression having = scope.enterClause(Clause.HAVING).bindCondition("HAVING", select.having());
     block.clause = Clause.SELECT;
@@ -115,7 +115,12 @@ final class SelectBinder {
       block.grouping.addToPlan(
           builder,
           ImmutableLists.concatenate(values, List.of(having)),
-          ImmutableLists.concatenate(block.windows.getInputs(), block.setCalls.getInputs()));
+          ImmutableLists.concatenate(block.windows.getInputs(), block.setCalls.getInputs()),
+          select.isDistinct() && distinctOnIndexes.isEmpty()
+              ? values
+              : Stream.concat(orderIndexes.stream(), distinctOnIndexes.stream())
+                  .map(values::get)
+                  .toList());
       builder.addFilter(having);
     }
     boolean keepsFirstRow =

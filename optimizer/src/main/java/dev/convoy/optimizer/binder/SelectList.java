@@ -111,7 +111,9 @@ final class SelectList {
    * it.
    */
   Expression restoreCast(int index, Expression value) {
-    return terms.get(index) instanceof Term.TypeCast(_, TypeName type)
+    Term term = terms.get(index);
+    return term != null
+            && term.removeCollation() instanceof Term.TypeCast(_, TypeName type)
             && !type.modifiers().isEmpty()
             && !(value instanceof Cast)
         ? new Cast(value, value.type(), true)
@@ -153,9 +155,7 @@ final class SelectList {
     for (int index = 0; index < names.size(); index++) {
       Term item = terms.get(index);
       Expression value = values.get(index);
-      if (value == null
-          && item != null
-          && SyntaxTrees.hasSameSpelling(term.removeCollation(), item.removeCollation())) {
+      if (value == null && item != null && SyntaxTrees.hasSameSpelling(term, item)) {
         value = term.equals(item) ? key : new ExpressionBinder(scope).bindTerm(item);
       }
       if (value != null && scope.block().grouping.keys.isSameValue(value, key)) {
@@ -249,8 +249,9 @@ final class SelectList {
         }
         yield first;
       }
-      case Term.CollatedName(Term.Name name) when findOwnColumn(name) == null ->
+      case Term.Collated(Term.Name name, _) when findOwnColumn(name) == null ->
           findItem(clause, name);
+      case Term.Collated(Term.NumberLiteral position, _) -> findItem(clause, position);
       default -> -1;
     };
   }

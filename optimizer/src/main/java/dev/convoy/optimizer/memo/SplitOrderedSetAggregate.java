@@ -30,6 +30,7 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.aggregate.OrderedSets;
 import dev.convoy.types.function.Coarsening;
+import dev.convoy.types.numeric.Fractions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -83,7 +84,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
     for (Column column : calls.stream().flatMap(call -> call.arguments().stream()).toList()) {
       Constant constant = findConstant(column, aggregate.input());
       if (constant == null
-          || OrderedSets.isInvalidFraction(constant.value())
+          || Fractions.isInvalidFraction(constant.value())
           || aggregate.keys().contains(column)) {
         return List.of();
       }

@@ -47,12 +47,12 @@ public sealed interface Term {
   /** A column name with its qualifiers. */
   record Name(List<String> parts) implements Term {}
 
-  /** An unqualified name under COLLATE, which prefers an input column even in ORDER BY. */
-  record CollatedName(Name name) implements Term {}
+  /** COLLATE. A name under it prefers an input column even in ORDER BY. */
+  record Collated(Term operand, String collation) implements Term {}
 
   /** Returns this term without its COLLATE clause. */
   default Term removeCollation() {
-    return this instanceof CollatedName(Name name) ? name : this;
+    return this instanceof Collated(Term operand, _) ? operand.removeCollation() : this;
   }
 
   /** {@code *} or {@code table.*}. */

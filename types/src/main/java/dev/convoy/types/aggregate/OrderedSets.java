@@ -1,8 +1,7 @@
 package dev.convoy.types.aggregate;
 
 import dev.convoy.types.Interval;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
+import dev.convoy.types.numeric.Fractions;
 import dev.convoy.types.time.Intervals;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,22 +75,6 @@ public final class OrderedSets {
     return percentiles;
   }
 
-  /** Returns whether {@code fractions}, a double or an array of them, has one outside 0 to 1. */
-  public static boolean isInvalidFraction(@Nullable Object fractions) {
-    return fractions instanceof List<?> list
-        ? list.stream().anyMatch(OrderedSets::isInvalidFraction)
-        : fractions instanceof Double fraction && !(fraction >= 0 && fraction <= 1);
-  }
-
-  /** Raises 22003 unless {@code fraction} is NULL or from 0 to 1. */
-  public static void checkFraction(@Nullable Double fraction) {
-    if (isInvalidFraction(fraction)) {
-      throw new SqlException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "percentile value " + fraction + " is not between 0 and 1");
-    }
-  }
-
   private static @Nullable Object findMode(SortedValues values) {
     IntToLongFunction weights = values.getWeights();
     int modeRow = 0;
@@ -114,7 +97,7 @@ public final class OrderedSets {
 
   private static @Nullable Object computePercentile(
       String name, @Nullable Double fraction, LongFunction<Object> values, long count) {
-    checkFraction(fraction);
+    Fractions.checkFraction(fraction);
     if (fraction == null || count == 0) {
       return null;
     }

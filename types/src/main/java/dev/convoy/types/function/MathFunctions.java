@@ -11,7 +11,6 @@ import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.aggregate.OrderedSets;
 import dev.convoy.types.kernel.DoublePaths;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.LongPaths;
@@ -19,6 +18,7 @@ import dev.convoy.types.kernel.NumericPaths;
 import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.DecimalPowers;
 import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.numeric.Fractions;
 import dev.convoy.types.numeric.NumberRanges;
 import dev.convoy.types.numeric.ScaledLongs;
 import java.math.BigDecimal;
@@ -55,7 +55,7 @@ final class MathFunctions {
             SqlType.BOOLEAN,
             List.of(DOUBLE),
             call -> {
-              OrderedSets.checkFraction(call.getDouble(0));
+              Fractions.checkFraction(call.getDouble(0));
               return true;
             })
         .markFailing();
