@@ -27,9 +27,11 @@ copies all those rows to ordinary tables, and only then lets the shards delete t
 - The id of a copy is a hash. Replicas that replayed a log of format 1 or 2 can disagree about pending transactions, so a counter would differ.
 - A shard ignores `DropTable` for a preserved table. The leader's retry of an entry from before the loss can arrive after it.
 - The shard records which tables had a commit at the loss. A statement that was bound before it can write the new storage before the check, which would hide the damage.
+- The copy starts only once the commit log has the shards' new positions. A scan at a lost position failed after 10 s, and the command took 14 s instead of 4.
 - All tables are unavailable until the check ends, because only the shard knows which ones it lacks a change of.
-- An unknown stored table belongs to the catalog's table with its name or its id as relation id. Without either, it belongs to every table whose ids enclose its own.
-  That can mark a table needlessly. It misses only a table whose name has changed too, and that was rewritten before relation ids existed or replaced by a copy. Its rows are recovered all the same.
+- An unknown stored table belongs to the relation with its id. Without one, it belongs to the table with its name and, unless that is newer, to every newer table whose relation is older or that has half of its column names.
+  The name alone missed the second of two swaps, because a shard keeps the name of the first write. The rule can mark a table needlessly, if it had no commit on that shard.
+  A copy with another name and other columns is a table with lost inserts like any other, and its source is recovered.
 
 **Kept.** `OutcomeArchive` now only decides whether rows return to their table or go to a recovered one. Without it, an operator would have to sort out the last commits after every loss.
 `LostColumns` stays for directories that accepted a loss of metadata under format 3, and to fail transactions that span one.
@@ -39,3 +41,7 @@ The upgrade accepts an unfinished loss again, so the sources that the old repair
 
 **Cost.** A missed rewrite now needs an operator's `TRUNCATE` and `INSERT`, where it was repeated by itself in the simple cases. Tables that were dropped on purpose while the survivor was away come back
 as recovered tables. A statement looks into two empty catalog maps for each relation.
+
+**Checked** on four processes with three shards. The survivor missed rewrites of a sharded and a replicated table, 260 rewrites of a wide one, a truncation, a swap, and the end of a transaction.
+With directories of each of the three released builds, all 300,000 rows of the largest table came back with equal sums, as they did after a kill during the copy, and after an upgrade during the old repair.
+What an old build's own loss entry has dropped stays dropped.

@@ -18,8 +18,9 @@ import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -55,29 +56,40 @@ final class DamageDetector {
     }
   }
 
-  /**
-   * A relation's id is its first table id, and later ones ascend. The name also finds a table that
-   * has replaced another, but shards do not learn of a rename.
-   */
-  private static Set<Long> listRelatedTableIds(CatalogContents contents, TableDescriptor stored) {
-    Set<Long> tableIds = new HashSet<>();
-    contents
-        .findTable(CatalogContents.Name.of(stored))
-        .ifPresent(table -> tableIds.add(table.tableId()));
+  /** A relation's id is its first table id. */
+  private static List<Long> listRelatedTableIds(CatalogContents contents, TableDescriptor stored) {
     if (contents.findRelation(stored.tableId()).orElse(null)
         instanceof RelationDescriptor.Table table) {
-      tableIds.add(table.descriptor().tableId());
+      return List.of(table.descriptor().tableId());
     }
-    if (tableIds.isEmpty()) {
-      for (RelationDescriptor relation :
-          contents.getMap(CatalogMap.RELATIONS).headMap(stored.tableId()).values()) {
-        if (relation instanceof RelationDescriptor.Table table
-            && table.descriptor().tableId() > stored.tableId()) {
-          tableIds.add(table.descriptor().tableId());
-        }
+    TableDescriptor named = contents.findTable(CatalogContents.Name.of(stored)).orElse(null);
+    if (named != null && named.tableId() > stored.tableId()) {
+      return List.of(named.tableId());
+    }
+    List<Long> tableIds = new ArrayList<>();
+    for (RelationDescriptor relation : contents.getMap(CatalogMap.RELATIONS).values()) {
+      if (relation instanceof RelationDescriptor.Table table && mayBeRelated(table, stored)) {
+        tableIds.add(table.descriptor().tableId());
       }
     }
     return tableIds;
+  }
+
+  /**
+   * Shards do not learn of a rename. So a newer table also counts if its relation is older than
+   * {@code stored}, or if it has half of the column names and may be a copy.
+   */
+  private static boolean mayBeRelated(RelationDescriptor.Table table, TableDescriptor stored) {
+    if (!table.schema().equals(stored.schema())) {
+      return false;
+    }
+    Set<String> names = Set.copyOf(table.columnNames());
+    long sharedCount =
+        stored.columns().stream().filter(column -> names.contains(column.name())).count();
+    return table.name().equals(stored.name())
+        || (table.descriptor().tableId() > stored.tableId()
+            && (table.relationId() < stored.tableId()
+                || 2 * sharedCount >= stored.columns().size()));
   }
 
   Optional<TableDamage.Cause> findDamage(TableDescriptor table) {

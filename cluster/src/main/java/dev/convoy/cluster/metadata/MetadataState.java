@@ -212,6 +212,13 @@ public final class MetadataState implements ReplicatedState {
     return lineage.findLoss().isPresent();
   }
 
+  /**
+   * Returns whether some shard's position may still be a lost one, which no replica can read at.
+   */
+  public synchronized boolean hasUnloggedLoss() {
+    return IntStream.range(0, commitLog.getShardCount()).anyMatch(commitLog::isLossPending);
+  }
+
   synchronized CommitFloor getFloor(int shardId) {
     LogPosition position = commitLog.getPosition(shardId);
     return new CommitFloor(

@@ -124,9 +124,7 @@ final class OutcomeArchive {
     return new Image(copies, Set.copyOf(checkedShardIds));
   }
 
-  /**
-   * Call after the commit log is restored. A snapshot of an earlier release has no {@code image}.
-   */
+  /** Call after the commit log is restored. Without {@code image}, only its commits are known. */
   void restore(@Nullable Image image) {
     entries.clear();
     checkedShardIds.clear();

@@ -265,7 +265,13 @@ public final class ClusterNode implements Cluster {
         Duration.ofMinutes(1),
         _ -> getRetainedSnapshots().releaseExpiredSnapshots());
     repeatOnMetadataLeader(
-        "loss-recovery", COMPACTION_INTERVAL, _ -> new LossRecovery(gateway, shards).recoverRows());
+        "loss-recovery",
+        COMPACTION_INTERVAL,
+        state -> {
+          if (!state.hasUnloggedLoss()) {
+            new LossRecovery(gateway, shards).recoverRows();
+          }
+        });
     repeatOnMetadataLeader(
         "statistics",
         STATISTICS_INTERVAL,

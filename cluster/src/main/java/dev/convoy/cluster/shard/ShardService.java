@@ -42,7 +42,7 @@ public final class ShardService {
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
-  private final WriteMemory writeMemory;
+  private final ReplicaWriteMemory writeMemory;
   private final PendingLossCheck pendingLossCheck;
   private final int localNodeId;
   private final DiskSpace diskSpace;
@@ -62,7 +62,7 @@ public final class ShardService {
       IntFunction<CompletableFuture<CommitFloor>> floorReader,
       AcceptedLosses losses) {
     pendingLossCheck = new PendingLossCheck(floorReader, losses);
-    writeMemory = new WriteMemory(memoryPool);
+    writeMemory = new ReplicaWriteMemory(memoryPool);
     this.localNodeId = transport.getLocalNodeId();
     this.transport = transport;
     diskSpace = new DiskSpace(directory);

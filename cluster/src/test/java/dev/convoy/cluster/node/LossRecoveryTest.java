@@ -30,11 +30,13 @@ final class LossRecoveryTest {
   private static final List<Long> ALL_KEYS = LongStream.range(0, ROW_COUNT).boxed().toList();
 
   private TestCluster cluster;
+  private Accounts lostRows;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
     cluster =
         new TestCluster(directory, 4, 2, 3, Duration.ofHours(1), TestCluster::listSeparateRoles);
+    lostRows = Accounts.create(cluster, "lost");
   }
 
   @AfterEach
@@ -67,6 +69,19 @@ final class LossRecoveryTest {
 
     truncateTable(damaged).commitInsert(1, 0, 1);
     assertThat(LossResult.awaitRecovery(cluster).damagedNames()).doesNotContain("twice");
+  }
+
+  @Test
+  void marksACopyThatHasReplacedARenamedTable() {
+    Accounts source = createTable("staging", TableDistribution.SHARDED);
+    stopCurrentSurvivor(cluster);
+    var _ = createTable("accounts", TableDistribution.SHARDED);
+    try (Transaction transaction = source.begin(1)) {
+      transaction.dropTable(source.table());
+      transaction.commit();
+    }
+
+    assertThat(acceptLoss().damagedNames()).containsOnly("accounts");
   }
 
   @Test
@@ -115,7 +130,7 @@ final class LossRecoveryTest {
 
   private LossResult acceptLoss() {
     // Both shards lose this commit.
-    var _ = createTable("lost", TableDistribution.SHARDED);
+    lostRows.commitInsert(1, 0, ROW_COUNT);
     abandonMajority(cluster);
     Set<String> groupNames = new HashSet<>();
     // Each call accepts only the losses that have been reported so far.

@@ -174,7 +174,7 @@ final class ShardStateTest {
 
   @Test
   void refusesOnlyLargeTransactionsBeyondWriteMemoryLimit() {
-    WriteMemory memory = new WriteMemory(new MemoryPool(16));
+    ReplicaWriteMemory memory = new ReplicaWriteMemory(new MemoryPool(16));
     byte[] largeDelete = encodeDelete(10_000);
     memory.checkEntry(state.getStore(), largeDelete);
     prepare();

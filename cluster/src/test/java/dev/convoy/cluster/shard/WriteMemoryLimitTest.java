@@ -36,7 +36,7 @@ final class WriteMemoryLimitTest {
   private static final int COLUMN_COUNT = 200;
   private static final TransactionId TRANSACTION = new TransactionId(1, 0);
 
-  private final WriteMemory memory = new WriteMemory(new MemoryPool(HEAP_BYTES));
+  private final ReplicaWriteMemory memory = new ReplicaWriteMemory(new MemoryPool(HEAP_BYTES));
   private ReplicaStore store;
   private long version;
 

@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
  * Bounds the heap that writes take on a node's replicas. Committed rows are flushed; what cannot be
  * flushed makes a leader refuse writes before it logs them. Thread-safe.
  */
-final class WriteMemory {
+final class ReplicaWriteMemory {
   /** A transaction with less heap on a shard is never refused for its rows. */
   private static final int SMALL_TRANSACTION_BYTES = 64 << 10;
 
@@ -33,7 +33,7 @@ final class WriteMemory {
 
   private record Usage(long writeBytes, long chunkBytes, long segmentBytes, long tableBytes) {}
 
-  WriteMemory(MemoryPool pool) {
+  ReplicaWriteMemory(MemoryPool pool) {
     this.pool = pool;
   }
 
