@@ -59,7 +59,7 @@ final class NettyTransport implements Transport, Connection.Listener {
   }
 
   /** Also expires requests: a timer per request would wake a thread twice for each. */
-  private void tick() {
+  private void runPeriodicTasks() {
     if (!admission.isFenced()) {
       peers.forEach(this::checkLiveness);
       openMissingConnection();

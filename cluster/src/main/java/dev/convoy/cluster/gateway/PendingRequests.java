@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class PendingRequests {
   /**
    * How long requests may still take after a failure. One that is abandoned may hold its locks
-   * until the orphan sweep, if it reaches the shard after the abort.
+   * until the cleanup of orphans, if it reaches the shard after the abort.
    */
   private static final long ABANDONMENT_DELAY_MILLIS = 500;
 

@@ -126,7 +126,7 @@ final class MetadataLeader {
   }
 
   /** Call from one thread, every {@link MetadataService#TICK}. */
-  void tick() {
+  void runPeriodicTasks() {
     if (state.hasLostEntries()) {
       // Resolving or moving shards would destroy what remains of the lost history.
       return;

@@ -126,11 +126,11 @@ public final class MetadataService {
   }
 
   /** Call from one thread. */
-  public void tick() {
+  public void runPeriodicTasks() {
     long acceptedEra = history.getKnowledge().metadataFloor().acceptedEra();
     findRunningReplica().ifPresent(running -> running.requireEra(acceptedEra));
     findLeadingReplica().ifPresent(this::proposeOpeningCommands);
-    findLeader().ifPresent(MetadataLeader::tick);
+    findLeader().ifPresent(MetadataLeader::runPeriodicTasks);
   }
 
   private synchronized void proposeOpeningCommands(RunningReplica<MetadataState> running) {

@@ -225,8 +225,8 @@ public final class ClusterNode implements Cluster {
         TICK,
         () -> {
           transport.getAdmission().setClusterId(history.getKnowledge().clusterId());
-          leaders.tick();
-          heartbeats.tick(this::describeHealth);
+          leaders.probeOverdueNodes();
+          heartbeats.sendDueMessages(this::describeHealth);
         });
     threads.repeat(
         "replica",
@@ -246,11 +246,11 @@ public final class ClusterNode implements Cluster {
             groups.reconcile(replicas.getLeaders());
           }
         });
-    threads.repeat("metadata", MetadataService.TICK, metadataService::tick);
+    threads.repeat("metadata", MetadataService.TICK, metadataService::runPeriodicTasks);
     threads.repeat(
         "orphan",
-        OrphanSweeper.INTERVAL,
-        new OrphanSweeper(shardService, metadata, shards, gateway)::sweep);
+        OrphanCleaner.INTERVAL,
+        new OrphanCleaner(shardService, metadata, shards, gateway)::abortOrphans);
     threads.repeat("compaction-planning", COMPACTION_INTERVAL, shardService::proposeCompactions);
     threads.repeat("losses", COMPACTION_INTERVAL, shardService::verifyLosses);
     threads.repeat(

@@ -156,7 +156,7 @@ public final class LeaderClient {
    * Probes the nodes whose reply is overdue, so that a paused one fails within a second. Call
    * often.
    */
-  public void tick() {
+  public void probeOverdueNodes() {
     long now = System.nanoTime();
     for (Attempt attempt : pendingAttempts) {
       if (now - attempt.startNanos > OVERDUE_NANOS) {

@@ -66,7 +66,7 @@ final class FromBinder {
           source == null
               ? right
               : new Source(
-                  new JoinPlanner(context, source.plan(), right.plan())
+                  new LogicalJoinBuilder(context, source.plan(), right.plan())
                       .createJoin(FromItem.JoinType.INNER, Constant.TRUE),
                   source.namespace().concatenate(right.namespace()),
                   List.of());
@@ -313,7 +313,7 @@ final class FromBinder {
             join.right(),
             lateralScope.withNamespace(lateralScope.namespace().merge(left.namespace())));
     Namespace namespace = left.namespace().concatenate(right.namespace());
-    JoinPlanner planner = new JoinPlanner(context, left.plan(), right.plan());
+    LogicalJoinBuilder planner = new LogicalJoinBuilder(context, left.plan(), right.plan());
     List<String> usingNames =
         join.isNatural()
             ? getCommonNames(left.namespace(), right.namespace())
@@ -362,7 +362,7 @@ final class FromBinder {
   }
 
   private Source bindUsingJoin(
-      JoinPlanner planner,
+      LogicalJoinBuilder planner,
       FromItem.Joined join,
       List<String> names,
       Namespace left,

@@ -63,7 +63,7 @@ final class MergeBinder {
     PlanBuilder builder =
         new PlanBuilder(
             context,
-            new JoinPlanner(context, source.plan(), scan)
+            new LogicalJoinBuilder(context, source.plan(), scan)
                 .createJoin(
                     merge.clauses().stream().allMatch(MergeClause::isMatched)
                         ? FromItem.JoinType.INNER

@@ -29,12 +29,12 @@ import java.util.stream.Stream;
  * Builds the plan of a SQL join, whose right input may be lateral and whose condition may contain
  * subqueries.
  */
-final class JoinPlanner {
+final class LogicalJoinBuilder {
   private final BindingContext context;
   private final PlanNode left;
   private final PlanNode right;
 
-  JoinPlanner(BindingContext context, PlanNode left, PlanNode right) {
+  LogicalJoinBuilder(BindingContext context, PlanNode left, PlanNode right) {
     this.context = context;
     this.left = left;
     this.right = right;
@@ -53,7 +53,7 @@ final class JoinPlanner {
       case INNER -> createInnerJoin(condition, isLateral);
       case LEFT -> createOuterJoin(JoinKind.LEFT, condition, isLateral);
       case RIGHT ->
-          new JoinPlanner(context, /* left= */ right, /* right= */ left)
+          new LogicalJoinBuilder(context, /* left= */ right, /* right= */ left)
               .createOuterJoin(JoinKind.LEFT, condition, false);
       case FULL -> createOuterJoin(JoinKind.FULL, condition, false);
     };

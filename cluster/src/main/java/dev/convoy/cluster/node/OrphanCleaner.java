@@ -21,12 +21,12 @@ import java.util.concurrent.ConcurrentHashMap;
  * finished: their gateway died, their abort was lost, or a prepare arrived late. A follower does
  * the same for the transactions that its leader may lack.
  */
-final class OrphanSweeper {
-  /** The period of {@link #sweep}. */
+final class OrphanCleaner {
+  /** The period of {@link #abortOrphans}. */
   static final Duration INTERVAL = Duration.ofMillis(250);
 
   /** A transaction that blocks nobody is checked only in every this many rounds. */
-  private static final int ROUNDS_PER_FULL_SWEEP = 8;
+  private static final int ROUNDS_PER_FULL_SCAN = 8;
 
   private final ShardService shardService;
   private final MetadataClient metadata;
@@ -36,7 +36,7 @@ final class OrphanSweeper {
   private final Map<Integer, Set<TransactionId>> previouslyPending = new HashMap<>();
   private long roundCount;
 
-  OrphanSweeper(
+  OrphanCleaner(
       ShardService shardService, MetadataClient metadata, ShardClient shards, Gateway gateway) {
     this.shardService = shardService;
     this.metadata = metadata;
@@ -44,15 +44,15 @@ final class OrphanSweeper {
     this.gateway = gateway;
   }
 
-  void sweep() {
-    boolean isFullSweep = roundCount++ % ROUNDS_PER_FULL_SWEEP == 0;
+  void abortOrphans() {
+    boolean isFullScan = roundCount++ % ROUNDS_PER_FULL_SCAN == 0;
     shardService
         .getRunningReplicas()
         .forEach(
             (shardId, replica) -> {
               Set<TransactionId> contended =
                   new HashSet<>(replica.getState().drainContendedTransactions());
-              if (contended.isEmpty() && !isFullSweep) {
+              if (contended.isEmpty() && !isFullScan) {
                 return;
               }
               ReplicaStore store = replica.getState().getStore();
@@ -63,7 +63,7 @@ final class OrphanSweeper {
                           : store.getUncertainTransactions());
               contended.retainAll(pending);
               Set<TransactionId> suspects = new HashSet<>(contended);
-              if (isFullSweep) {
+              if (isFullScan) {
                 previouslyPending.getOrDefault(shardId, Set.of()).stream()
                     .filter(pending::contains)
                     .forEach(suspects::add);
