@@ -1,5 +1,9 @@
 package dev.convoy.distributed.cache;
 
+import java.util.function.ToLongFunction;
+import com.google.common.primitives.Ints;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +18,12 @@ public final class NodeCache {
   private static final long REDUCTION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final long capacityBytes;
-  private final LruMap<Object, Entry> rows;
-  private final LruMap<ReductionKey, Reduction> reductions;
-  private final LruMap<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> segmentDigests;
+  private final Cache<Object, Entry> rows;
+  private final Cache<ReductionKey, Reduction> reductions;
+  private final Cache<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> segmentDigests;
   private final int[] requestedHashes = new int[1 << 14];
 
-  private record Entry(Object version, RecordedRows rows) {}
+  private record Entry(Object version, RecordedRows rows, long byteCount) {}
 
   /** Row counts within a factor of four share a key. */
   private record ReductionKey(AggregateFingerprint fingerprint, int sizeClass) {
@@ -32,14 +36,18 @@ public final class NodeCache {
 
   public NodeCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
-    rows = new LruMap<>(capacityBytes - 3 * getBookkeepingBytes());
-    reductions = new LruMap<>(getBookkeepingBytes());
-    segmentDigests = new LruMap<>(getBookkeepingBytes());
-  }
+    rows = createBoundedCache(capacityBytes - 3 * getBookkeepingBytes(), Entry::byteCount);
+    reductions = createBoundedCache(getBookkeepingBytes(), _ -> 2L * ENTRY_OVERHEAD_BYTES);
+    segmentDigests = createBoundedCache(getBookkeepingBytes(), ScanDigester.SegmentDigest::estimateBytes); }
+
+/** Returns an LRU cache. {@code entryBytes} covers the key, the value and the cache's overhead. */
+static <K, V> Cache<K, V> createBoundedCache(long capacityBytes, ToLongFunction<V> entryBytes) {
+// Several segments would divide the capacity, and each would evict large entries too early.
+return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(capacityBytes).<K, V>weigher((_, value) -> Ints.saturatedCast(entryBytes.applyAsLong(value))).build(); }
 
   /** Returns the size of the cached rows. */
   public long getUsedBytes() {
-    return rows.getUsedBytes();
+    return rows.asMap().values().stream().mapToLong(Entry::byteCount).sum();
   }
 
   long getBookkeepingBytes() {
@@ -47,16 +55,17 @@ public final class NodeCache {
   }
 
   long getMaxEntryBytes() {
-    return capacityBytes / MIN_ENTRY_COUNT;
+    // The weight of an entry is an int.
+return Math.min(capacityBytes / MIN_ENTRY_COUNT, Integer.MAX_VALUE);
   }
 
-  LruMap<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> getSegmentDigests() {
+  Cache<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> getSegmentDigests() {
     return segmentDigests;
   }
 
   /** Returns the rows of {@code key}, if they were stored with an equal {@code version}. */
   @Nullable RecordedRows findRows(Object key, Object version) {
-    Entry entry = rows.find(key);
+    Entry entry = rows.getIfPresent(key);
     return entry != null && entry.version().equals(version) ? entry.rows() : null;
   }
 
@@ -67,8 +76,7 @@ public final class NodeCache {
   void putRows(Object key, Object version, long keyBytes, RecordedRows recorded) {
     rows.put(
         key,
-        new Entry(version, recorded),
-        ENTRY_OVERHEAD_BYTES + keyBytes + recorded.getByteCount());
+        new Entry(version, recorded, ENTRY_OVERHEAD_BYTES + keyBytes + recorded.getByteCount()));
   }
 
   @Nullable RecordedRows findPartition(PartitionDirective.PartitionKey key) {
@@ -95,15 +103,14 @@ public final class NodeCache {
   void recordRowsPerGroup(AggregateFingerprint fingerprint, long rowCount, long rowsPerGroup) {
     reductions.put(
         ReductionKey.of(fingerprint, rowCount),
-        new Reduction(rowsPerGroup, System.nanoTime()),
-        2 * ENTRY_OVERHEAD_BYTES);
+        new Reduction(rowsPerGroup, System.nanoTime()));
   }
 
   /**
    * Returns what was recently recorded for a similar {@code rowCount}, or else the largest long.
    */
   long getRowsPerGroup(AggregateFingerprint fingerprint, long rowCount) {
-    Reduction reduction = reductions.find(ReductionKey.of(fingerprint, rowCount));
+    Reduction reduction = reductions.getIfPresent(ReductionKey.of(fingerprint, rowCount));
     return reduction == null || System.nanoTime() - reduction.nanos() > REDUCTION_NANOS
         ? Long.MAX_VALUE
         : reduction.rowsPerGroup();

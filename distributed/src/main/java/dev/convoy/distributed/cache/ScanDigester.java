@@ -1,5 +1,6 @@
 package dev.convoy.distributed.cache;
 
+import com.google.common.cache.Cache;
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.scan.ScanRequest;
@@ -25,7 +26,7 @@ final class ScanDigester {
 
   private final Digest seed;
   private final EvaluationContext context;
-  private final LruMap<SegmentKey, SegmentDigest> segmentDigests;
+  private final Cache<SegmentKey, SegmentDigest> segmentDigests;
   private final RowDigester rowDigester;
 
   /**
@@ -40,7 +41,7 @@ final class ScanDigester {
       SplittableScan.PartKey rows) {}
 
   /** The digest that was last computed for a segment, and the exact rows that it stands for. */
-  record SegmentDigest(SplittableScan.PartKey rows, Digest digest) {}
+  record SegmentDigest(SplittableScan.PartKey rows, Digest digest) { long estimateBytes() { return ENTRY_BYTES + rows.estimateBytes(); } }
 
   ScanDigester(Digest seed, EvaluationContext context, NodeCache cache) {
     this.seed = seed;
@@ -83,7 +84,7 @@ final class ScanDigester {
                 .toList(),
             context.timeZone(),
             rows.removeVisibility());
-    SegmentDigest cached = segmentDigests.find(key);
+    SegmentDigest cached = segmentDigests.getIfPresent(key);
     if (cached != null && cached.rows().equals(rows)) {
       return cached.digest();
     }
@@ -92,7 +93,7 @@ final class ScanDigester {
             ? rowDigester.digestRows(shardScan.openParts(List.of(part), false))
             : digestIdentity(part)
                 .subtract(rowDigester.digestRows(shardScan.openDeletedRows(part)));
-    segmentDigests.put(key, new SegmentDigest(rows, digest), ENTRY_BYTES + rows.estimateBytes());
+    segmentDigests.put(key, new SegmentDigest(rows, digest));
     return digest;
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.cache;
 
+import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.schedule.WorkerLayout;
@@ -50,7 +51,7 @@ public final class SubplanDirectory {
 
   private final int nodeId;
   private final Digest seed;
-  private final LruMap<Digest, State> states;
+  private final Cache<Digest, State> states;
   private long lookupCount;
 
   /** {@code nodeIds} holds, by shard, the replica that would run the query without the cache. */
@@ -117,12 +118,12 @@ public final class SubplanDirectory {
     this.nodeId = nodeId;
     SecureRandom random = new SecureRandom();
     seed = new Digest(random.nextLong(), random.nextLong());
-    states = new LruMap<>(capacityBytes);
+    states = NodeCache.createBoundedCache(capacityBytes, state -> STATE_BYTES + state.results.stream().mapToLong(SubplanDirectory::estimateBytes).sum());
   }
 
   /** Returns whether the subplan has a result, and its inputs have not changed recently. */
   public synchronized boolean hasStableResult(Digest fingerprint) {
-    State state = states.find(fingerprint);
+    State state = states.getIfPresent(fingerprint);
     return state != null && state.volatility == 0 && !state.results.isEmpty();
   }
 
@@ -135,10 +136,10 @@ public final class SubplanDirectory {
   public synchronized Reply lookUp(Lookup lookup, ToDoubleFunction<int[]> holderCost) {
     Map<Digest, State> checked = new LinkedHashMap<>();
     for (Digest fingerprint : lookup.fingerprints()) {
-      State state = states.find(fingerprint);
+      State state = states.getIfPresent(fingerprint);
       if (state == null) {
         state = new State();
-        states.put(fingerprint, state, STATE_BYTES);
+        states.put(fingerprint, state);
       }
       long requestCount = ++state.requestCount;
       if (requestCount > 1
@@ -203,7 +204,7 @@ public final class SubplanDirectory {
         .inputDigests()
         .forEach(
             (fingerprint, inputDigest) -> {
-              State state = states.find(fingerprint);
+              State state = states.getIfPresent(fingerprint);
               // A slow query that reports its older inputs would count as two more changes.
               if (state != null
                   && (report.lookupNumber() >= state.lastLookupNumber
@@ -223,11 +224,8 @@ public final class SubplanDirectory {
                 } else if (state.volatility == MAX_VOLATILITY) {
                   state.results.clear();
                 }
-                states.put(
-                    fingerprint,
-                    state,
-                    STATE_BYTES
-                        + state.results.stream().mapToLong(SubplanDirectory::estimateBytes).sum());
+                // The cache weighs a value only when it is put.
+states.put(fingerprint, state);
               }
             });
   }
