@@ -55,7 +55,7 @@ final class NettyTransport implements Transport, Connection.Listener {
         new Sockets(
             configuration,
             () -> new Connection(this, Connection.UNKNOWN_PEER, TrafficClass.CONTROL));
-    sockets.schedule(this::tick, Peer.TICK_MILLIS);
+    sockets.schedule(this::runPeriodicTasks, Peer.TICK_MILLIS);
   }
 
   /** Also expires requests: a timer per request would wake a thread twice for each. */

@@ -45,7 +45,7 @@ final class HeartbeatSender {
   }
 
   /** Call from one thread, more often than heartbeats are due. Does not block. */
-  void sendDueMessages(Supplier<NodeHealth> health) {
+  void sendHeartbeatIfDue(Supplier<NodeHealth> health) {
     long now = System.nanoTime();
 
     if (heartbeat.isDone()
