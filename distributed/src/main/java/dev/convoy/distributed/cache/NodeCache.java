@@ -1,11 +1,11 @@
 package dev.convoy.distributed.cache;
 
-import java.util.function.ToLongFunction;
-import com.google.common.primitives.Ints;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The rows and the digests that one node has cached. Thread-safe. */
@@ -38,12 +38,21 @@ public final class NodeCache {
     this.capacityBytes = capacityBytes;
     rows = createBoundedCache(capacityBytes - 3 * getBookkeepingBytes(), Entry::byteCount);
     reductions = createBoundedCache(getBookkeepingBytes(), _ -> 2L * ENTRY_OVERHEAD_BYTES);
-    segmentDigests = createBoundedCache(getBookkeepingBytes(), ScanDigester.SegmentDigest::estimateBytes); }
+    segmentDigests =
+        createBoundedCache(getBookkeepingBytes(), ScanDigester.SegmentDigest::estimateBytes);
+  }
 
-/** Returns an LRU cache. {@code entryBytes} covers the key, the value and the cache's overhead. */
-static <K, V> Cache<K, V> createBoundedCache(long capacityBytes, ToLongFunction<V> entryBytes) {
-// Several segments would divide the capacity, and each would evict large entries too early.
-return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(capacityBytes).<K, V>weigher((_, value) -> Ints.saturatedCast(entryBytes.applyAsLong(value))).build(); }
+  /**
+   * Returns an LRU cache. {@code entryBytes} covers the key, the value and the cache's overhead.
+   */
+  static <K, V> Cache<K, V> createBoundedCache(long capacityBytes, ToLongFunction<V> entryBytes) {
+    // Several segments would divide the capacity, and each would evict large entries too early.
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(capacityBytes)
+        .<K, V>weigher((_, value) -> Ints.saturatedCast(entryBytes.applyAsLong(value)))
+        .build();
+  }
 
   /** Returns the size of the cached rows. */
   public long getUsedBytes() {
@@ -56,7 +65,7 @@ return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(capacityBytes
 
   long getMaxEntryBytes() {
     // The weight of an entry is an int.
-return Math.min(capacityBytes / MIN_ENTRY_COUNT, Integer.MAX_VALUE);
+    return Math.min(capacityBytes / MIN_ENTRY_COUNT, Integer.MAX_VALUE);
   }
 
   Cache<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> getSegmentDigests() {
@@ -102,8 +111,7 @@ return Math.min(capacityBytes / MIN_ENTRY_COUNT, Integer.MAX_VALUE);
   /** Records how much an aggregation reduced {@code rowCount} stored rows. */
   void recordRowsPerGroup(AggregateFingerprint fingerprint, long rowCount, long rowsPerGroup) {
     reductions.put(
-        ReductionKey.of(fingerprint, rowCount),
-        new Reduction(rowsPerGroup, System.nanoTime()));
+        ReductionKey.of(fingerprint, rowCount), new Reduction(rowsPerGroup, System.nanoTime()));
   }
 
   /**

@@ -41,7 +41,11 @@ final class ScanDigester {
       SplittableScan.PartKey rows) {}
 
   /** The digest that was last computed for a segment, and the exact rows that it stands for. */
-  record SegmentDigest(SplittableScan.PartKey rows, Digest digest) { long estimateBytes() { return ENTRY_BYTES + rows.estimateBytes(); } }
+  record SegmentDigest(SplittableScan.PartKey rows, Digest digest) {
+    long estimateBytes() {
+      return ENTRY_BYTES + rows.estimateBytes();
+    }
+  }
 
   ScanDigester(Digest seed, EvaluationContext context, NodeCache cache) {
     this.seed = seed;

@@ -1,8 +1,8 @@
 package dev.convoy.distributed.cache;
 
-import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -118,7 +118,12 @@ public final class SubplanDirectory {
     this.nodeId = nodeId;
     SecureRandom random = new SecureRandom();
     seed = new Digest(random.nextLong(), random.nextLong());
-    states = NodeCache.createBoundedCache(capacityBytes, state -> STATE_BYTES + state.results.stream().mapToLong(SubplanDirectory::estimateBytes).sum());
+    states =
+        NodeCache.createBoundedCache(
+            capacityBytes,
+            state ->
+                STATE_BYTES
+                    + state.results.stream().mapToLong(SubplanDirectory::estimateBytes).sum());
   }
 
   /** Returns whether the subplan has a result, and its inputs have not changed recently. */
@@ -225,7 +230,7 @@ public final class SubplanDirectory {
                   state.results.clear();
                 }
                 // The cache weighs a value only when it is put.
-states.put(fingerprint, state);
+                states.put(fingerprint, state);
               }
             });
   }
