@@ -158,7 +158,8 @@ final class NodeCommand implements Callable<Integer> {
       try (var _ = pidFile == null ? null : new PidFile(pidFile).acquire()) {
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtFailure);
         Node node = startNode(configuration);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
+        Thread shutdownHook = new Thread(() -> stopNode(node), "shutdown");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
         LoggerFactory.getLogger(NodeCommand.class)
             .info(
                 "Node {} listens on {}: SQL port {}, HTTP port {}",
@@ -166,10 +167,14 @@ final class NodeCommand implements Callable<Integer> {
                 listenHost,
                 configuration.ports().sqlPort(),
                 configuration.ports().getHttpPort());
-        Thread.currentThread().join();
+        Throwable failure = node.awaitFatalFailure();
+        // The node must stop before the directory lock is released.
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        stopNode(node);
+        throw new IOException(
+            "cannot use data directory " + directory + ": " + failure.getMessage(), failure);
       }
     }
-    return 0;
   }
 
   /**

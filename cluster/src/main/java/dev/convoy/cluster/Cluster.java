@@ -5,6 +5,7 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One node's view of the cluster. All methods are thread-safe, may block, and throw SqlException.
@@ -87,6 +88,9 @@ public interface Cluster extends AutoCloseable {
 
   /** Returns the current value of each counter and gauge, by Prometheus metric name. */
   Map<String, Long> getMetrics();
+
+  /** Completes with a failure that requires the node to stop: data of a later cluster version. */
+  CompletableFuture<Throwable> getFatalFailure();
 
   @Override
   void close();

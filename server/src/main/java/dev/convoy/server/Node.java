@@ -97,6 +97,11 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Blocks until a failure requires the node to stop, and returns it. */
+  public Throwable awaitFatalFailure() {
+    return services.cluster().getFatalFailure().join();
+  }
+
   @Override
   public void close() throws IOException {
     services.cluster().handOverLeadership();

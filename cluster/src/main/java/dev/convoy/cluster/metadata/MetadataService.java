@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the metadata requests while this node leads the metadata group. */
 public final class MetadataService {
-  /** The period of {@link #tick}. A commit that no later prepare resolves waits one to two. */
+  /**
+   * The period of {@link #runPeriodicTasks}. A commit that no later prepare resolves waits one to
+   * two.
+   */
   public static final Duration TICK = Duration.ofMillis(250);
 
   private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(5);

@@ -226,7 +226,7 @@ public final class ClusterNode implements Cluster {
         () -> {
           transport.getAdmission().setClusterId(history.getKnowledge().clusterId());
           leaders.probeOverdueNodes();
-          heartbeats.sendDueMessages(this::describeHealth);
+          heartbeats.sendHeartbeatIfDue(this::describeHealth);
         });
     threads.repeat(
         "replica",
@@ -504,6 +504,11 @@ public final class ClusterNode implements Cluster {
             .map(leader -> leader.getState().countUnresolvedOutcomes())
             .orElse(0L));
     return metrics;
+  }
+
+  @Override
+  public CompletableFuture<Throwable> getFatalFailure() {
+    return host.getFatalFailure();
   }
 
   @Override

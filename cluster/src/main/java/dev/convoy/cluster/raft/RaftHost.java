@@ -50,6 +50,7 @@ public final class RaftHost implements AutoCloseable {
   private final Executor executor;
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, CatchUpQueue> queuesBySourceId = new ConcurrentHashMap<>();
+  private final CompletableFuture<Throwable> fatalFailure = new CompletableFuture<>();
   private volatile boolean isStopping;
 
   /** Creates a host without open replicas. Tasks on {@code executor} may block. */
@@ -236,6 +237,11 @@ public final class RaftHost implements AutoCloseable {
         Math.min(maxLogBytes / 2 / Math.max(1, replicas.size()), MAX_GROUP_LOG_BYTES);
     replicas.values().forEach(replica -> replica.submitPeriodicTasks(intervalBytes));
     queuesBySourceId.values().forEach(CatchUpQueue::probeSource);
+  }
+
+  /** Completes with the first failure after which a replica can never run in this process. */
+  public CompletableFuture<Throwable> getFatalFailure() {
+    return fatalFailure;
   }
 
   @Override

@@ -85,7 +85,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     this.state = state;
     stallTimeout = host.getElectionTimeout().multipliedBy(3).dividedBy(2);
     node = new JRaftNode(options, disk.getLog());
-    applier = new StateApplier(node, state, host.getExecutor(), restarter);
+    applier = new StateApplier(node, state, host, restarter);
     election = new EarlyElection(options, node, disk.getVotes());
     appendExecutor = new OrderedExecutor(host.getExecutor());
     snapshotScheduler = new SnapshotScheduler(node, disk.getLog(), state, host.getExecutor());

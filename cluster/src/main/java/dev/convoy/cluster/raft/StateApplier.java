@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
+import dev.convoy.types.io.UnsupportedClusterVersionException;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
@@ -20,7 +21,6 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,7 @@ final class StateApplier extends StateMachineAdapter {
 
   private final JRaftNode node;
   private final ReplicatedState state;
-  private final Executor executor;
+  private final RaftHost host;
   private final Runnable failureListener;
   private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
   private volatile long appliedIndex;
@@ -51,10 +51,10 @@ final class StateApplier extends StateMachineAdapter {
     }
   }
 
-  StateApplier(JRaftNode node, ReplicatedState state, Executor executor, Runnable failureListener) {
+  StateApplier(JRaftNode node, ReplicatedState state, RaftHost host, Runnable failureListener) {
     this.node = node;
     this.state = state;
-    this.executor = executor;
+    this.host = host;
     this.failureListener = failureListener;
   }
 
@@ -108,6 +108,7 @@ final class StateApplier extends StateMachineAdapter {
                 : state.apply(command, new LogPosition(entries.getTerm(), entries.getIndex()));
       } catch (RuntimeException | OutOfMemoryError e) {
         LOG.error("Cannot apply entry {} of {}", entries.getIndex(), node.getGroupId(), e);
+        reportIfFatal(e);
         entries.setErrorAndRollback(1, new Status(RaftError.ESTATEMACHINE, "%s", e));
         return;
       }
@@ -117,6 +118,13 @@ final class StateApplier extends StateMachineAdapter {
         proposal.reply().complete(reply);
       }
       wakeWaiters();
+    }
+  }
+
+  /** Restarting the replica repairs every failure except an unsupported cluster version. */
+  private void reportIfFatal(Throwable failure) {
+    if (failure instanceof UnsupportedClusterVersionException) {
+      host.getFatalFailure().complete(failure);
     }
   }
 
@@ -138,22 +146,24 @@ final class StateApplier extends StateMachineAdapter {
     LogId id = new LogId(index, node.getTerm(index));
     ConfigurationEntry configuration = node.getConfigurationAt(index);
     ReplicatedState.Capture capture = state.capture();
-    executor.execute(
-        () -> {
-          Status status = Status.OK();
-          try (capture) {
-            SnapshotDirectory.addFiles(
-                writer, capture.writeTo(Path.of(writer.getPath())), configuration, id);
-          } catch (SyncFailedException e) {
-            // EIO restarts the replica, which writes the file again from its log.
-            status = new Status(RaftError.EIO, "%s", e);
-          } catch (IOException | RuntimeException e) {
-            LOG.warn("Cannot save a snapshot of {}: {}", node.getGroupId(), e.toString());
-            // Not EIO, which would stop the replica: the log is intact, and the save is retried.
-            status = new Status(RaftError.EAGAIN, "%s", e);
-          }
-          done.run(status);
-        });
+    host.getExecutor()
+        .execute(
+            () -> {
+              Status status = Status.OK();
+              try (capture) {
+                SnapshotDirectory.addFiles(
+                    writer, capture.writeTo(Path.of(writer.getPath())), configuration, id);
+              } catch (SyncFailedException e) {
+                // EIO restarts the replica, which writes the file again from its log.
+                status = new Status(RaftError.EIO, "%s", e);
+              } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot save a snapshot of {}: {}", node.getGroupId(), e.toString());
+                // Not EIO, which would stop the replica: the log is intact, and the save is
+                // retried.
+                status = new Status(RaftError.EAGAIN, "%s", e);
+              }
+              done.run(status);
+            });
   }
 
   /** Saves the state of a stopped node, which may be the only intact copy of a corrupt entry. */
@@ -182,6 +192,7 @@ final class StateApplier extends StateMachineAdapter {
       state.restore(Path.of(reader.getPath()));
     } catch (IOException | RuntimeException e) {
       LOG.error("Cannot load {}: {}", reader.getPath(), e.toString());
+      reportIfFatal(e);
       return false;
     }
     appliedIndex = reader.load().getLastIncludedIndex();

@@ -23,9 +23,7 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** Returns this version, or throws if this build lacks its rules. */
   public ClusterVersion requireKnown() {
     if (!LATEST.isAtLeast(this)) {
-      throw new IllegalStateException(
-          "the cluster has version %d, and this build supports versions up to %d"
-              .formatted(number, LATEST.number));
+      throw new UnsupportedClusterVersionException(this);
     }
     return this;
   }
