@@ -244,7 +244,7 @@ class DumpImportTest {
                     ALTER TABLE ONLY public.dumped_1
                         ADD CONSTRAINT dumped_1_pkey PRIMARY KEY (id);
                     """)
-            .output();
+            .getCheckedOutput(3);
     assertThat(output)
         .contains(
             "left out: dumped: the primary key [id] of its partition dumped_1",
@@ -332,6 +332,23 @@ class DumpImportTest {
 
   private static String formatTable(String name, String... columns) {
     return "CREATE TABLE " + name + " (\n    " + String.join(",\n    ", columns) + "\n);\n";
+  }
+
+  @Test
+  void reportsASettingThatChangesStoredValues() throws IOException {
+    CommandResult result =
+        importDump(
+            """
+            ALTER DATABASE shop SET "TimeZone" TO 'Asia/Tokyo';
+            ALTER DATABASE shop SET work_mem TO '1GB';
+            ALTER ROLE clerk IN DATABASE shop SET "DateStyle" TO 'ISO, DMY';
+            CREATE TABLE public.dumped (
+                id integer
+            );
+            """);
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(result.output())
+        .containsSubsequence("work_mem", "All rows are loaded.", "TimeZone", "DateStyle");
   }
 
   private CommandResult importDump(String dump) throws IOException {

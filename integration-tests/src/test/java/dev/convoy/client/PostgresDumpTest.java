@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import of the output of pg_dump gives PostgreSQL's answers, or is refused. */
@@ -111,6 +112,45 @@ class PostgresDumpTest {
         .doesNotContain("id: DEFAULT");
     String sql = "SELECT max(transit)::text, max(weight) FROM dumped_loads";
     assertThat(convoy.queryRows(sql)).isEqualTo(postgres.queryRows(sql));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ON DELETE CASCADE, 3",
+    "ON UPDATE SET NULL ON DELETE RESTRICT, 3",
+    "ON DELETE SET DEFAULT, 3",
+    "ON DELETE RESTRICT, 0"
+  })
+  void reportsAForeignKeyThatChangesRows(String actions, int exitStatus) throws Exception {
+    postgres.execute(
+        "CREATE TABLE dumped_loads (id integer PRIMARY KEY, parent_id integer REFERENCES dumped_loads %s)"
+            .formatted(actions));
+    CommandResult result = importSchema("--format=plain");
+    assertThat(result.output()).contains(actions);
+    assertThat(result.exitStatus()).isEqualTo(exitStatus);
+  }
+
+  @Test
+  void keepsTheNameOfAPrimaryKey() throws Exception {
+    postgres.execute("CREATE TABLE dumped_loads (id integer CONSTRAINT \"Load key\" PRIMARY KEY)");
+    importSchema("--format=plain").getCheckedOutput();
+    assertThat(
+            convoy.queryRows(
+                "INSERT INTO dumped_loads VALUES (1), (1) ON CONFLICT ON CONSTRAINT \"Load key\" DO NOTHING RETURNING id"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void reportsAPrimaryKeyNameThatIsInUse() throws Exception {
+    postgres.execute("CREATE TABLE dumped_loads (id integer CONSTRAINT dumped_key PRIMARY KEY)");
+    convoy.execute("CREATE TABLE dumped_other (id integer CONSTRAINT dumped_key PRIMARY KEY)");
+    try {
+      assertThat(importSchema("--format=plain").getCheckedOutput())
+          .contains("left out: dumped_loads: the name dumped_key");
+      convoy.assertFails("23505", "INSERT INTO dumped_loads VALUES (1), (1)");
+    } finally {
+      convoy.execute("DROP TABLE dumped_other");
+    }
   }
 
   private CommandResult importSchema(String dumpOption, String... importOptions) throws Exception {

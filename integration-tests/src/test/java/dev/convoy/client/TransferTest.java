@@ -255,7 +255,7 @@ class TransferTest {
                 "src/test/resources/clients/dump.sql",
                 "--text=import_orders.details",
                 "--replicate=Import Notes")
-            .output();
+            .getCheckedOutput(3);
     assertThat(output)
         .contains(
             "table import_orders: shard key order_id, sort key placed_on",

@@ -40,7 +40,11 @@ public record CommandResult(int exitStatus, String output) {
 
   /** Returns the output of a command that must have succeeded. */
   public String getCheckedOutput() {
-    assertThat(exitStatus).as(output).isZero();
+    return getCheckedOutput(0);
+  }
+
+  public String getCheckedOutput(int expectedStatus) {
+    assertThat(exitStatus).as(output).isEqualTo(expectedStatus);
     return output;
   }
 }

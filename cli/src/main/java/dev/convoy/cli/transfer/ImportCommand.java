@@ -179,7 +179,7 @@ public final class ImportCommand implements Callable<Integer> {
     keys.checkTableNames(newTables.keySet());
     client.execute(
         newTables.entrySet().stream()
-            .map(table -> keys.planTable(table.getKey(), table.getValue(), List.of()))
+            .map(table -> keys.planTable(table.getKey(), table.getValue(), List.of(), null))
             .collect(Collectors.joining(";\n")));
     return loads;
   }

@@ -12,6 +12,7 @@ import dev.convoy.cli.transfer.client.ParallelLoader;
 import dev.convoy.cli.transfer.table.KeyOptions;
 import dev.convoy.cli.transfer.table.TableColumn;
 import dev.convoy.cli.transfer.table.ValueOptions;
+import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -38,9 +39,9 @@ public final class DumpImporter {
       compilePattern(
           "ALTER TABLE (?:ONLY )?"
               + QUALIFIED_NAME
-              + "\\s+ADD CONSTRAINT "
+              + "\\s+ADD CONSTRAINT ("
               + NAME
-              + " PRIMARY KEY \\(((?:\"[^\"]*+\"|[^\")]++)*+)\\).*");
+              + ") PRIMARY KEY \\(((?:\"[^\"]*+\"|[^\")]++)*+)\\).*");
   private static final Pattern ATTACH_PARTITION =
       compilePattern(
           "ALTER TABLE (?:ONLY )?"
@@ -70,7 +71,8 @@ public final class DumpImporter {
       compilePattern(
           "CREATE (?:UNIQUE INDEX|(?:CONSTRAINT )?TRIGGER|RULE) .*|ALTER TABLE .*?\\sADD CONSTRAINT "
               + NAME
-              + " (?:UNIQUE|EXCLUDE) .*");
+              + " (?:(?:UNIQUE|EXCLUDE) |FOREIGN KEY .* ON (?:UPDATE|DELETE) (?:CASCADE|SET)).*"
+              + "|ALTER (?:DATABASE|ROLE) .* SET \"(?:TimeZone|DateStyle|IntervalStyle)\" TO .*");
 
   private final Path path;
   private final Client client;
@@ -79,6 +81,7 @@ public final class DumpImporter {
   private final Map<String, DumpedTable> definitions = new LinkedHashMap<>();
   private final Map<String, List<TableColumn>> tables = new LinkedHashMap<>();
   private final Map<String, List<String>> primaryKeys = new HashMap<>();
+  private final Map<String, String> primaryKeyNames = new HashMap<>();
   private final Map<String, String> parentByPartition = new LinkedHashMap<>();
   private final List<DumpedRows.Section> sections = new ArrayList<>();
   private final DumpedViews views = new DumpedViews(namespaces);
@@ -126,15 +129,7 @@ public final class DumpImporter {
     report.checkRefusals();
     keys.checkTableNames(tables.keySet());
     Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
-    client.execute(
-        tables.entrySet().stream()
-            .map(
-                table ->
-                    keys.planTable(
-                        table.getKey(),
-                        table.getValue(),
-                        primaryKeys.getOrDefault(table.getKey(), List.of())))
-            .collect(Collectors.joining(";\n")));
+    createTables(keys);
     parentByPartition.values().forEach(views::addPartitionedTable);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
     loader.runLoads(
@@ -163,6 +158,36 @@ public final class DumpImporter {
           "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was.");
     }
     return !report.printWriteDifferences();
+  }
+
+  private void createTables(KeyOptions keys) throws SQLException {
+    Set<String> usedNames = new HashSet<>(namespaces.keySet());
+    List<String> statements = new ArrayList<>();
+    // These run last, so that a generated name cannot take the dumped name of another key.
+    List<String> unnamedKeyStatements = new ArrayList<>();
+    for (Map.Entry<String, List<TableColumn>> table : tables.entrySet()) {
+      String keyName = primaryKeyNames.get(table.getKey());
+      boolean isNameUsed = keyName != null && (!usedNames.add(keyName) || hasRelation(keyName));
+      if (isNameUsed) {
+        printOmission(
+            "%s: the name %s of its primary key, which is in use".formatted(table.getKey(), keyName));
+      }
+      (isNameUsed ? unnamedKeyStatements : statements)
+          .add(
+              keys.planTable(
+                  table.getKey(),
+                  table.getValue(),
+                  primaryKeys.getOrDefault(table.getKey(), List.of()),
+                  isNameUsed ? null : keyName));
+    }
+    statements.addAll(unnamedKeyStatements);
+    client.execute(String.join(";\n", statements));
+  }
+
+  /** Returns whether a table, view, index or primary key of the cluster has {@code name}. */
+  private boolean hasRelation(String name) throws SQLException {
+    String literal = SchemaFormatter.quoteLiteral(SchemaFormatter.qualifyName(name));
+    return client.tryExecute("SELECT " + literal + "::regclass").isEmpty();
   }
 
   private void checkForeignPartitions() {
@@ -208,10 +233,12 @@ public final class DumpImporter {
       session.checkLiterals(sql);
       collectTable(table.get());
     } else if (matcher.matches()) {
+      String tableName = registerRelation(matcher.group(1), unquoteName(matcher.group(2)));
+      primaryKeyNames.put(tableName, unquoteName(matcher.group(3)));
       primaryKeys.put(
-          registerRelation(matcher.group(1), unquoteName(matcher.group(2))),
+          tableName,
           Pattern.compile(NAME)
-              .matcher(matcher.group(3))
+              .matcher(matcher.group(4))
               .results()
               .map(name -> unquoteName(name.group()))
               .toList());

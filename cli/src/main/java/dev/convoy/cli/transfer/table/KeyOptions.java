@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -54,7 +55,7 @@ public final class KeyOptions {
   }
 
   /** Prints the chosen keys, and returns the CREATE TABLE statement. */
-  public String planTable(String table, List<TableColumn> columns, List<String> primaryKey) {
+  public String planTable(String table, List<TableColumn> columns, List<String> primaryKey, @Nullable String primaryKeyName) {
     boolean isReplicated = replicatedTables.contains(table);
     String shardKey =
         shardKeys.getOrDefault(
@@ -84,7 +85,7 @@ public final class KeyOptions {
                 .toList());
     if (!primaryKey.isEmpty()) {
       elements.add(
-          "PRIMARY KEY ("
+          (primaryKeyName == null ? "" : "CONSTRAINT " + SchemaFormatter.quoteName(primaryKeyName) + " ") + "PRIMARY KEY ("
               + primaryKey.stream()
                   .map(SchemaFormatter::quoteName)
                   .collect(Collectors.joining(", "))
