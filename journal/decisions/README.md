@@ -65,6 +65,7 @@
 ## Cluster
 
 - [The first minute, and pauses on one-core machines](cluster/cold_start.md)
+- [Comparing the shard logs of 0.1.0 directories](cluster/comparing_shard_logs_of_first_release.md)
 - [Fitting the memory budgets into the heap](cluster/heap_shares.md)
 - [The metadata leader at 200 nodes](cluster/metadata_leader.md)
 - [Operating a cluster under the dashboard load](cluster/operation_under_load.md)

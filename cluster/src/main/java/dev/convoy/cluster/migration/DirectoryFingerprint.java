@@ -53,7 +53,7 @@ public record DirectoryFingerprint(StoredRegistrations registrations, @Nullable 
             + " (for a local cluster: convoy cluster start --assign-cluster-id)");
   }
 
-  private boolean hasMetadata() {
+  public boolean hasMetadata() {
     return !registrations.nonces().isEmpty();
   }
 

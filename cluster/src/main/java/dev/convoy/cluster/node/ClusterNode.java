@@ -27,6 +27,7 @@ import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.MetadataState;
 import dev.convoy.cluster.metadata.NodeHealth;
+import dev.convoy.cluster.migration.ShardLogVerifier;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
@@ -70,6 +71,7 @@ public final class ClusterNode implements Cluster {
 
   private final BackgroundThreads threads = new BackgroundThreads();
   private final NodeDirectory directory;
+  private final ShardLogVerifier logVerifier;
   private final TopologyCache topology;
   private final LeaderClient leaders;
   private final MetadataClient metadata;
@@ -102,6 +104,7 @@ public final class ClusterNode implements Cluster {
             nodeId,
             config.clusterIdAssignment(),
             transport.getAdmission()::getTable);
+    logVerifier = new ShardLogVerifier(config.dataDirectory(), transport);
     Evidence evidence = directory.readEvidence();
     transport.getAdmission().open(directory.readProcesses(evidence.knowledge().clusterId()));
     topology =
@@ -279,7 +282,10 @@ public final class ClusterNode implements Cluster {
   }
 
   private void reconcileReplicas() {
-    boolean hasRegistered = gateway.hasRegistered();
+    boolean mayOpenShards =
+        gateway.hasRegistered()
+            && logVerifier.tryVerifyLogs(
+                topology.getTopology(), history.getKnowledge().retiredIds());
     Topology current = topology.getTopology();
     try {
       if (current.version() > directory.getSavedTopologyVersion()) {
@@ -287,13 +293,13 @@ public final class ClusterNode implements Cluster {
         directory.saveEvidence(exchange);
       }
     } catch (SqlException e) {
-      if (hasRegistered) {
+      if (mayOpenShards) {
         replicas.reconcile(current, false);
       }
       throw e;
     }
 
-    if (hasRegistered) {
+    if (mayOpenShards) {
       replicas.reconcile(current, true);
     } else {
       replicas.openMetadataReplica(current);

@@ -6,6 +6,7 @@ import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.StoredRegistrations;
 import dev.convoy.cluster.migration.DirectoryFingerprint;
+import dev.convoy.cluster.migration.ShardLogVerifier;
 import dev.convoy.cluster.migration.SuccessorFiles;
 import dev.convoy.cluster.migration.UnsendableEntries;
 import dev.convoy.cluster.placement.Topology;
@@ -104,7 +105,12 @@ public final class NodeDirectory implements AutoCloseable {
     long clusterId = readClusterId(directory);
     if (clusterId == 0) {
       Optional<DirectoryFingerprint> fingerprint = readFingerprint(directory);
-      return fingerprint.isPresent() ? fingerprint.get().resolveClusterId(assignment) : 0;
+      if (fingerprint.isPresent()) {
+        clusterId = fingerprint.get().resolveClusterId(assignment);
+        ShardLogVerifier.saveFingerprints(
+            directory, getReplicaDirectory(), fingerprint.get().hasMetadata());
+      }
+      return clusterId;
     }
     if (assignment != null && assignment.clusterId() != clusterId) {
       throw new IOException(

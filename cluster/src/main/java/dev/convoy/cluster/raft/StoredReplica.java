@@ -7,6 +7,7 @@ import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -52,6 +53,28 @@ public final class StoredReplica {
       if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData().hasRemaining()) {
         consumer.accept(StateApplier.getBytes(entry.getData()), record.position());
       }
+    }
+  }
+
+  /**
+   * Passes the entries after the last gap to {@code consumer}, also those that the snapshot covers.
+   * An entry without a command has no bytes.
+   */
+  public void readRetainedEntries(BiConsumer<byte[], LogPosition> consumer) throws IOException {
+    StoredLog log = new StoredLog(logDirectory);
+    List<StoredLog.Location> records = new ArrayList<>();
+    for (StoredLog.Location record : log.getRecords()) {
+      if (!records.isEmpty()
+          && record.position().index() != records.getLast().position().index() + 1) {
+        records.clear();
+      }
+      records.add(record);
+    }
+    for (StoredLog.Location record : records) {
+      LogEntry entry = log.readEntry(record);
+      boolean hasCommand = entry.getType() == EntryType.ENTRY_TYPE_DATA;
+      consumer.accept(
+          hasCommand ? StateApplier.getBytes(entry.getData()) : new byte[0], record.position());
     }
   }
 

@@ -170,7 +170,8 @@ public final class DumpImporter {
       boolean isNameUsed = keyName != null && (!usedNames.add(keyName) || hasRelation(keyName));
       if (isNameUsed) {
         printOmission(
-            "%s: the name %s of its primary key, which is in use".formatted(table.getKey(), keyName));
+            "%s: the name %s of its primary key, which is in use"
+                .formatted(table.getKey(), keyName));
       }
       (isNameUsed ? unnamedKeyStatements : statements)
           .add(

@@ -55,7 +55,11 @@ public final class KeyOptions {
   }
 
   /** Prints the chosen keys, and returns the CREATE TABLE statement. */
-  public String planTable(String table, List<TableColumn> columns, List<String> primaryKey, @Nullable String primaryKeyName) {
+  public String planTable(
+      String table,
+      List<TableColumn> columns,
+      List<String> primaryKey,
+      @Nullable String primaryKeyName) {
     boolean isReplicated = replicatedTables.contains(table);
     String shardKey =
         shardKeys.getOrDefault(
@@ -85,7 +89,10 @@ public final class KeyOptions {
                 .toList());
     if (!primaryKey.isEmpty()) {
       elements.add(
-          (primaryKeyName == null ? "" : "CONSTRAINT " + SchemaFormatter.quoteName(primaryKeyName) + " ") + "PRIMARY KEY ("
+          (primaryKeyName == null
+                  ? ""
+                  : "CONSTRAINT " + SchemaFormatter.quoteName(primaryKeyName) + " ")
+              + "PRIMARY KEY ("
               + primaryKey.stream()
                   .map(SchemaFormatter::quoteName)
                   .collect(Collectors.joining(", "))

@@ -1,2 +1,2 @@
-/** Replays the shard log entries of data formats 1 to 3. Only {@code ShardState} calls it. */
+/** Replays the shard log entries of data formats 1 to 3. */
 package dev.convoy.cluster.migration.shard;
