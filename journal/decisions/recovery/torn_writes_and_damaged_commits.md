@@ -40,7 +40,8 @@ Padding is part of the last record's body, and its length uses 16 bits of the he
 A file that ends inside a page gets a successor instead of an append.
 
 **Costs.** A sync takes at least 4 KiB of log, so a log of small syncs reaches its size limit, and a snapshot, sooner: after 16,384 syncs at 64 MiB.
+That exposed a fault: a due snapshot made the periodic check for a stalled disk wait for the lock of the state. The scheduler now takes that lock on another thread.
 
 **Limit.** If a power loss hits a replicated metadata group within 200 ms of a commit, and that last batch is also damaged on every disk that has it, the commit is dropped with a warning only.
 
-**Tests.** `RaftLogTest`, `LogDamageTest`, `PowerLossTest`.
+**Tests.** `RaftLogTest`, `LogDamageTest`, `PowerLossTest`. The last fails with XX001 if the log is opened without `O_DSYNC`.

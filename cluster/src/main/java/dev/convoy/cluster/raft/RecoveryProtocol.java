@@ -233,7 +233,7 @@ public final class RecoveryProtocol {
         lastPosition.isBefore(floor.position())
             ? "entry %d was committed, but the reachable logs end at entry %d"
                 .formatted(floor.position().index(), lastPosition.index())
-            : "a majority of the members have lost their logs, were restored from backups or were abandoned";
+            : "a majority of the members have lost their logs, have corrupt ones, were restored from backups or were abandoned";
     List<Integer> missingIds = result.listMissingIds();
     if (!missingIds.isEmpty()) {
       return new Wait(Severity.INCOMPLETE, "waiting for the nodes " + missingIds + ": " + loss);

@@ -1,6 +1,7 @@
 package dev.convoy.storage.checkpoint;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.table.DeleteMarks;
@@ -18,7 +19,6 @@ import dev.convoy.storage.write.TransactionState;
 import dev.convoy.types.io.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -182,9 +182,7 @@ public final class Checkpoint implements AutoCloseable {
       }
     }
     files.addAll(manifest.finishParts());
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    DurableFiles.syncPath(directory);
     return files;
   }
 
