@@ -4,9 +4,7 @@ import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.SqlException;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -51,11 +49,7 @@ record SnapshotRepair(
     for (Map.Entry<String, String> file : snapshots.readChecksums().entrySet()) {
       String name = file.getKey();
       if (corruptFiles.contains(name) && fetchFile(peerId, name, file.getValue())) {
-        Files.move(
-            temporaryDirectory.resolve(name),
-            directory.resolve(name),
-            StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(directory);
+        DurableFiles.publishFile(temporaryDirectory.resolve(name), directory.resolve(name));
         corruptFiles.remove(name);
         LOG.info("Replaced {} in {} by the file of node {}", name, directory, peerId);
       }

@@ -54,11 +54,13 @@ public record Credentials(
 
   /** Reads a password or a verifier, and refuses the empty password in either form. */
   static PasswordVerifier readVerifier(Path file) throws IOException {
-    PasswordVerifier verifier = PasswordVerifier.parse(Files.readString(file).strip());
-    if (verifier.isDerivedFrom("")) {
+    String text = Files.readString(file).strip();
+    PasswordVerifier verifier = PasswordVerifier.parse(text);
+    // A power loss can leave zeros in a file that was not synced.
+    if (text.contains("\0") || verifier.isDerivedFrom("")) {
       throw new IOException(
           file
-              + " has an empty password; write a password to the password file of 'convoy credentials', and run that command again");
+              + " has an empty password or NUL bytes; write a password to the password file of 'convoy credentials', and run that command again");
     }
     return verifier;
   }

@@ -25,7 +25,7 @@ final class CredentialsTest {
   @Test
   void refusesAnEmptyPasswordFile() throws Exception {
     String verifier = Files.readString(verifierFile);
-    for (String content : List.of("", " \n", "\0\0\0")) {
+    for (String content : List.of("", " \n", "\0\0\0", "\0".repeat(134))) {
       Files.writeString(generator.getPasswordFile(), content);
       assertThatThrownBy(() -> generator.createCredentials(List.of()))
           .hasMessageContaining(generator.getPasswordFile() + " has an empty password");
@@ -35,7 +35,8 @@ final class CredentialsTest {
 
   @Test
   void loadsNoVerifierOfAnEmptyPassword() throws Exception {
-    for (String content : List.of("", "\n", PasswordVerifier.parse("").toStoredForm())) {
+    for (String content :
+        List.of("", "\n", "\0".repeat(134), PasswordVerifier.parse("").toStoredForm())) {
       Files.writeString(verifierFile, content);
       assertThatThrownBy(() -> Credentials.load(generator.getNodeDirectory()))
           .hasMessageContaining(verifierFile + " has an empty password");
