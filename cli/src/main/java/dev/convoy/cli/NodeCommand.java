@@ -4,6 +4,7 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.SyncRecordLocation;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.Node;
@@ -271,7 +272,7 @@ final class NodeCommand implements Callable<Integer> {
             localNode,
             directory.toAbsolutePath(),
             initialNodes,
-            shardCount,
+            ShardMap.createInitial(shardCount),
             replicas,
             Duration.ofMillis(electionTimeoutMillis),
             Duration.ofSeconds(replacementDelaySeconds),

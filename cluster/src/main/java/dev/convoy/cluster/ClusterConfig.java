@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param initialNodes the founding nodes, identical on every node. The first 3 with the role
  *     METADATA (5 if 5 have that role, or the cluster has 10 nodes) form the metadata group. A node
  *     that is not listed joins the running cluster.
+ * @param initialShardMap the map of version 0; only the founding nodes use it
  * @param electionTimeout how long a follower waits for its leader before it starts an election
  * @param maxLogBytes the size that the Raft logs of this node, together, are truncated to
  * @param clusterIdAssignment the id for a data directory that has data but no cluster id
@@ -20,7 +21,7 @@ public record ClusterConfig(
     NodeDescriptor localNode,
     Path dataDirectory,
     List<NodeDescriptor> initialNodes,
-    int shardCount,
+    ShardMap initialShardMap,
     int replicaCount,
     Duration electionTimeout,
     Duration replacementDelay,
@@ -43,7 +44,7 @@ public record ClusterConfig(
         localNode,
         dataDirectory,
         initialNodes,
-        shardCount,
+        ShardMap.createInitial(shardCount),
         replicaCount,
         DEFAULT_ELECTION_TIMEOUT,
         DEFAULT_REPLACEMENT_DELAY,

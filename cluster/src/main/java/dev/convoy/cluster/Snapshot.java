@@ -2,6 +2,7 @@ package dev.convoy.cluster;
 
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 
 /** One committed state of all shards. Its row versions are retained until it is closed. */
@@ -13,15 +14,19 @@ public interface Snapshot extends AutoCloseable {
   /** Changes whenever the schema or the statistics change: the key for cached plans. */
   long getCatalogVersion();
 
-  int getShardCount();
+  ClusterVersion getClusterVersion();
+
+  ShardMap getShardMap();
 
   /**
-   * Returns the ids of the nodes that hold {@code shardId}. Any of them may serve this snapshot.
+   * Returns the ids of the nodes that hold {@code shardIndex}. Any of them may serve this snapshot.
    */
-  List<Integer> getReplicaNodeIds(int shardId);
+  List<Integer> getReplicaNodeIds(int shardIndex);
 
-  /** Returns what a replica of {@code shardId} needs to read this snapshot; an opaque message. */
-  byte[] getReadToken(int shardId);
+  /**
+   * Returns what a replica of {@code shardIndex} needs to read this snapshot; an opaque message.
+   */
+  byte[] getReadToken(int shardIndex);
 
   /** Returns the version of the last commit that changed the rows of {@code tableId}. */
   long getTableVersion(long tableId);

@@ -74,7 +74,8 @@ public final class Node implements AutoCloseable {
     sqlListener.startAccepting(services, policy, configuration.maxConnectionCount());
     int queryNodeCount =
         Math.min(
-            configuration.cluster().shardCount(), configuration.cluster().initialNodes().size());
+            configuration.cluster().initialShardMap().shardCount(),
+            configuration.cluster().initialNodes().size());
     httpEndpoint =
         new HttpEndpoint(
             new InetSocketAddress(address, ports.getHttpPort()),

@@ -2,6 +2,7 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
@@ -44,6 +45,7 @@ public final class Gateway {
   private final RemoteScanService scans;
   private final TopologyCache topology;
   private final Executor encodingExecutor;
+  private final PredicateBinder predicateBinder;
   private final MetadataReader metadataReader;
   private final GatewayLease lease;
   private final Committer committer;
@@ -65,7 +67,9 @@ public final class Gateway {
       RemoteScanService scans,
       TopologyCache topology,
       Executor encodingExecutor,
-      MemoryPool memoryPool) {
+      MemoryPool memoryPool,
+      PredicateBinder predicateBinder) {
+    this.predicateBinder = predicateBinder;
     this.metadata = metadata;
     this.shards = shards;
     this.scans = scans;
@@ -202,6 +206,10 @@ public final class Gateway {
                 MetadataReply.AllocatedId.class,
                 MetadataClient.TIMEOUT))
         .id();
+  }
+
+  public PredicateBinder getPredicateBinder() {
+    return predicateBinder;
   }
 
   ShardChannel getChannel(int shardId) {

@@ -1,11 +1,14 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
+import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +28,7 @@ final class GatewaySnapshot implements Snapshot {
    * The writes of the earlier statements.
    *
    * @param privateVersion negative and unique, so that no cache confuses this state with another
-   * @param readTokens by id, for the shards that hold writes
+   * @param readTokens by group id, for the shards that hold writes
    */
   record OwnWrites(
       long privateVersion,
@@ -71,24 +74,27 @@ final class GatewaySnapshot implements Snapshot {
   }
 
   @Override
-  public int getShardCount() {
-    return gateway.getTopology().getShardCount();
+  public ClusterVersion getClusterVersion() {
+    return metadata.clusterVersion();
+  }
+
+  @Override
+  public ShardMap getShardMap() {
+    return metadata.shardMap();
   }
 
   /** Uses the newest topology, because replicas may have moved since the snapshot was taken. */
   @Override
-  public List<Integer> getReplicaNodeIds(int shardId) {
-    return gateway.getTopology().getGroup(shardId).nodeIds();
+  public List<Integer> getReplicaNodeIds(int shardIndex) {
+    return gateway.getTopology().getGroup(getShardMap().getGroupId(shardIndex)).nodeIds();
   }
 
   @Override
-  public byte[] getReadToken(int shardId) {
-    ReadToken token = ownWrites == null ? null : ownWrites.readTokens().get(shardId);
+  public byte[] getReadToken(int shardIndex) {
+    int groupId = getShardMap().getGroupId(shardIndex);
+    ReadToken token = ownWrites == null ? null : ownWrites.readTokens().get(groupId);
     return RecordCodec.encode(
-        token != null
-            ? token
-            : new ReadToken(
-                metadata.getPosition(shardId), metadata.getResolution(shardId), null, 0, 0));
+        new GroupReadToken(groupId, token != null ? token : metadata.createReadToken(groupId)));
   }
 
   @Override

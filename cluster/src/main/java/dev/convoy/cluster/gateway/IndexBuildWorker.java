@@ -3,6 +3,7 @@ package dev.convoy.cluster.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.index.BuildPlanner;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.index.IndexRouter;
@@ -68,7 +69,7 @@ public final class IndexBuildWorker {
   public record CopyUnit(long indexId, int unit) implements Step {}
 
   /** Removes the copies of the rows that one shard has deleted since the start of the build. */
-  public record RemoveDeletedRows(long indexId, int shardId) implements Step {}
+  public record RemoveDeletedRows(long indexId, int groupId) implements Step {}
 
   public IndexBuildWorker(
       Transport transport, Gateway gateway, ShardService shards, NodeResources resources) {
@@ -145,12 +146,15 @@ public final class IndexBuildWorker {
           transaction.writeIndex(
               indexId,
               writer ->
-                  writer.copyVersion(listShardIds(units, unit), build.startVersion(), filter));
+                  writer.copyVersion(
+                      listGroupIds(writer.getShardMap(), units, unit),
+                      build.startVersion(),
+                      filter));
         }
       }
-      case RemoveDeletedRows(long indexId, int shardId) ->
+      case RemoveDeletedRows(long indexId, int groupId) ->
           transaction.writeIndex(
-              indexId, writer -> writer.copyDeletes(List.of(shardId), build.startVersion()));
+              indexId, writer -> writer.copyDeletes(List.of(groupId), build.startVersion()));
     }
   }
 
@@ -182,25 +186,23 @@ public final class IndexBuildWorker {
 
   /** Reads whole shards, because the rows of a shard may be clustered by the key. */
   private void sampleKeys(TableDescriptor table, IndexDescriptor index, long version) {
-    int shardCount = gateway.getTopology().getShardCount();
-    IndexRouter router = new IndexRouter(index, shardCount);
+    MetadataSnapshot metadata = Futures.await(gateway.readMetadata());
+    IndexRouter router = new IndexRouter(index, metadata.shardMap().shardCount());
     if (!KeySample.canSpread(table, router)) {
       return;
     }
-    MetadataSnapshot metadata = Futures.await(gateway.readMetadata());
     KeySample sample = new KeySample();
     LongAdder rowCount = new LongAdder();
-    for (int shardId = 0;
-        shardId < shardCount && rowCount.sum() < MIN_SAMPLED_ROW_COUNT;
-        shardId++) {
-      ReadToken token =
-          new ReadToken(metadata.getPosition(shardId), metadata.getResolution(shardId), null, 0, 0)
-              .withVersion(version);
+    for (int groupId : metadata.shardMap().listGroupIds()) {
+      if (rowCount.sum() >= MIN_SAMPLED_ROW_COUNT) {
+        break;
+      }
+      ReadToken token = metadata.createReadToken(groupId).withVersion(version);
       gateway
           .getScans()
           .startScan(
               new RemoteScan(
-                  shardId,
+                  groupId,
                   token,
                   table,
                   List.of(index.tableOrdinals().getFirst()),
@@ -226,10 +228,10 @@ public final class IndexBuildWorker {
   }
 
   /** Each unit starts with another shard, so that concurrent units do not queue on one leader. */
-  private List<Integer> listShardIds(IndexBuild.Units units, int unit) {
-    int shardCount = gateway.getTopology().getShardCount();
+  private static List<Integer> listGroupIds(ShardMap shardMap, IndexBuild.Units units, int unit) {
+    int shardCount = shardMap.shardCount();
     return IntStream.range(0, units instanceof IndexBuild.ShardUnits ? 1 : shardCount)
-        .mapToObj(offset -> (unit + offset) % shardCount)
+        .mapToObj(offset -> shardMap.getGroupId((unit + offset) % shardCount))
         .toList();
   }
 }

@@ -56,13 +56,15 @@ final class IndexDeletes {
     FlatVector keys = addresses.getVector(1).flatten();
     FlatVector times = addresses.getVector(2).flatten();
     for (int row = 0; row < addresses.getRowCount(); row++) {
-      int[] shardIds =
+      int[] shardIndexes =
           router.listCandidateShards(keys, times, row, tableShardOfRow.applyAsInt(row));
-      for (int shardId : shardIds) {
-        if (isEveryRowPresent && shardIds.length == 1) {
-          getRowIds(locatedIds, shardId).appendLong(rowIds[row]);
+      for (int shardIndex : shardIndexes) {
+        if (isEveryRowPresent && shardIndexes.length == 1) {
+          getRowIds(locatedIds, shardIndex).appendLong(rowIds[row]);
         } else {
-          lookups.computeIfAbsent(shardId, _ -> new Lookup()).addRow(rowIds[row], keys, times, row);
+          lookups
+              .computeIfAbsent(shardIndex, _ -> new Lookup())
+              .addRow(rowIds[row], keys, times, row);
         }
       }
     }
@@ -78,17 +80,22 @@ final class IndexDeletes {
     Map<Integer, LongVector> result = locatedIds;
     Map<Integer, RemoteScanService.Reader> readers = new TreeMap<>();
     lookups.forEach(
-        (shardId, lookup) ->
+        (shardIndex, lookup) ->
             readers.put(
-                shardId, context.gateway().getScans().startScan(lookup.createScan(shardId))));
+                shardIndex,
+                context
+                    .gateway()
+                    .getScans()
+                    .startScan(lookup.createScan(context.getShardMap().getGroupId(shardIndex)))));
     lookups.clear();
     locatedIds = new TreeMap<>();
     int expectedRowCount = isEveryRowPresent ? rowCount : 0;
     rowCount = 0;
     return () -> {
       readers.forEach(
-          (shardId, reader) ->
-              reader.readRows(found -> getRowIds(result, shardId).appendAll(found.getVector(0))));
+          (shardIndex, reader) ->
+              reader.readRows(
+                  found -> getRowIds(result, shardIndex).appendAll(found.getVector(0))));
       if (result.values().stream().mapToInt(LongVector::getRowCount).sum() < expectedRowCount) {
         throw new SqlException(
             SqlState.DATA_CORRUPTED,
@@ -100,8 +107,8 @@ final class IndexDeletes {
     };
   }
 
-  private static LongVector getRowIds(Map<Integer, LongVector> rowIdsByShard, int shardId) {
-    return rowIdsByShard.computeIfAbsent(shardId, _ -> new LongVector(SqlType.BIGINT));
+  private static LongVector getRowIds(Map<Integer, LongVector> rowIdsByShard, int shardIndex) {
+    return rowIdsByShard.computeIfAbsent(shardIndex, _ -> new LongVector(SqlType.BIGINT));
   }
 
   /** The rows to search for on one shard. Their keys and times let the scan skip blocks. */
@@ -125,7 +132,7 @@ final class IndexDeletes {
       }
     }
 
-    RemoteScan createScan(int shardId) {
+    RemoteScan createScan(int groupId) {
       List<Expression> hints = new ArrayList<>();
       if (firstKeys.size() == rowIds.getRowCount()) {
         hints.add(Expressions.createMembership(RemoteScan.createColumn(storage, 0), firstKeys));
@@ -136,8 +143,8 @@ final class IndexDeletes {
         hints.add(RemoteScan.createComparison(time, ComparisonOperator.LESS_OR_EQUAL, maxTime));
       }
       return new RemoteScan(
-          shardId,
-          context.createReadToken(shardId),
+          groupId,
+          context.createReadToken(groupId),
           storage,
           List.of(TableDescriptor.ROW_ID_ORDINAL),
           Expressions.createConjunction(hints),

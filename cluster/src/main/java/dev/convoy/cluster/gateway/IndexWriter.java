@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.index.IndexRouter;
 import dev.convoy.cluster.index.KeySample;
@@ -53,7 +54,7 @@ final class IndexWriter {
   private long heldBytes;
   private boolean isHolding = true;
 
-  private record ShardRows(Batch rows, int tableShardId) {}
+  private record ShardRows(Batch rows, int tableShardIndex) {}
 
   /** {@code indexCount} writers share the memory of the statement. */
   IndexWriter(WriteContext context, TableDescriptor table, IndexState state, int indexCount) {
@@ -71,7 +72,7 @@ final class IndexWriter {
                 .findIndex(index.getIndexId())
                 .orElse(state)
                 .descriptor(),
-            context.getShardCount());
+            context.getShardMap().shardCount());
     deletes =
         new IndexDeletes(context, index.storage(), index.predicateSql() == null && index.isReady());
     sample = KeySample.canSpread(table, router) ? new KeySample() : null;
@@ -93,8 +94,8 @@ final class IndexWriter {
   }
 
   /** Takes ownership of {@code tableRows}, which has the table's columns and the row ids. */
-  void insertTableRows(Batch tableRows, int tableShardId) {
-    ShardRows rows = new ShardRows(projection.projectRows(tableRows), tableShardId);
+  void insertTableRows(Batch tableRows, int tableShardIndex) {
+    ShardRows rows = new ShardRows(projection.projectRows(tableRows), tableShardIndex);
     sampleRows(rows).forEach(this::routeRows);
   }
 
@@ -123,49 +124,49 @@ final class IndexWriter {
     return () -> located.get().forEach(storage::deleteRows);
   }
 
-  /** Inserts the table rows on {@code shardIds} that satisfy {@code filter} at {@code version}. */
-  void copyVersion(List<Integer> shardIds, long version, Expression filter) {
-    copyRows(shardIds, shardId -> context.createReadToken(shardId).withVersion(version), filter);
+  /** Inserts the table rows on {@code groupIds} that satisfy {@code filter} at {@code version}. */
+  void copyVersion(List<Integer> groupIds, long version, Expression filter) {
+    copyRows(groupIds, groupId -> context.createReadToken(groupId).withVersion(version), filter);
   }
 
   /**
    * Repeats the deletes of the transaction's earlier statements, and their inserts if {@code
    * includesInserts}.
    */
-  void copyOwnWrites(List<Integer> shardIds, boolean includesInserts) {
-    copyDeletes(shardIds, context.metadata().version());
+  void copyOwnWrites(List<Integer> groupIds, boolean includesInserts) {
+    copyDeletes(groupIds, context.metadata().version());
     if (includesInserts) {
       copyRows(
-          shardIds,
-          shardId -> context.createReadToken(shardId).withChanges(new RowChanges.OwnInserts()),
+          groupIds,
+          groupId -> context.createReadToken(groupId).withChanges(new RowChanges.OwnInserts()),
           Constant.TRUE);
     }
   }
 
-  private void copyRows(List<Integer> shardIds, IntFunction<ReadToken> tokens, Expression filter) {
+  private void copyRows(List<Integer> groupIds, IntFunction<ReadToken> tokens, Expression filter) {
     List<Integer> ordinals = new ArrayList<>(projection.index().tableOrdinals());
     ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
     scanTable(
-        shardIds,
+        groupIds,
         tokens,
         ordinals,
         Expressions.createConjunction(List.of(filter, projection.getPredicate())),
-        (rows, shardId) -> routeRows(new ShardRows(rows, shardId)));
+        (rows, shardIndex) -> routeRows(new ShardRows(rows, shardIndex)));
   }
 
   /** Deletes the index rows, if there are any, of the table rows deleted after {@code version}. */
-  void copyDeletes(List<Integer> shardIds, long version) {
+  void copyDeletes(List<Integer> groupIds, long version) {
     List<Integer> ordinals = new ArrayList<>(projection.index().getRoutingOrdinals());
     ordinals.addFirst(TableDescriptor.ROW_ID_ORDINAL);
     deletes.expectMissingRows();
     scanTable(
-        shardIds,
-        shardId ->
-            context.createReadToken(shardId).withChanges(new RowChanges.DeletesAfter(version)),
+        groupIds,
+        groupId ->
+            context.createReadToken(groupId).withChanges(new RowChanges.DeletesAfter(version)),
         ordinals,
         Constant.TRUE,
-        (addresses, shardId) -> {
-          deleteRows(addresses, _ -> shardId);
+        (addresses, shardIndex) -> {
+          deleteRows(addresses, _ -> shardIndex);
           if (isDeleteBufferFull()) {
             locateDeletes().run();
           }
@@ -183,27 +184,27 @@ final class IndexWriter {
    * Reads the shards in turn, and requests the first page of each while it reads the one before.
    */
   private void scanTable(
-      List<Integer> shardIds,
+      List<Integer> groupIds,
       IntFunction<ReadToken> tokens,
       List<Integer> ordinals,
       Expression filter,
       ObjIntConsumer<Batch> consumer) {
     Runnable previousRead = () -> {};
-    for (int shardId : shardIds) {
+    for (int groupId : groupIds) {
       RemoteScanService.Reader reader =
           context
               .gateway()
               .getScans()
               .startScan(
                   new RemoteScan(
-                      shardId, tokens.apply(shardId), projection.table(), ordinals, filter, null));
+                      groupId, tokens.apply(groupId), projection.table(), ordinals, filter, null));
       previousRead.run();
       previousRead =
           () ->
               reader.readRows(
                   batch -> {
                     context.awaitMemory();
-                    consumer.accept(batch, shardId);
+                    consumer.accept(batch, context.getShardMap().getShardIndex(groupId));
                   });
     }
     previousRead.run();
@@ -249,11 +250,16 @@ final class IndexWriter {
     if (!keys.isEmpty()) {
       router =
           new IndexRouter(
-              context.keySpreader().spreadKeys(router.getIndex(), keys), context.getShardCount());
+              context.keySpreader().spreadKeys(router.getIndex(), keys),
+              context.getShardMap().shardCount());
     }
   }
 
+  ShardMap getShardMap() {
+    return context.getShardMap();
+  }
+
   private void routeRows(ShardRows rows) {
-    storage.insertRows(rows.rows(), router.routeRows(rows.rows(), rows.tableShardId()), true);
+    storage.insertRows(rows.rows(), router.routeRows(rows.rows(), rows.tableShardIndex()), true);
   }
 }

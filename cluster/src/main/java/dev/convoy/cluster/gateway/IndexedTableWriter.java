@@ -40,26 +40,26 @@ final class IndexedTableWriter {
         new TableWriter(
             context,
             descriptor,
-            (rows, shardId) ->
-                indexes.values().forEach(index -> index.insertTableRows(rows, shardId)));
+            (rows, shardIndex) ->
+                indexes.values().forEach(index -> index.insertTableRows(rows, shardIndex)));
   }
 
   /** {@code areKeysNew} is false if this statement has deleted rows with the same primary keys. */
   void insertRows(Batch rows, int shardKeyOrdinal, boolean areKeysNew) {
     context.awaitMemory();
-    table.insertRows(rows, table.computeShardIds(rows, shardKeyOrdinal), areKeysNew);
+    table.insertRows(rows, table.computeShardIndexes(rows, shardKeyOrdinal), areKeysNew);
   }
 
   /** See {@link Transaction#deleteRows}. */
   void deleteRows(Batch addresses) {
     context.awaitMemory();
     hasDeletes = true;
-    int[] shardIds = table.computeShardIds(addresses, 1);
-    table.deleteRows(addresses.getVector(0), shardIds);
+    int[] shardIndexes = table.computeShardIndexes(addresses, 1);
+    table.deleteRows(addresses.getVector(0), shardIndexes);
     indexes.forEach(
         (column, index) -> {
           index.deleteRows(
-              addresses.selectColumns(new int[] {0, column, column + 1}), row -> shardIds[row]);
+              addresses.selectColumns(new int[] {0, column, column + 1}), row -> shardIndexes[row]);
         });
     if (indexes.values().stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
       sendIndexDeletes();
@@ -69,7 +69,7 @@ final class IndexedTableWriter {
   /** Queues the check that no other transaction has deleted these rows. */
   void checkRows(Batch keys) {
     context.awaitMemory();
-    table.checkRows(keys.getVector(0), table.computeShardIds(keys, 1));
+    table.checkRows(keys.getVector(0), table.computeShardIndexes(keys, 1));
   }
 
   /** Queues everything that is buffered, and returns the totals of the table and of each index. */

@@ -108,6 +108,8 @@ public record RetainedSnapshots(Gateway gateway) {
             -gateway.allocateIds(1),
             catalog,
             state.tableVersions(),
+            latest.clusterVersion(),
+            latest.shardMap(),
             latest.shards());
     return new GatewaySnapshot(gateway, gateway.getMetadataReader().pin(metadata), null);
   }

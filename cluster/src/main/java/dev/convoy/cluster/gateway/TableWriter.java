@@ -2,6 +2,7 @@ package dev.convoy.cluster.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -54,7 +55,7 @@ final class TableWriter {
   private final AtomicInteger lastWriteNumber;
   private final TableDescriptor table;
   private final int statementNumber;
-  private final int shardCount;
+  private final ShardMap shardMap;
   private final Executor encodingExecutor;
   private final List<SqlType> rowTypes;
   // The encoder stores a NULL for each dropped column.
@@ -79,7 +80,7 @@ final class TableWriter {
     memory = context.memory();
     lastWriteNumber = context.lastWriteNumber();
     statementNumber = context.statementNumber();
-    shardCount = context.getShardCount();
+    shardMap = context.getShardMap();
     this.table = table;
     encodingExecutor = context.encoder();
     this.rowListener = rowListener;
@@ -94,38 +95,38 @@ final class TableWriter {
   }
 
   /** Returns the shard of each row of {@code batch}: 0 in a replicated table. */
-  int[] computeShardIds(Batch batch, int shardKeyIndex) {
+  int[] computeShardIndexes(Batch batch, int shardKeyIndex) {
     return isReplicated()
         ? new int[batch.getRowCount()]
-        : ShardFunction.getShards(batch.getVector(shardKeyIndex), shardCount);
+        : ShardFunction.getShards(batch.getVector(shardKeyIndex), shardMap.shardCount());
   }
 
   /** {@code areKeysNew} is false if this statement has deleted rows with the same primary keys. */
-  void insertRows(Batch rows, int[] shardIds, boolean areKeysNew) {
+  void insertRows(Batch rows, int[] shardIndexes, boolean areKeysNew) {
     routeRows(
-        shardIds,
+        shardIndexes,
         (buffer, indexes, offset, count) ->
             buffer.addRows(rows, indexes, offset, count, areKeysNew));
     insertedRowCount.add(rows.getRowCount());
   }
 
-  void deleteRows(Vector rowIds, int[] shardIds) {
+  void deleteRows(Vector rowIds, int[] shardIndexes) {
     routeRows(
-        shardIds,
+        shardIndexes,
         (buffer, indexes, offset, count) -> buffer.addDeletes(rowIds, indexes, offset, count));
-    deletedRowCount.add(shardIds.length);
+    deletedRowCount.add(shardIndexes.length);
   }
 
-  void deleteRows(int shardId, Vector rowIds) {
-    int[] shardIds = new int[rowIds.getRowCount()];
-    Arrays.fill(shardIds, shardId);
-    deleteRows(rowIds, shardIds);
+  void deleteRows(int shardIndex, Vector rowIds) {
+    int[] shardIndexes = new int[rowIds.getRowCount()];
+    Arrays.fill(shardIndexes, shardIndex);
+    deleteRows(rowIds, shardIndexes);
   }
 
   /** Queues the check that no other transaction has deleted these rows. */
-  void checkRows(Vector rowIds, int[] shardIds) {
+  void checkRows(Vector rowIds, int[] shardIndexes) {
     routeRows(
-        shardIds,
+        shardIndexes,
         (buffer, indexes, offset, count) -> buffer.addChecks(rowIds, indexes, offset, count));
   }
 
@@ -150,16 +151,16 @@ final class TableWriter {
     void accept(Buffer buffer, int[] indexes, int offset, int count);
   }
 
-  private void routeRows(int[] shardIds, RowConsumer consumer) {
-    RowPartitioner partitioner = new RowPartitioner(shardCount);
-    partitioner.partitionRows(shardIds, shardIds.length);
-    for (int shardId = 0; shardId < shardCount; shardId++) {
-      int end = partitioner.getOffset(shardId) + partitioner.getRowCount(shardId);
-      for (int offset = partitioner.getOffset(shardId);
+  private void routeRows(int[] shardIndexes, RowConsumer consumer) {
+    RowPartitioner partitioner = new RowPartitioner(shardMap.shardCount());
+    partitioner.partitionRows(shardIndexes, shardIndexes.length);
+    for (int shardIndex = 0; shardIndex < shardMap.shardCount(); shardIndex++) {
+      int end = partitioner.getOffset(shardIndex) + partitioner.getRowCount(shardIndex);
+      for (int offset = partitioner.getOffset(shardIndex);
           offset < end;
           offset += Batch.MAX_ROW_COUNT) {
         consumer.accept(
-            buffers.computeIfAbsent(shardId, Buffer::new),
+            buffers.computeIfAbsent(shardIndex, Buffer::new),
             partitioner.getRows(),
             offset,
             Math.min(end - offset, Batch.MAX_ROW_COUNT));
@@ -171,34 +172,36 @@ final class TableWriter {
     return table.distribution() == TableDistribution.REPLICATED;
   }
 
-  private CompletableFuture<?> enqueue(int shardId, CompletableFuture<EncodedWrite> write) {
+  private CompletableFuture<?> enqueue(int shardIndex, CompletableFuture<EncodedWrite> write) {
     CompletableFuture<EncodedWrite> prepared =
-        participants.enqueue(shardId, table.tableId(), statementNumber, write);
+        participants.enqueue(
+            shardMap.getGroupId(shardIndex), table.tableId(), statementNumber, write);
     if (!isReplicated()) {
       return prepared;
     }
     // Shard 0 goes first and so decides conflicts; writers could otherwise split the other shards.
     return Futures.collectAll(
-        IntStream.range(0, shardCount)
+        IntStream.range(0, shardMap.shardCount())
             .mapToObj(
                 other ->
                     other == 0
                         ? prepared
-                        : participants.enqueue(other, table.tableId(), statementNumber, prepared))
+                        : participants.enqueue(
+                            shardMap.getGroupId(other), table.tableId(), statementNumber, prepared))
             .toList());
   }
 
   /** The unsent writes to one shard. */
   private final class Buffer {
-    private final int shardId;
+    private final int shardIndex;
     private PackedRows rows = new PackedRows(rowTypes);
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
     private long byteCount;
     private boolean hasNewKeys;
 
-    Buffer(int shardId) {
-      this.shardId = shardId;
+    Buffer(int shardIndex) {
+      this.shardIndex = shardIndex;
     }
 
     synchronized void addRows(
@@ -253,7 +256,7 @@ final class TableWriter {
       byte[] payload =
           PayloadEncoder.encodeRows(
               table, batch, gateway.allocateIds(batch.getRowCount()), rowIds, isFull);
-      rowListener.accept(batch.appendColumns(new Batch(batch.getRowCount(), rowIds)), shardId);
+      rowListener.accept(batch.appendColumns(new Batch(batch.getRowCount(), rowIds)), shardIndex);
       return payload;
     }
 
@@ -288,7 +291,7 @@ final class TableWriter {
             // Each shard's request is a copy of the payload, and another is in its connection.
             long encodedBytes =
                 (payload.length + (long) Long.BYTES * rowIdCount)
-                    * (isReplicated() ? 2L * shardCount : 3);
+                    * (isReplicated() ? 2L * shardMap.shardCount() : 3);
             memory.addInFlightBytes(encodedBytes - heldBytes.getAndSet(encodedBytes));
             return new EncodedWrite(
                 table, statementNumber, writeNumber, rowIds, payload, checkedIds);
@@ -298,7 +301,7 @@ final class TableWriter {
               encoder, byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor);
       var _ = encodings.updateAndGet(earlier -> CompletableFuture.allOf(earlier, write));
       var _ =
-          CompletableFuture.allOf(write, enqueue(shardId, write))
+          CompletableFuture.allOf(write, enqueue(shardIndex, write))
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
       rows = new PackedRows(rowTypes);
       deletedRowIds.clear();

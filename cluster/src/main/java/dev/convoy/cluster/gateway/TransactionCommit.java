@@ -58,7 +58,8 @@ final class TransactionCommit {
                     indexes.maintainedIndexes().listPreconditions().stream(),
                     schema.listCommitChanges().stream())
                 .toList(),
-            requiredTables);
+            requiredTables,
+            writes.getShardMapVersion());
     isCommitSent = true;
     try {
       return gateway.commit(request);

@@ -35,6 +35,7 @@ final class TransactionWrites {
   private final Map<Long, CommitRequest.TableChange> tableChanges = new TreeMap<>();
 
   private final Set<Long> reservedTableIds = new HashSet<>();
+  private volatile @Nullable Long shardMapVersion;
 
   /** {@code writeListener} gets each committed table that a statement writes. */
   TransactionWrites(
@@ -106,7 +107,22 @@ final class TransactionWrites {
         .toList();
   }
 
+  /** Returns the version of the shard map that routes all writes, or null before the first one. */
+  @Nullable Long getShardMapVersion() {
+    return shardMapVersion;
+  }
+
+  /** Throws 40001 if the current statement's shard map is not the one of the earlier writes. */
+  private void requireUnchangedShardMap() {
+    Long writtenVersion = shardMapVersion;
+    if (writtenVersion != null) {
+      context.getMetadata().shardMap().requireVersion(writtenVersion);
+    }
+  }
+
   WriteContext createWriteContext() {
+    requireUnchangedShardMap();
+    shardMapVersion = context.getMetadata().shardMap().version();
     return new WriteContext(
         gateway,
         context.getParticipants(),

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -29,13 +30,13 @@ record WriteContext(
     IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys);
   }
 
-  int getShardCount() {
-    return gateway.getTopology().getShardCount();
+  ShardMap getShardMap() {
+    return metadata.shardMap();
   }
 
   /** Returns the token for what the statement reads: its snapshot and the earlier statements. */
-  ReadToken createReadToken(int shardId) {
-    return participants.createReadToken(metadata, shardId, statementNumber);
+  ReadToken createReadToken(int groupId) {
+    return participants.createReadToken(metadata, groupId, statementNumber);
   }
 
   /** Waits until the transaction has memory for more rows. */

@@ -48,35 +48,36 @@ public final class IndexRouter {
    * Returns the shard of each row.
    *
    * @param rows starts with the storage columns
-   * @param tableShardId the shard of the table rows
+   * @param tableShardIndex the shard of the table rows
    */
-  public int[] routeRows(Batch rows, int tableShardId) {
+  public int[] routeRows(Batch rows, int tableShardIndex) {
     FlatVector keys = rows.getVector(0).flatten();
     FlatVector times = rows.getVector(index.storage().sortKey().getFirst()).flatten();
     long[] hashes = new long[rows.getRowCount()];
     VectorHasher.hashVector(keys, hashes);
-    int[] shardIds = new int[hashes.length];
+    int[] shardIndexes = new int[hashes.length];
     for (int row = 0; row < hashes.length; row++) {
       if (slots[findSlot(keys, row, hashes[row])] == 0) {
-        shardIds[row] = ShardFunction.getShard(hashes[row], shardCount);
+        shardIndexes[row] = ShardFunction.getShard(hashes[row], shardCount);
       } else {
-        shardIds[row] = getTimeShard(hashes[row], times, row, tableShardId);
+        shardIndexes[row] = getTimeShard(hashes[row], times, row, tableShardIndex);
       }
     }
-    return shardIds;
+    return shardIndexes;
   }
 
   /**
    * Returns the distinct shards that may hold a row. It may be older than the spreading of its key.
    */
-  public int[] listCandidateShards(FlatVector keys, FlatVector times, int row, int tableShardId) {
+  public int[] listCandidateShards(
+      FlatVector keys, FlatVector times, int row, int tableShardIndex) {
     long hash = VectorHasher.hashRow(keys, row);
-    int hashShardId = ShardFunction.getShard(hash, shardCount);
-    int otherShardId =
-        isSpread(keys, row) ? getTimeShard(hash, times, row, tableShardId) : hashShardId;
-    return otherShardId == hashShardId
-        ? new int[] {hashShardId}
-        : new int[] {hashShardId, otherShardId};
+    int hashShardIndex = ShardFunction.getShard(hash, shardCount);
+    int otherShardIndex =
+        isSpread(keys, row) ? getTimeShard(hash, times, row, tableShardIndex) : hashShardIndex;
+    return otherShardIndex == hashShardIndex
+        ? new int[] {hashShardIndex}
+        : new int[] {hashShardIndex, otherShardIndex};
   }
 
   boolean isSpread(FlatVector keys, int row) {
@@ -103,7 +104,7 @@ public final class IndexRouter {
   }
 
   /** A timestamp at midnight has no time of day: the column may hold only dates. */
-  private int getTimeShard(long keyHash, FlatVector times, int row, int tableShardId) {
+  private int getTimeShard(long keyHash, FlatVector times, int row, int tableShardIndex) {
     long time =
         index.storage().sortKey().getFirst() != 0
                 && TimeSlices.isSliceable(times.getType())
@@ -112,7 +113,7 @@ public final class IndexRouter {
             : 0;
     TimeSlices slices = new TimeSlices(shardCount);
     return time % Timestamps.MICROSECONDS_PER_DAY == 0
-        ? tableShardId
+        ? tableShardIndex
         : slices.getShard(keyHash, slices.getSlice(time));
   }
 }

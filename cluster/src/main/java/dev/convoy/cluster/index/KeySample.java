@@ -1,6 +1,5 @@
 package dev.convoy.cluster.index;
 
-import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.SqlType;
@@ -67,16 +66,17 @@ public final class KeySample {
         && router.getIndex().tableOrdinals().getFirst() != table.shardKey();
   }
 
-  /** Returns the keys to spread, from the summary of {@code table} on each shard. */
+  /** Returns the keys to spread, from the summary of the indexed table on each shard. */
   public static List<@Nullable Object> findFrequentKeys(
-      TableDescriptor table, IndexDescriptor index, List<TableSummary> summaries) {
-    IndexRouter router = new IndexRouter(index, summaries.size());
+      IndexProjection projection, List<TableSummary> summaries) {
+    TableDescriptor table = projection.table();
+    IndexRouter router = new IndexRouter(projection.index(), summaries.size());
     KeySample sample = new KeySample();
     double rowCount = 0;
     for (TableSummary summary : summaries) {
       if (summary.rowCount() > 0 && canSpread(table, router)) {
         Batch tableRows = BatchCodec.read(new ByteReader(summary.sample()), table.getColumnTypes());
-        Batch rows = new IndexProjection(table, index).projectRows(tableRows);
+        Batch rows = projection.projectRows(tableRows);
         double weight = (double) summary.rowCount() / Math.max(1, tableRows.getRowCount());
         sample.addKeys(router, rows.getVector(0).flatten(), 1, weight);
         rowCount += weight * rows.getRowCount();

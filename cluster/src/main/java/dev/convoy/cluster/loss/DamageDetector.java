@@ -117,7 +117,7 @@ final class DamageDetector {
   private boolean hasMissedReplacement(TableDescriptor table, Set<Integer> committedShardIds) {
     if (table.distribution() == TableDistribution.REPLICATED
         && (!committedShardIds.isEmpty()
-            || inventories.getLosses().size() < snapshot.getShardCount())) {
+            || inventories.getLosses().size() < snapshot.getShardMap().shardCount())) {
       // One copy that has the replacement restores the others.
       return false;
     }

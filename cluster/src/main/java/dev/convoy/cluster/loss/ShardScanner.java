@@ -8,6 +8,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.index.RemoteScan;
 import dev.convoy.cluster.index.RemoteScanService;
+import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -59,7 +60,7 @@ record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table) {
   }
 
   List<Integer> listShardIds() {
-    return IntStream.range(0, snapshot.getShardCount()).boxed().toList();
+    return snapshot.getShardMap().listGroupIds();
   }
 
   /** Returns the id of the shard with the most rows. */
@@ -77,7 +78,11 @@ record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table) {
   }
 
   private RemoteScanService.Reader startScan(int shardId, Expression filter, int... ordinals) {
-    ReadToken token = RecordCodec.decode(snapshot.getReadToken(shardId), ReadToken.class);
+    ReadToken token =
+        RecordCodec.decode(
+                snapshot.getReadToken(snapshot.getShardMap().getShardIndex(shardId)),
+                GroupReadToken.class)
+            .token();
     return gateway
         .getScans()
         .startScan(new RemoteScan(shardId, token, table, Ints.asList(ordinals), filter, null));

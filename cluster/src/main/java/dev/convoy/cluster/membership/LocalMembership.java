@@ -70,7 +70,7 @@ public abstract class LocalMembership implements Membership {
 
   private ReplicaSet getGroup(int groupId) {
     Topology topology = history.getTopology();
-    return groupId < topology.getShardCount()
+    return topology.hasGroup(groupId)
         ? topology.getGroup(groupId)
         : ReplicaSet.createStable(List.of());
   }

@@ -1,11 +1,15 @@
 package dev.convoy.cluster.metadata;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
+import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,19 +17,27 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The latest version, and for each shard the commits that it has not yet resolved. */
 final class CommitLog {
+  /** By shard index. */
   private final List<Shard> shards = new ArrayList<>();
 
   /** The drops that some shard has not yet logged. */
   private final List<ShardCommand.DropTable> drops = new ArrayList<>();
 
+  private ShardMap shardMap = ShardMap.createInitial(0);
   private long version;
   private long horizon;
 
+  /** A null {@code shardMap} means the initial map of {@code shards}. */
   record Image(
-      long version, long horizon, List<ShardCommand.DropTable> drops, List<ShardImage> shards) {}
+      long version,
+      long horizon,
+      List<ShardCommand.DropTable> drops,
+      List<ShardImage> shards,
+      @Appended @Nullable ShardMap shardMap) {}
 
   record ShardImage(
       LogPosition position,
@@ -69,8 +81,9 @@ final class CommitLog {
     }
   }
 
-  void addShards(int shardCount) {
-    Stream.generate(Shard::new).limit(shardCount).forEach(shards::add);
+  void initializeShards(ShardMap initialMap) {
+    shardMap = initialMap;
+    Stream.generate(Shard::new).limit(initialMap.shardCount()).forEach(shards::add);
   }
 
   long getVersion() {
@@ -85,7 +98,7 @@ final class CommitLog {
   void commit(CommitRequest request, List<Long> droppedTableIds, long index) {
     Outcome outcome = new Outcome(request.transaction(), ++version);
     for (CommitRequest.Participant participant : request.participants()) {
-      Shard shard = shards.get(participant.shardId());
+      Shard shard = getShard(participant.shardId());
       shard.outcomes.add(outcome);
       shard.advanceTo(participant.position(), participant.resolvedVersion(), index);
       shard.changedVersion = version;
@@ -96,25 +109,29 @@ final class CommitLog {
     }
   }
 
-  int getShardCount() {
-    return shards.size();
+  ShardMap getShardMap() {
+    return shardMap;
+  }
+
+  private Shard getShard(int groupId) {
+    return shards.get(shardMap.getShardIndex(groupId));
   }
 
   long getResolvedVersion(int shardId) {
-    return shards.get(shardId).resolvedVersion;
+    return getShard(shardId).resolvedVersion;
   }
 
   LogPosition getPosition(int shardId) {
-    return shards.get(shardId).position;
+    return getShard(shardId).position;
   }
 
   List<Outcome> listUnresolvedOutcomes(int shardId) {
-    return List.copyOf(shards.get(shardId).outcomes);
+    return List.copyOf(getShard(shardId).outcomes);
   }
 
   /** Returns whether the shard has yet to log an accepted loss. */
   boolean isLossPending(int shardId) {
-    return shards.get(shardId).lossVersion > shards.get(shardId).pushedVersion;
+    return getShard(shardId).lossVersion > getShard(shardId).pushedVersion;
   }
 
   void skipVersions(long count) {
@@ -125,7 +142,7 @@ final class CommitLog {
   void acceptLoss(List<Integer> shardIds, long index) {
     version++;
     for (int shardId : shardIds) {
-      Shard shard = shards.get(shardId);
+      Shard shard = getShard(shardId);
       shard.lossVersion = version;
       shard.changedVersion = version;
       shard.changeIndex = index;
@@ -135,7 +152,7 @@ final class CommitLog {
   void recordProgress(MetadataCommand.RecordProgress progress, long index) {
     horizon = Math.clamp(progress.horizon(), horizon, version);
     for (MetadataCommand.ShardProgress report : progress.shards()) {
-      Shard shard = shards.get(report.shardId());
+      Shard shard = getShard(report.shardId());
       shard.advanceTo(report.position(), report.version(), index);
       shard.pushedVersion = Math.max(shard.pushedVersion, report.version());
       shard.horizon = Math.max(shard.horizon, report.horizon());
@@ -150,8 +167,8 @@ final class CommitLog {
    */
   List<MetadataUpdate.ShardUpdate> listUpdates(long knownIndex, long knownVersion) {
     List<MetadataUpdate.ShardUpdate> updates = new ArrayList<>();
-    for (int shardId = 0; shardId < shards.size(); shardId++) {
-      Shard shard = shards.get(shardId);
+    for (int shardId : shardMap.listGroupIds()) {
+      Shard shard = getShard(shardId);
       if (shard.changeIndex > knownIndex) {
         // Only the loss entry resolves the versions through a loss, so reads and writes need it.
         long baseVersion = Math.max(shard.resolvedVersion, shard.lossVersion);
@@ -175,7 +192,7 @@ final class CommitLog {
    */
   Optional<ShardEntry> findDueEntry(
       int shardId, long overdueVersion, boolean isHorizonDue, ClusterVersion clusterVersion) {
-    Shard shard = shards.get(shardId);
+    Shard shard = getShard(shardId);
     List<ShardCommand> commands = List.copyOf(listUnloggedDrops(shard));
     boolean isOverdue =
         !shard.outcomes.isEmpty() && shard.outcomes.getFirst().version() <= overdueVersion;
@@ -201,7 +218,7 @@ final class CommitLog {
       Optional<List<Outcome>> survivors,
       Set<Long> tableIds,
       ClusterVersion clusterVersion) {
-    Shard shard = shards.get(shardId);
+    Shard shard = getShard(shardId);
     // With a base of 0, the shard's own resolved version decides which of the outcomes it lacks.
     Resolution resolution =
         new Resolution(0, version, survivors.orElseGet(() -> List.copyOf(shard.outcomes)));
@@ -237,10 +254,11 @@ final class CommitLog {
                         shard.changeIndex,
                         List.copyOf(shard.outcomes)))
             .toList();
-    return new Image(version, horizon, List.copyOf(drops), images);
+    return new Image(version, horizon, List.copyOf(drops), images, shardMap);
   }
 
   void restore(Image image) {
+    shardMap = requireNonNullElse(image.shardMap(), ShardMap.createInitial(image.shards().size()));
     version = image.version();
     horizon = image.horizon();
     drops.clear();

@@ -14,20 +14,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction whose writes are all prepared.
  *
- * @param requiredTables null in the entries of earlier releases
+ * @param requiredTables null if the commit requires no table
+ * @param shardMapVersion the version of the shard map that routed the writes; null without writes
  */
 public record CommitRequest(
     TransactionId transaction,
     List<Participant> participants,
     List<TableChange> tableChanges,
     List<SchemaChange> schemaChanges,
-    @Appended @Nullable List<RequiredTable> requiredTables) {
+    @Appended @Nullable List<RequiredTable> requiredTables,
+    @Appended @Nullable Long shardMapVersion) {
   public CommitRequest(
       TransactionId transaction,
       List<Participant> participants,
       List<TableChange> tableChanges,
       List<SchemaChange> schemaChanges) {
-    this(transaction, participants, tableChanges, schemaChanges, null);
+    this(transaction, participants, tableChanges, schemaChanges, null, null);
   }
 
   /**

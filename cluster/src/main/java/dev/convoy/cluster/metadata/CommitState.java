@@ -27,6 +27,10 @@ final class CommitState {
   }
 
   MetadataReply commitTransaction(CommitRequest request) {
+    Long shardMapVersion = request.shardMapVersion();
+    if (shardMapVersion != null) {
+      commitLog.getShardMap().requireVersion(shardMapVersion);
+    }
     return publishCommit(request, (version, index) -> catalog.commit(request, version, index));
   }
 

@@ -17,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The heartbeats that a metadata leader has received. Time decides only when to give up on a node,
@@ -293,8 +292,8 @@ final class GatewayMonitor {
             .toList(),
         topology.metadataGroup().nodeIds(),
         localNodeId,
-        IntStream.range(0, topology.getShardCount())
-            .mapToObj(
+        topology.listShardGroupIds().stream()
+            .map(
                 shardId ->
                     new ClusterStatus.ShardStatus(
                         shardId,

@@ -4,7 +4,6 @@ import dev.convoy.cluster.migration.catalog.LegacyCatalog;
 import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Applies the entries below cluster version 4 whose results depend on the {@link LegacyCatalog}.
@@ -58,7 +57,7 @@ record LegacyReplay(
       epochs.listLiveEpochs().forEach(epochs::expire);
       catalog.recordMetadataLoss(this::commitTransaction);
     }
-    acceptLoss(IntStream.range(0, topology.getTopology().getShardCount()).boxed().toList(), index);
+    acceptLoss(commitLog.getShardMap().listGroupIds(), index);
   }
 
   private void acceptLoss(List<Integer> shardIds, long index) {
@@ -90,10 +89,9 @@ record LegacyReplay(
     boolean isMetadataLoss = catalog.isNullCheckPending();
     List<Integer> unrepairedIds = catalog.listShardsWithLostRewrites();
     List<Integer> shardIds =
-        IntStream.range(0, commitLog.getShardCount())
+        commitLog.getShardMap().listGroupIds().stream()
             .filter(
                 id -> isMetadataLoss || commitLog.isLossPending(id) || unrepairedIds.contains(id))
-            .boxed()
             .toList();
     if (!shardIds.isEmpty()) {
       losses.acceptLoss(shardIds, isMetadataLoss, index);

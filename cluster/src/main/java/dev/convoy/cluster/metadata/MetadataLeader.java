@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,7 +164,7 @@ final class MetadataLeader {
   }
 
   private void resolveShards(long overdueVersion, long round) {
-    for (int shardId : IntStream.range(0, state.getTopology().getShardCount()).toArray()) {
+    for (int shardId : state.getShardMap().listGroupIds()) {
       if (!busyShardIds.contains(shardId)) {
         state
             .findDueEntry(shardId, overdueVersion, (round + shardId) % TICKS_PER_HORIZON_ROUND == 0)
@@ -231,7 +230,7 @@ final class MetadataLeader {
 
   private void releaseOutcomes() {
     Map<Integer, Long> versions = new HashMap<>();
-    for (int shardId = 0; shardId < state.getTopology().getShardCount(); shardId++) {
+    for (int shardId : state.getShardMap().listGroupIds()) {
       long version = monitor.computeLowestResolvedVersion(shardId);
       if (state.hasReleasableOutcome(shardId, version)) {
         versions.put(shardId, version);

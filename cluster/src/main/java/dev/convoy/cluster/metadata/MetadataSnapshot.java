@@ -2,12 +2,15 @@ package dev.convoy.cluster.metadata;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
+import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.storage.Outcome;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,17 +19,28 @@ import java.util.function.Supplier;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
-/** A gateway's immutable copy of the metadata at one version. */
+/**
+ * A gateway's immutable copy of the metadata at one version. {@code shards} is keyed by group id.
+ */
 public record MetadataSnapshot(
     long index,
     long version,
     long catalogVersion,
     SchemaCatalog catalog,
     Map<Long, Long> tableVersions,
+    ClusterVersion clusterVersion,
+    ShardMap shardMap,
     Map<Integer, ShardCommits> shards) {
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(
-          0, 0, 0, new SchemaCatalog(CatalogContents.EMPTY, Map.of()), Map.of(), Map.of());
+          0,
+          0,
+          0,
+          new SchemaCatalog(CatalogContents.EMPTY, Map.of()),
+          Map.of(),
+          ClusterVersion.UNVERSIONED,
+          ShardMap.createInitial(0),
+          Map.of());
 
   /** {@code outcomes} are the shard's commits above {@code resolvedVersion}, ascending. */
   public record ShardCommits(LogPosition position, long resolvedVersion, List<Outcome> outcomes) {
@@ -47,6 +61,11 @@ public record MetadataSnapshot(
   public Resolution getResolution(int shardId) {
     ShardCommits shard = shards.getOrDefault(shardId, ShardCommits.EMPTY);
     return new Resolution(shard.resolvedVersion(), version, shard.outcomes());
+  }
+
+  /** Returns the token that reads the committed rows of {@code groupId}. */
+  public ReadToken createReadToken(int groupId) {
+    return new ReadToken(getPosition(groupId), getResolution(groupId), null, 0, 0);
   }
 
   /** Applies the reply to a request for this snapshot's index and version. */
@@ -78,6 +97,8 @@ public record MetadataSnapshot(
         changes.catalogVersion(),
         newCatalog,
         mergeChanges(base.tableVersions, changes.tableVersions(), changes.droppedTableIds()),
+        update.clusterVersion(),
+        update.shardMap(),
         newShards);
   }
 

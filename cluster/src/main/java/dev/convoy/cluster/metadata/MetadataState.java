@@ -3,6 +3,7 @@ package dev.convoy.cluster.metadata;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.migration.catalog.LegacyCatalog;
 import dev.convoy.cluster.migration.catalog.StoredSchema;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +82,8 @@ public final class MetadataState implements ReplicatedState {
       case MetadataCommand.Initialize(Topology initial) -> {
         if (topology.findTopology() == null) {
           topology.setTopology(initial);
-          commitLog.addShards(initial.getShardCount());
+          commitLog.initializeShards(
+              new ShardMap(0, initial.getFirstGroupId(), initial.shards().size()));
         }
       }
       case MetadataCommand.RegisterGateway(NodeDescriptor node, long nonce) -> {
@@ -146,8 +147,7 @@ public final class MetadataState implements ReplicatedState {
       epochs.listLiveEpochs().forEach(epochs::expire);
       commits.commitChanges(LostColumns.planBoundary(catalog.allocateTableId()));
     }
-    losses.acceptLoss(
-        IntStream.range(0, getTopology().getShardCount()).boxed().toList(), true, index);
+    losses.acceptLoss(getShardMap().listGroupIds(), true, index);
   }
 
   /** Converts the state to the formats of {@code version}, unless it already has them. */
@@ -216,7 +216,7 @@ public final class MetadataState implements ReplicatedState {
    * Returns whether some shard's position may still be a lost one, which no replica can read at.
    */
   public synchronized boolean hasUnloggedLoss() {
-    return IntStream.range(0, commitLog.getShardCount()).anyMatch(commitLog::isLossPending);
+    return getShardMap().listGroupIds().stream().anyMatch(commitLog::isLossPending);
   }
 
   synchronized CommitFloor getFloor(int shardId) {
@@ -225,6 +225,10 @@ public final class MetadataState implements ReplicatedState {
         position,
         lineage.getShardEra(shardId),
         commitLog.isLossPending(shardId) ? Long.MAX_VALUE : 0);
+  }
+
+  synchronized ShardMap getShardMap() {
+    return commitLog.getShardMap();
   }
 
   synchronized Topology getTopology() {
@@ -239,6 +243,8 @@ public final class MetadataState implements ReplicatedState {
     return new MetadataUpdate(
         index,
         commitLog.getVersion(),
+        clusterVersion,
+        getShardMap(),
         findNewerTopology(request.knownTopologyVersion()),
         catalog.createUpdate(request.knownIndex(), Eras.getEra(lineage.getTerm())),
         commitLog.listUpdates(request.knownIndex(), request.knownVersion()));

@@ -1,9 +1,11 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.CatalogEntry;
 import dev.convoy.storage.Outcome;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public record MetadataUpdate(
     long index,
     long version,
+    ClusterVersion clusterVersion,
+    ShardMap shardMap,
     @Nullable Topology topology,
     CatalogUpdate catalog,
     List<ShardUpdate> shards) {

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,11 +90,11 @@ final class OutcomeArchive {
   }
 
   private int getCapacity() {
-    return MAX_ENTRY_COUNT / commitLog.getShardCount();
+    return MAX_ENTRY_COUNT / commitLog.getShardMap().shardCount();
   }
 
   private int getRecentCapacity() {
-    return MAX_RECENT_COUNT / commitLog.getShardCount();
+    return MAX_RECENT_COUNT / commitLog.getShardMap().shardCount();
   }
 
   void acceptLoss(List<Integer> shardIds) {
@@ -129,7 +128,7 @@ final class OutcomeArchive {
     entries.clear();
     checkedShardIds.clear();
     if (image == null) {
-      IntStream.range(0, commitLog.getShardCount()).forEach(this::addUnresolvedCommits);
+      commitLog.getShardMap().listGroupIds().forEach(this::addUnresolvedCommits);
       return;
     }
     image.entries().forEach((shardId, saved) -> getEntries(shardId).addAll(saved));

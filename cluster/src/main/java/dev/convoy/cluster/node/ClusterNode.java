@@ -8,6 +8,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.Snapshot;
@@ -34,7 +35,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.SyncRecordFile;
-import dev.convoy.cluster.shard.ReadToken;
+import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -60,7 +61,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** One running node: its gateway, its replicas and its background work. */
 public final class ClusterNode implements Cluster {
@@ -94,7 +94,11 @@ public final class ClusterNode implements Cluster {
   private final IndexBuilder indexBuilder;
   private volatile boolean hasIncompleteShard;
 
-  private ClusterNode(ClusterConfig config, Transport transport, NodeResources resources)
+  private ClusterNode(
+      ClusterConfig config,
+      Transport transport,
+      NodeResources resources,
+      PredicateBinder predicateBinder)
       throws IOException {
     int nodeId = config.localNode().nodeId();
     Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
@@ -164,7 +168,8 @@ public final class ClusterNode implements Cluster {
             scans,
             topology,
             encodingExecutor,
-            resources.getMemoryPool());
+            resources.getMemoryPool(),
+            predicateBinder);
     addSuspectListener(transport::probe);
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
     gateway.addHeartbeatListener(reply -> hasIncompleteShard = reply.hasIncompleteShard());
@@ -173,7 +178,7 @@ public final class ClusterNode implements Cluster {
     commands = new RecoveryCommands(transport, exchange, peers, metadata);
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
-    statistics = new StatisticsCollector(gateway, topology, metadata, shards, encodingExecutor);
+    statistics = new StatisticsCollector(gateway, metadata, shards, encodingExecutor);
     indexBuilder =
         new IndexBuilder(
             transport,
@@ -187,7 +192,10 @@ public final class ClusterNode implements Cluster {
 
   /** Starts a node, which recovers in the background. The caller closes {@code transport} later. */
   public static ClusterNode start(
-      ClusterConfig config, Transport transport, NodeResources resources) {
+      ClusterConfig config,
+      Transport transport,
+      NodeResources resources,
+      PredicateBinder predicateBinder) {
     int nodeId = config.localNode().nodeId();
     if (nodeId < 1 || nodeId > Epochs.MAX_NODE_ID) {
       throw new IllegalArgumentException(
@@ -198,7 +206,7 @@ public final class ClusterNode implements Cluster {
       var _ = createInitialTopology(config);
     }
     try {
-      ClusterNode node = new ClusterNode(config, transport, resources);
+      ClusterNode node = new ClusterNode(config, transport, resources, predicateBinder);
       node.startBackgroundWork(config, transport);
       return node;
     } catch (IOException e) {
@@ -211,7 +219,7 @@ public final class ClusterNode implements Cluster {
 
   private static Topology createInitialTopology(ClusterConfig config) {
     return InitialPlacement.createTopology(
-        config.initialNodes(), config.shardCount(), config.replicaCount());
+        config.initialNodes(), config.initialShardMap(), config.replicaCount());
   }
 
   private void startBackgroundWork(ClusterConfig config, Transport transport) {
@@ -321,8 +329,9 @@ public final class ClusterNode implements Cluster {
    * Returns a reader of the local replica for a {@link Snapshot#getReadToken read token}. Blocks,
    * and throws 57P03 if the replica is recovering or lags behind; another replica may then serve.
    */
-  public CompletableFuture<TableReader> openShard(int shardId, byte[] token) {
-    return shardService.openShardAsync(shardId, RecordCodec.decode(token, ReadToken.class));
+  public CompletableFuture<TableReader> openShard(byte[] readToken) {
+    GroupReadToken read = RecordCodec.decode(readToken, GroupReadToken.class);
+    return shardService.openShardAsync(read.groupId(), read.token());
   }
 
   @VisibleForTesting
@@ -399,8 +408,8 @@ public final class ClusterNode implements Cluster {
   public List<ShardSize> measureTableBytes() {
     return Futures.await(
         Futures.collectAll(
-            IntStream.range(0, topology.getTopology().getShardCount())
-                .mapToObj(shards::measureShard)
+            topology.getTopology().listShardGroupIds().stream()
+                .map(shards::measureShard)
                 .toList()));
   }
 
@@ -450,8 +459,8 @@ public final class ClusterNode implements Cluster {
             .toList(),
         known.metadataGroup().nodeIds(),
         0,
-        IntStream.range(0, known.getShardCount())
-            .mapToObj(id -> new ClusterStatus.ShardStatus(id, known.getGroup(id).nodeIds(), 0))
+        known.listShardGroupIds().stream()
+            .map(id -> new ClusterStatus.ShardStatus(id, known.getGroup(id).nodeIds(), 0))
             .toList());
   }
 

@@ -9,6 +9,7 @@ import dev.convoy.cluster.gateway.IndexBuildWorker;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.BuildPlanner;
 import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
@@ -215,8 +216,8 @@ final class IndexBuilder {
               .toList());
     } else {
       runSteps(
-          IntStream.range(0, topology.getTopology().getShardCount())
-              .mapToObj(shardId -> new IndexBuildWorker.RemoveDeletedRows(indexId, shardId))
+          Futures.await(gateway.readMetadata()).shardMap().listGroupIds().stream()
+              .map(groupId -> new IndexBuildWorker.RemoveDeletedRows(indexId, groupId))
               .toList());
 
       gateway.changeSchema(new SchemaChange.FinishIndexBuild(indexId));
@@ -230,7 +231,8 @@ final class IndexBuilder {
       runSteps(List.of(new IndexBuildWorker.SampleKeys(index.getIndexId())));
     }
     statistics.analyzeTable(index.tableId(), other -> other.getIndexId() == index.getIndexId());
-    SchemaCatalog catalog = Futures.await(gateway.readMetadata()).catalog();
+    MetadataSnapshot metadata = Futures.await(gateway.readMetadata());
+    SchemaCatalog catalog = metadata.catalog();
     catalog
         .schema()
         .findTable(index.tableId())
@@ -240,7 +242,7 @@ final class IndexBuilder {
                     table,
                     index,
                     catalog.getStatistics(index.tableId()),
-                    topology.getTopology().getShardCount()))
+                    metadata.shardMap().shardCount()))
         .ifPresent(
             units ->
                 gateway.changeSchema(new SchemaChange.PlanIndexBuild(index.getIndexId(), units)));
@@ -254,8 +256,7 @@ final class IndexBuilder {
         new java.util.concurrent.ConcurrentLinkedDeque<>(steps);
     Topology current = topology.getTopology();
     Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
-    IntStream.range(0, current.getShardCount())
-        .forEach(shardId -> nodeIds.addAll(current.getGroup(shardId).nodeIds()));
+    current.shards().forEach(group -> nodeIds.addAll(group.nodeIds()));
     if (nodeIds.size() > MAX_SHARED_NODE_COUNT) {
       nodeIds.remove(localNodeId);
     }
@@ -302,8 +303,7 @@ final class IndexBuilder {
   private boolean isPermanentCorruption(SqlException failure) {
     Topology current = topology.getTopology();
     return failure.getState() == SqlState.DATA_CORRUPTED
-        && IntStream.range(0, current.getShardCount())
-            .allMatch(shardId -> current.getGroup(shardId).nodeIds().size() == 1);
+        && current.shards().stream().allMatch(group -> group.nodeIds().size() == 1);
   }
 
   private void requireLeadership() {

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.node;
 
 import dev.convoy.cluster.gateway.Gateway;
-import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.index.KeySample;
 import dev.convoy.cluster.metadata.EncodedStatistics;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -43,7 +43,6 @@ final class StatisticsCollector {
   private static final long MAX_SAMPLE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final Gateway gateway;
-  private final TopologyCache topology;
   private final MetadataClient metadata;
   private final ShardClient shards;
   private final Executor executor;
@@ -54,14 +53,9 @@ final class StatisticsCollector {
   private record StaleTable(long version, long sinceNanos) {}
 
   StatisticsCollector(
-      Gateway gateway,
-      TopologyCache topology,
-      MetadataClient metadata,
-      ShardClient shards,
-      Executor executor) {
+      Gateway gateway, MetadataClient metadata, ShardClient shards, Executor executor) {
     this.executor = executor;
     this.gateway = gateway;
-    this.topology = topology;
     this.metadata = metadata;
     this.shards = shards;
   }
@@ -79,14 +73,13 @@ final class StatisticsCollector {
       return;
     }
     int shardCount =
-        table.distribution() == TableDistribution.REPLICATED
-            ? 1
-            : topology.getTopology().getShardCount();
+        table.distribution() == TableDistribution.REPLICATED ? 1 : snapshot.shardMap().shardCount();
     List<CompletableFuture<TableSummary>> summaries =
         IntStream.range(0, shardCount)
+            .map(snapshot.shardMap()::getGroupId)
             .mapToObj(
-                shardId ->
-                    summarizeTable(snapshot, shardId, table)
+                groupId ->
+                    summarizeTable(snapshot, groupId, table)
                         .thenApply(
                             summary -> summary.limitSample(table, MAX_SAMPLE_BYTES / shardCount)))
             .toList();
@@ -94,7 +87,8 @@ final class StatisticsCollector {
     for (IndexDescriptor index :
         snapshot.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
       List<@Nullable Object> keys =
-          callOnExecutor(() -> KeySample.findFrequentKeys(table, index, results));
+          callOnExecutor(
+              () -> KeySample.findFrequentKeys(new IndexProjection(table, index), results));
       if (!keys.isEmpty()) {
         var _ = gateway.spreadKeys(index, keys);
       }
@@ -149,12 +143,12 @@ final class StatisticsCollector {
 
   /** A shard summarizes only resolved rows, so it first gets the outcomes that it may lack. */
   private CompletableFuture<TableSummary> summarizeTable(
-      MetadataSnapshot snapshot, int shardId, TableDescriptor table) {
-    Resolution resolution = snapshot.getResolution(shardId);
+      MetadataSnapshot snapshot, int groupId, TableDescriptor table) {
+    Resolution resolution = snapshot.getResolution(groupId);
     CompletableFuture<?> resolved =
         resolution.outcomes().isEmpty()
             ? CompletableFuture.allOf()
-            : shards.append(shardId, new ShardEntry(resolution, List.of(), List.of()));
-    return resolved.thenCompose(_ -> shards.summarizeTable(shardId, table));
+            : shards.append(groupId, new ShardEntry(resolution, List.of(), List.of()));
+    return resolved.thenCompose(_ -> shards.summarizeTable(groupId, table));
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.cluster.placement;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,11 +31,12 @@ public final class InitialPlacement {
             : SMALL_GROUP_SIZE;
     ReplicaSet metadataGroup =
         ReplicaSet.createStable(metadataNodeIds.stream().limit(memberCount).toList());
-    return new Topology(0, nodes, List.of(), List.of(), metadataGroup, List.of());
+    return new Topology(0, nodes, List.of(), List.of(), metadataGroup, List.of(), null);
   }
 
   public static Topology createTopology(
-      List<NodeDescriptor> initialNodes, int shardCount, int replicaCount) {
+      List<NodeDescriptor> initialNodes, ShardMap shardMap, int replicaCount) {
+    int shardCount = shardMap.shardCount();
     Topology seed = createSeedTopology(initialNodes);
     List<Integer> dataNodeIds = listNodeIds(seed.nodes(), NodeRole.DATA);
     if (shardCount < 1 || replicaCount < 1 || replicaCount > dataNodeIds.size()) {
@@ -53,7 +55,8 @@ public final class InitialPlacement {
         List.of(),
         List.of(),
         seed.metadataGroup(),
-        placeShards(dataNodeIds, shardCount, replicaCount));
+        placeShards(dataNodeIds, shardCount, replicaCount),
+        shardMap.firstGroupId() == 0 ? null : shardMap.firstGroupId());
   }
 
   private static List<Integer> listNodeIds(List<NodeDescriptor> nodes, NodeRole role) {

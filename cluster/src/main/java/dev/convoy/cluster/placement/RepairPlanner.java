@@ -203,7 +203,7 @@ public final class RepairPlanner {
     if (range.getCount() == 0 || range.getMax() - range.getMin() < 2) {
       return;
     }
-    for (int shardId = 0; shardId < topology.getShardCount(); shardId++) {
+    for (int shardId : topology.listShardGroupIds()) {
       ReplicaSet group = topology.getGroup(shardId);
       if (group.isMoving() || !liveNodeIds.containsAll(group.nodeIds())) {
         continue;

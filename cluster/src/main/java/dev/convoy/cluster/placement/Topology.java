@@ -1,21 +1,28 @@
 package dev.convoy.cluster.placement;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Appended;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of a cluster and the members of its groups. A shard's group id is its shard id.
+ * The nodes of a cluster and the members of its groups. The {@link dev.convoy.cluster.ShardMap} of
+ * a snapshot determines which rows a group stores.
  *
  * @param version increases with every change
  * @param leavingNodeIds nodes whose replicas move away, after which they are removed
  * @param retiredNodeIds nodes that were removed or abandoned; their ids cannot be used again
+ * @param shards the members of the groups that store shards, which have consecutive ids
+ * @param firstGroupId the id of the first group in {@code shards}; null means 0
  */
 public record Topology(
     long version,
@@ -23,19 +30,30 @@ public record Topology(
     List<Integer> leavingNodeIds,
     List<Integer> retiredNodeIds,
     ReplicaSet metadataGroup,
-    List<ReplicaSet> shards) {
+    List<ReplicaSet> shards,
+    @Appended @Nullable Integer firstGroupId) {
   public static final int METADATA_GROUP_ID = -1;
 
-  public int getShardCount() {
-    return shards.size();
+  public int getFirstGroupId() {
+    return requireNonNullElse(firstGroupId, 0);
+  }
+
+  /** Returns the ids of all groups except the metadata group. */
+  public List<Integer> listShardGroupIds() {
+    return IntStream.range(getFirstGroupId(), getFirstGroupId() + shards.size()).boxed().toList();
+  }
+
+  public boolean hasGroup(int groupId) {
+    return groupId == METADATA_GROUP_ID
+        || (groupId >= getFirstGroupId() && groupId < getFirstGroupId() + shards.size());
   }
 
   public List<Integer> listGroupIds() {
-    return IntStream.range(METADATA_GROUP_ID, shards.size()).boxed().toList();
+    return Stream.concat(Stream.of(METADATA_GROUP_ID), listShardGroupIds().stream()).toList();
   }
 
   public ReplicaSet getGroup(int groupId) {
-    return groupId == METADATA_GROUP_ID ? metadataGroup : shards.get(groupId);
+    return groupId == METADATA_GROUP_ID ? metadataGroup : shards.get(groupId - getFirstGroupId());
   }
 
   /** Returns the voters that the leader of {@code groupId} should configure, ascending. */
@@ -74,11 +92,12 @@ public record Topology(
             .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
             .toList();
     return new Topology(
-        version + 1, newNodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards);
+        version + 1, newNodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards, firstGroupId);
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, nodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards);
+    return new Topology(
+        newVersion, nodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards, firstGroupId);
   }
 
   public Topology withLeavingNode(int nodeId, boolean isAbandoned) {
@@ -88,7 +107,8 @@ public record Topology(
         add(leavingNodeIds, nodeId),
         isAbandoned ? add(retiredNodeIds, nodeId) : retiredNodeIds,
         metadataGroup,
-        shards);
+        shards,
+        firstGroupId);
   }
 
   public Topology withoutNode(int nodeId) {
@@ -98,17 +118,25 @@ public record Topology(
         leavingNodeIds.stream().filter(id -> id != nodeId).toList(),
         add(retiredNodeIds, nodeId),
         metadataGroup,
-        shards);
+        shards,
+        firstGroupId);
   }
 
   public Topology withGroup(int groupId, ReplicaSet group) {
     if (groupId == METADATA_GROUP_ID) {
-      return new Topology(version + 1, nodes, leavingNodeIds, retiredNodeIds, group, shards);
+      return new Topology(
+          version + 1, nodes, leavingNodeIds, retiredNodeIds, group, shards, firstGroupId);
     }
     List<ReplicaSet> newShards = new ArrayList<>(shards);
-    newShards.set(groupId, group);
+    newShards.set(groupId - getFirstGroupId(), group);
     return new Topology(
-        version + 1, nodes, leavingNodeIds, retiredNodeIds, metadataGroup, List.copyOf(newShards));
+        version + 1,
+        nodes,
+        leavingNodeIds,
+        retiredNodeIds,
+        metadataGroup,
+        List.copyOf(newShards),
+        firstGroupId);
   }
 
   private static List<Integer> add(List<Integer> nodeIds, int nodeId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.transport.Transport;
@@ -21,7 +22,8 @@ final class TopologyCacheTest {
         Reflection.newProxy(
             Transport.class,
             (_, _, arguments) -> ports.add(((InetSocketAddress) arguments[1]).getPort()));
-    Topology topology = InitialPlacement.createTopology(List.of(describeNode(1)), 1, 1);
+    Topology topology =
+        InitialPlacement.createTopology(List.of(describeNode(1)), ShardMap.createInitial(1), 1);
     TopologyCache cache = new TopologyCache(transport, topology, List.of());
 
     cache.observeAddress(describeNode(1));

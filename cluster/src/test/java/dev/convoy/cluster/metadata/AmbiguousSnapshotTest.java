@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -38,7 +39,7 @@ final class AmbiguousSnapshotTest {
     CatalogState catalog = new CatalogState();
     CommitLog commitLog = new CommitLog();
     OutcomeArchive archive = new OutcomeArchive(commitLog);
-    commitLog.addShards(1);
+    commitLog.initializeShards(ShardMap.createInitial(1));
     long epoch = epochs.register(1, 1);
     List<CommitRequest> requests =
         List.of(createRequest(epoch, 1, 4), createRequest(epoch, 2, lastIndex));

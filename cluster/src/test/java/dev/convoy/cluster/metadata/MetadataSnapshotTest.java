@@ -3,6 +3,7 @@ package dev.convoy.cluster.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -12,6 +13,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -141,7 +143,14 @@ final class MetadataSnapshotTest {
 
   private MetadataSnapshot receiveUpdate(MetadataSnapshot snapshot) {
     MetadataUpdate update =
-        new MetadataUpdate(index, index, null, state.createUpdate(snapshot.index(), 0), List.of());
+        new MetadataUpdate(
+            index,
+            index,
+            ClusterVersion.V4,
+            ShardMap.createInitial(1),
+            null,
+            state.createUpdate(snapshot.index(), 0),
+            List.of());
     return snapshot.applyUpdate(
         RecordCodec.decode(RecordCodec.encode(update), MetadataUpdate.class));
   }

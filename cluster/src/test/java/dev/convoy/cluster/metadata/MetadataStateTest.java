@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
@@ -36,7 +37,9 @@ final class MetadataStateTest {
 
   @BeforeEach
   void registerGateway() {
-    apply(new MetadataCommand.Initialize(InitialPlacement.createTopology(List.of(NODE), 2, 1)));
+    apply(
+        new MetadataCommand.Initialize(
+            InitialPlacement.createTopology(List.of(NODE), ShardMap.createInitial(2), 1)));
     epoch = register(7);
   }
 
@@ -94,6 +97,43 @@ final class MetadataStateTest {
     register(8);
     assertThat(commit(1, 1)).isEqualTo(new MetadataReply.Committed(1));
     assertThat(state.getVersion()).isOne();
+  }
+
+  @Test
+  void rejectsACommitThatNamesAnotherShardMapVersion() {
+    List<CommitRequest> requests =
+        LongStream.of(1, 0)
+            .mapToObj(
+                mapVersion ->
+                    new CommitRequest(
+                        new TransactionId(epoch, 1 + mapVersion),
+                        List.of(new CommitRequest.Participant(0, new LogPosition(1, 1), 0)),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        mapVersion))
+            .toList();
+
+    assertThat(apply(new MetadataCommand.CommitBatch(epoch, 1, requests)))
+        .isEqualTo(
+            new MetadataReply.BatchResults(
+                List.of(
+                    new MetadataReply.Rejected(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "the shard map changed from version 1 to 0 during the transaction"),
+                    new MetadataReply.Committed(1))));
+  }
+
+  @Test
+  void givesACheckpointWithoutAShardMapTheInitialOne() {
+    CommitLog log = new CommitLog();
+    log.initializeShards(new ShardMap(5, 7, 3));
+    CommitLog.Image image = log.capture();
+
+    log.restore(new CommitLog.Image(0, 0, List.of(), image.shards(), null));
+    assertThat(log.getShardMap()).isEqualTo(new ShardMap(0, 0, 3));
+    log.restore(image);
+    assertThat(log.getShardMap()).isEqualTo(new ShardMap(5, 7, 3));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
@@ -21,7 +22,7 @@ final class OutcomeArchiveTest {
 
   @BeforeEach
   void addShards() {
-    commitLog.addShards(SHARD_COUNT);
+    commitLog.initializeShards(ShardMap.createInitial(SHARD_COUNT));
   }
 
   @Test

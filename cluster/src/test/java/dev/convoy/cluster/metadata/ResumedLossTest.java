@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.CatalogEntry;
@@ -21,7 +22,8 @@ final class ResumedLossTest {
   void resumesOnlyTheLossThatAShardHasYetToLog() {
     NodeDescriptor node = new NodeDescriptor(1, "host", 1, List.of(NodeRole.values()));
     applyCommand(
-        new MetadataCommand.Initialize(InitialPlacement.createTopology(List.of(node), 3, 1)));
+        new MetadataCommand.Initialize(
+            InitialPlacement.createTopology(List.of(node), ShardMap.createInitial(3), 1)));
     applyCommand(new MetadataCommand.AcceptShardLoss(List.of(0, 1)));
     applyCommand(
         new MetadataCommand.RecordProgress(

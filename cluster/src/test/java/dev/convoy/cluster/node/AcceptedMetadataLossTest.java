@@ -126,7 +126,7 @@ final class AcceptedMetadataLossTest {
     try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
       assertFailsWith(
           SqlState.CANNOT_CONNECT_NOW,
-          () -> Futures.await(cluster.getNode(2).openShard(0, snapshot.getReadToken(0))));
+          () -> Futures.await(cluster.getNode(2).openShard(snapshot.getReadToken(0))));
       appends.blockEntries(_ -> false);
 
       waitUntil("the shard is readable", () -> catchThrowable(() -> accounts.read(2)) == null);

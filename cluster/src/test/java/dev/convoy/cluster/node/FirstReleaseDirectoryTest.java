@@ -7,6 +7,7 @@ import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
@@ -33,7 +34,7 @@ final class FirstReleaseDirectoryTest {
           IntStream.rangeClosed(1, 3)
               .mapToObj(id -> new NodeDescriptor(id, "host", id, List.of(NodeRole.values())))
               .toList(),
-          1,
+          ShardMap.createInitial(1),
           3);
 
   @TempDir Path directory;

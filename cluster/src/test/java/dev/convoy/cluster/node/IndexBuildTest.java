@@ -112,8 +112,7 @@ final class IndexBuildTest {
     try (TestCluster cluster = new TestCluster(directory, 1, shardCount, 1)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       // The whole step would take minutes.
-      IndexDescriptor index =
-          createIndex(accounts, ROW_COUNT, "md5(repeat('x', 200000) || balance) <> ''");
+      IndexDescriptor index = createIndex(accounts, ROW_COUNT, SlowPredicate.SQL);
       NodeResources resources = cluster.getResources(1);
       TestCluster.waitUntil("a step runs", () -> resources.getRunnableTaskCount() > 0);
       try (Transaction transaction = accounts.begin(1)) {
@@ -133,7 +132,7 @@ final class IndexBuildTest {
   }
 
   /** Inserts rows, half of which have the balance 0, and commits an index by balance. */
-  private static IndexDescriptor createIndex(
+  static IndexDescriptor createIndex(
       Accounts accounts, int rowCount, @Nullable String predicateSql) {
     TableDescriptor table = accounts.table();
     TableDescriptor storage =
@@ -158,7 +157,7 @@ final class IndexBuildTest {
     }
   }
 
-  private static void waitUntilReady(TestCluster cluster) {
+  static void waitUntilReady(TestCluster cluster) {
     TestCluster.waitUntil(
         "the index is ready",
         () -> {

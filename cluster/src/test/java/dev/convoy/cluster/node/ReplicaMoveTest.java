@@ -77,7 +77,7 @@ final class ReplicaMoveTest {
   void keepsAReplicaUntilItsQueriesHaveEnded() throws InterruptedException {
     Path replica = cluster.getDirectory(2).resolve("replicas/shard-0");
     try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
-      TableReader reader = cluster.getNode(2).openShard(0, snapshot.getReadToken(0)).join();
+      TableReader reader = cluster.getNode(2).openShard(snapshot.getReadToken(0)).join();
       cluster.getNode(2).trackQueries(Stopwatch.createStarted()::elapsed);
       cluster.moveGroup(0, List.of(3));
       Thread.sleep(OBSERVATION_PERIOD);

@@ -93,7 +93,7 @@ final class ReplicatedTableRepairTest {
   }
 
   /** Requires that no statement can use the table before. */
-  private static boolean isRepaired(Accounts accounts) {
+  static boolean isRepaired(Accounts accounts) {
     try (Snapshot snapshot = accounts.cluster().getNode(1).acquireSnapshot()) {
       if (!snapshot.getCatalog().getTables().contains(accounts.table())) {
         return true;

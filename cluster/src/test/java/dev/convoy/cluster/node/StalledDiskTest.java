@@ -193,7 +193,7 @@ final class StalledDiskTest {
     try (Snapshot snapshot = cluster.getNode(currentId).acquireSnapshot()) {
       assertThat(
               CompletableFuture.supplyAsync(
-                  () -> lagging.openShard(0, snapshot.getReadToken(0)).join(),
+                  () -> lagging.openShard(snapshot.getReadToken(0)).join(),
                   Thread::startVirtualThread))
           .failsWithin(TIMEOUT)
           .withThrowableThat()

@@ -6,6 +6,7 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.SyncRecordLocation;
 import dev.convoy.cluster.gateway.TopologyCache;
@@ -62,7 +63,7 @@ final class TestCluster implements AutoCloseable {
 
   private final Path directory;
   private final PortRange ports = PortRange.reserve();
-  private final int shardCount;
+  private final ShardMap shardMap;
   private final int replicaCount;
   private final Duration replacementDelay;
   private final IntFunction<List<NodeRole>> rolesOfNode;
@@ -91,9 +92,25 @@ final class TestCluster implements AutoCloseable {
       int replicaCount,
       Duration replacementDelay,
       IntFunction<List<NodeRole>> rolesOfNode) {
+    this(
+        directory,
+        nodeCount,
+        ShardMap.createInitial(shardCount),
+        replicaCount,
+        replacementDelay,
+        rolesOfNode);
+  }
+
+  TestCluster(
+      Path directory,
+      int nodeCount,
+      ShardMap shardMap,
+      int replicaCount,
+      Duration replacementDelay,
+      IntFunction<List<NodeRole>> rolesOfNode) {
     this.rolesOfNode = rolesOfNode;
     this.directory = directory;
-    this.shardCount = shardCount;
+    this.shardMap = shardMap;
     this.replicaCount = replicaCount;
     this.replacementDelay = replacementDelay;
     initialNodes = IntStream.rangeClosed(1, nodeCount).mapToObj(this::describeNode).toList();
@@ -178,7 +195,7 @@ final class TestCluster implements AutoCloseable {
             node,
             getDirectory(processId),
             initialNodes.stream().map(this::hideIfIsolated).toList(),
-            shardCount,
+            shardMap,
             replicaCount,
             ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
             replacementDelay,
@@ -188,7 +205,14 @@ final class TestCluster implements AutoCloseable {
     NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);
     members.put(
         processId,
-        new Member(transport, ClusterNode.start(config, transport, resources), resources));
+        new Member(
+            transport,
+            ClusterNode.start(
+                config,
+                transport,
+                resources,
+                (_, index, columns) -> SlowPredicate.bindPredicate(index, columns)),
+            resources));
   }
 
   /** No node listens on the first port of the range. */
@@ -335,10 +359,14 @@ final class TestCluster implements AutoCloseable {
 
   /** Reads the columns at {@code ordinals} from one replica. */
   List<List<Object>> scanReplica(
-      Snapshot snapshot, TableDescriptor table, List<Integer> ordinals, int shardId, int nodeId) {
+      Snapshot snapshot,
+      TableDescriptor table,
+      List<Integer> ordinals,
+      int shardIndex,
+      int nodeId) {
     List<List<Object>> rows = new ArrayList<>();
     try (BatchSource source =
-        openReplica(snapshot, shardId, nodeId)
+        openReplica(snapshot, shardIndex, nodeId)
             .scan(ScanRequest.createUnfiltered(table, ordinals))) {
       for (Batch batch; (batch = source.readBatch()) != null; ) {
         IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add);
@@ -348,12 +376,12 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Waits for a replica that lags, where a query would move to another. */
-  private TableReader openReplica(Snapshot snapshot, int shardId, int nodeId) {
+  private TableReader openReplica(Snapshot snapshot, int shardIndex, int nodeId) {
     for (long deadlineNanos = System.nanoTime() + MAX_LAG.toNanos();
         ;
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20))) {
       try {
-        return Futures.await(getNode(nodeId).openShard(shardId, snapshot.getReadToken(shardId)));
+        return Futures.await(getNode(nodeId).openShard(snapshot.getReadToken(shardIndex)));
       } catch (SqlException e) {
         if (e.getState() != SqlState.CANNOT_CONNECT_NOW || System.nanoTime() - deadlineNanos > 0) {
           throw e;
@@ -365,14 +393,14 @@ final class TestCluster implements AutoCloseable {
   /** Reads each shard from all of its running replicas, and requires that they agree. */
   List<List<Object>> scanTable(Snapshot snapshot, TableDescriptor table, List<Integer> ordinals) {
     List<List<Object>> rows = new ArrayList<>();
-    for (int shardId : IntStream.range(0, shardCount).toArray()) {
+    for (int shardIndex : IntStream.range(0, shardMap.shardCount()).toArray()) {
       List<List<List<Object>>> copies =
-          snapshot.getReplicaNodeIds(shardId).stream()
+          snapshot.getReplicaNodeIds(shardIndex).stream()
               .filter(members::containsKey)
-              .map(nodeId -> scanReplica(snapshot, table, ordinals, shardId, nodeId))
+              .map(nodeId -> scanReplica(snapshot, table, ordinals, shardIndex, nodeId))
               .toList();
       assertThat(copies.stream().map(Set::copyOf).distinct().count())
-          .as("distinct copies of shard " + shardId)
+          .as("distinct copies of shard " + shardIndex)
           .isOne();
       rows.addAll(copies.getFirst());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,8 @@ final class PlacementTest {
                 describeNodes(1, 5, NodeRole.METADATA).stream(),
                 describeNodes(6, 5 + nodeCount, NodeRole.DATA).stream())
             .toList();
-    Topology topology = InitialPlacement.createTopology(nodes, shardCount, 3);
+    Topology topology =
+        InitialPlacement.createTopology(nodes, ShardMap.createInitial(shardCount), 3);
     assertThat(topology.shards())
         .allSatisfy(
             shard ->
@@ -86,7 +88,8 @@ final class PlacementTest {
   @Test
   void spreadsShardsOverAddedNodeAndOffLostNode() {
     Topology topology =
-        InitialPlacement.createTopology(describeNodes(1, 5, NodeRole.values()), 20, 3);
+        InitialPlacement.createTopology(
+            describeNodes(1, 5, NodeRole.values()), ShardMap.createInitial(20), 3);
     topology =
         converge(topology.withNode(describeNodes(6, 6, NodeRole.values()).getFirst()), Set.of());
     assertThat(countByNode(topology, 3)).hasSize(6).containsOnly(10L);
@@ -99,7 +102,8 @@ final class PlacementTest {
   @Test
   void shrinksALargeMetadataGroupForARemovalAndGrowsItBack() {
     Topology topology =
-        InitialPlacement.createTopology(describeNodes(1, 5, NodeRole.values()), 4, 3);
+        InitialPlacement.createTopology(
+            describeNodes(1, 5, NodeRole.values()), ShardMap.createInitial(4), 3);
     RepairPlanner.requireReplacements(topology, 1);
     topology = converge(topology.withLeavingNode(1, false), Set.of());
     assertThat(topology.retiredNodeIds()).containsExactly(1);
@@ -112,7 +116,8 @@ final class PlacementTest {
   @Test
   void cancelsMoveToLostNode() {
     Topology topology =
-        InitialPlacement.createTopology(describeNodes(1, 4, NodeRole.values()), 1, 3)
+        InitialPlacement.createTopology(
+                describeNodes(1, 4, NodeRole.values()), ShardMap.createInitial(1), 3)
             .withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(1, 2, 4)));
     assertThat(
             RepairPlanner.planRepairs(topology, describeCapacities(9, 9, 9), Set.of(4), _ -> true)
@@ -123,7 +128,8 @@ final class PlacementTest {
   @Test
   void movesReplicaOnlyToNodeWithRoom() {
     Topology topology =
-        InitialPlacement.createTopology(describeNodes(1, 6, NodeRole.values()), 2, 3);
+        InitialPlacement.createTopology(
+            describeNodes(1, 6, NodeRole.values()), ShardMap.createInitial(2), 3);
     assertThat(
             RepairPlanner.planRepairs(topology, describeCapacities(1, 1, 1), Set.of(6), _ -> true))
         .isEqualTo(topology);
@@ -136,7 +142,9 @@ final class PlacementTest {
 
   @Test
   void cancelsMoveThatDoesNotFitOrWhoseSourceIsBack() {
-    Topology stable = InitialPlacement.createTopology(describeNodes(1, 6, NodeRole.values()), 2, 3);
+    Topology stable =
+        InitialPlacement.createTopology(
+            describeNodes(1, 6, NodeRole.values()), ShardMap.createInitial(2), 3);
     Topology moving = stable.withGroup(1, new ReplicaSet(List.of(4, 5, 6), List.of(4, 5, 1)));
     Topology swapping = moving.withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(6, 2, 3)));
     assertThat(

@@ -2,6 +2,7 @@ package dev.convoy.cluster.simulation;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
 import java.util.List;
@@ -49,7 +50,7 @@ enum Layout {
   Topology createTopology() {
     return InitialPlacement.createTopology(
         IntStream.rangeClosed(1, founders.length()).mapToObj(this::describeNode).toList(),
-        1,
+        ShardMap.createInitial(1),
         replicaCount);
   }
 }

@@ -21,7 +21,8 @@ public final class CacheCandidates {
         ? new CacheCandidates(
             SubplanAnalyzer.analyzePlan(
                 AggregateBeforeSemiJoin.rewritePlan(request.plan().root()),
-                request.evaluationContext().timeZone()))
+                request.evaluationContext().timeZone(),
+                request.shardCount()))
         : null;
   }
 

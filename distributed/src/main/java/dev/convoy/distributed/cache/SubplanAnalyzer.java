@@ -41,6 +41,7 @@ final class SubplanAnalyzer {
   private static final PlanNode OMITTED_INPUT = new Values(List.of(), List.of());
 
   private final String timeZone;
+  private final int shardCount;
   private final Map<Integer, With> spools = new HashMap<>();
   private final Map<Integer, Integer> spoolReaderCounts = new HashMap<>();
   private final Map<Integer, Summary> producers = new HashMap<>();
@@ -72,12 +73,13 @@ final class SubplanAnalyzer {
     }
   }
 
-  private SubplanAnalyzer(String timeZone) {
+  private SubplanAnalyzer(String timeZone, int shardCount) {
     this.timeZone = timeZone;
+    this.shardCount = shardCount;
   }
 
-  static Subplan analyzePlan(PlanNode root, String timeZone) {
-    SubplanAnalyzer analyzer = new SubplanAnalyzer(timeZone);
+  static Subplan analyzePlan(PlanNode root, String timeZone, int shardCount) {
+    SubplanAnalyzer analyzer = new SubplanAnalyzer(timeZone, shardCount);
     analyzer.collectSpools(root);
     return analyzer.summarize(root, new Placement.Coordinator(), false).getSubplan();
   }
@@ -207,6 +209,8 @@ final class SubplanAnalyzer {
                 : value;
     ByteWriter bytes = new ByteWriter();
     bytes.writeString(timeZone);
+    // The partitions of a result, and the layout of their holders, depend on it.
+    bytes.writeInt(shardCount);
     RecordCodec.write(placement, bytes);
     for (Summary source : sources) {
       Subplan input = source.getSubplan();

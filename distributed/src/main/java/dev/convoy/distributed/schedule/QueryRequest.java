@@ -55,10 +55,10 @@ public record QueryRequest(
     return isCacheEnabled && !isProfiled && plan.shardIds() == null && !isShort();
   }
 
-  /** Returns the read tokens of {@code shardIds}, by shard. */
-  public Map<Integer, byte[]> getReadTokens(Collection<Integer> shardIds) {
+  /** Returns the read tokens of {@code shardIndexes}, by shard. */
+  public Map<Integer, byte[]> getReadTokens(Collection<Integer> shardIndexes) {
     Map<Integer, byte[]> tokens = new HashMap<>();
-    shardIds.forEach(shardId -> tokens.put(shardId, readTokens.apply(shardId)));
+    shardIndexes.forEach(shardIndex -> tokens.put(shardIndex, readTokens.apply(shardIndex)));
     return tokens;
   }
 

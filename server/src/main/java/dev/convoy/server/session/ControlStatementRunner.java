@@ -93,19 +93,22 @@ record ControlStatementRunner(
   }
 
   StatementResult.Rows showSetting(Statement.ShowSetting show) {
-    Settings settings = transactions.getSettings();
     if (show.name() == null) {
       return StatementResult.Rows.of(
           ResultColumns.ofText("name", "setting", "description"),
           Arrays.stream(Setting.values())
-              .map(setting -> List.of(setting.getParameterName(), settings.getValue(setting), ""))
+              .map(setting -> List.of(setting.getParameterName(), getShownValue(setting), ""))
               .toList(),
           "SHOW");
     }
     Setting setting = Setting.getByName(show.name());
     return StatementResult.Rows.of(
         ResultColumns.ofText(setting.getParameterName()),
-        List.of(List.of(settings.getValue(setting))),
+        List.of(List.of(getShownValue(setting))),
         "SHOW");
+  }
+
+  private String getShownValue(Setting setting) {
+    return transactions.getSettings().getShownValue(setting, transactions::readClusterVersion);
   }
 }

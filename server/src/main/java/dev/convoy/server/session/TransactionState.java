@@ -9,6 +9,7 @@ import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.GrantScopes;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -144,6 +145,13 @@ final class TransactionState {
   /** Returns a snapshot for describing a statement, without starting to use the transaction. */
   Snapshot acquireCatalogSnapshot() {
     return transaction == null ? cluster.acquireSnapshot() : transaction.acquireSnapshot();
+  }
+
+  /** Returns the latest logged version. Does not take the transaction's snapshot. */
+  ClusterVersion readClusterVersion() {
+    try (Snapshot latest = cluster.acquireSnapshot()) {
+      return latest.getClusterVersion();
+    }
   }
 
   void changeSetting(Setting setting, String value, boolean isLocal) {

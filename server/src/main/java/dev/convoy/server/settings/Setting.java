@@ -74,6 +74,8 @@ public enum Setting {
   DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", value -> value),
   /** The time zone that the session would have if its client had not named one. */
   DEFAULT_TIME_ZONE("convoy.default_time_zone", "UTC", null),
+  /** Its value comes from {@link Settings#getShownValue}. */
+  CLUSTER_VERSION("convoy.cluster_version", "", null),
   SERVER_VERSION("server_version", "15.0", null),
   SERVER_VERSION_NUM("server_version_num", "150000", null),
   SERVER_ENCODING("server_encoding", "UTF8", null),

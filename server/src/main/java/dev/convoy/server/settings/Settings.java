@@ -4,12 +4,14 @@ import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** An immutable assignment of a value to every parameter, and the limits of a session. */
 public final class Settings {
@@ -137,6 +139,13 @@ public final class Settings {
 
   public String getValue(Setting setting) {
     return values[setting.ordinal()];
+  }
+
+  /** Calls {@code clusterVersion} only for {@link Setting#CLUSTER_VERSION}. */
+  public String getShownValue(Setting setting, Supplier<ClusterVersion> clusterVersion) {
+    return setting == Setting.CLUSTER_VERSION
+        ? Integer.toString(clusterVersion.get().number())
+        : getValue(setting);
   }
 
   public boolean isEnabled(Setting setting) {

@@ -5,6 +5,7 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.distributed.coordinator.QueryCoordinator;
+import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.activity.ClusterQueryLog;
@@ -48,9 +49,11 @@ public record NodeServices(
       NodeResources resources,
       PrometheusRegistry registry) {
     boolean hasJoinedCluster = NodeDirectory.hasTopology(config.dataDirectory());
-    ClusterNode cluster = ClusterNode.start(config, transport, resources);
+    ClusterNode cluster =
+        ClusterNode.start(config, transport, resources, IndexBinder::bindMaintainedPredicate);
     QueryLog queryLog = new QueryLog(transport.getLocalNodeId(), registry);
-    QueryCoordinator coordinator = new QueryCoordinator(transport, resources, cluster::openShard);
+    QueryCoordinator coordinator =
+        new QueryCoordinator(transport, resources, (_, readToken) -> cluster.openShard(readToken));
     cluster.addSuspectListener(coordinator::avoidNode);
     cluster.trackQueries(coordinator::getOldestAttemptAge);
     cluster.addLoadListener(coordinator::recordLoads);

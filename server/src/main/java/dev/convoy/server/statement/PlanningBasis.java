@@ -21,10 +21,10 @@ record PlanningBasis(
   private static final int MIN_REMOTE_PLANNING_NODE_COUNT = 32;
 
   static PlanningBasis of(Snapshot snapshot, NodeServices node) {
-    int shardCount = snapshot.getShardCount();
+    int shardCount = snapshot.getShardMap().shardCount();
     Set<Integer> nodeIds = new HashSet<>();
-    for (int shardId = 0; shardId < shardCount; shardId++) {
-      nodeIds.addAll(snapshot.getReplicaNodeIds(shardId));
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      nodeIds.addAll(snapshot.getReplicaNodeIds(shardIndex));
     }
     return new PlanningBasis(
         snapshot.getCatalogVersion(),

@@ -281,8 +281,8 @@ public final class QueryRunner {
                     isCacheEnabled
                         && AggregatedScans.estimateMaxReadRowCount(
                                 plan.getCurrent().plan().root(), context.getCatalog())
-                            > LONG_SCAN_ROW_COUNT * snapshot.getShardCount(),
-                    snapshot.getShardCount(),
+                            > LONG_SCAN_ROW_COUNT * snapshot.getShardMap().shardCount(),
+                    snapshot.getShardMap().shardCount(),
                     snapshot::getReplicaNodeIds,
                     snapshot::getReadToken,
                     table ->

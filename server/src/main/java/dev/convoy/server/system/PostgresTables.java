@@ -66,9 +66,14 @@ final class PostgresTables {
                 setting ->
                     setting.isTimeout()
                         ? Long.toString(context.settings().getMilliseconds(setting))
-                        : context.settings().getValue(setting))
+                        : getShownValue(context, setting))
         .addColumn("unit", TEXT, setting -> setting.isTimeout() ? "ms" : null)
         .addConstants("category short_desc", TEXT, null)
-        .addContextColumn("shown_setting", TEXT, context -> context.settings()::getValue);
+        .addContextColumn(
+            "shown_setting", TEXT, context -> setting -> getShownValue(context, setting));
+  }
+
+  private static String getShownValue(SystemContext context, Setting setting) {
+    return context.settings().getShownValue(setting, context.snapshot()::getClusterVersion);
   }
 }

@@ -6,6 +6,7 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.transport.Transport;
@@ -39,6 +40,10 @@ final class ScratchCluster implements AutoCloseable {
 
   /** Returns the first node once both are up. */
   NodeServices startNodes() throws IOException, InterruptedException {
+    return startNodes(ShardMap.createInitial(SHARD_COUNT));
+  }
+
+  NodeServices startNodes(ShardMap shardMap) throws IOException, InterruptedException {
     String clusterName = UUID.randomUUID().toString();
     Transport first = startTransport(WarmUp.MAX_REAL_NODE_ID + 1, clusterName);
     closer.register(first::close);
@@ -48,9 +53,9 @@ final class ScratchCluster implements AutoCloseable {
         List.of(
             describeNode(first, NodeRole.DATA),
             describeNode(second, NodeRole.DATA, NodeRole.METADATA));
-    NodeServices gateway = startNode(first, nodes.getFirst(), nodes);
+    NodeServices gateway = startNode(first, nodes.getFirst(), nodes, shardMap);
     closer.register(gateway::close);
-    NodeServices other = startNode(second, nodes.getLast(), nodes);
+    NodeServices other = startNode(second, nodes.getLast(), nodes, shardMap);
     closer.register(other::close);
     waitUntilUp(gateway.cluster());
     waitUntilUp(other.cluster());
@@ -78,7 +83,7 @@ final class ScratchCluster implements AutoCloseable {
   }
 
   private NodeServices startNode(
-      Transport transport, NodeDescriptor descriptor, List<NodeDescriptor> nodes)
+      Transport transport, NodeDescriptor descriptor, List<NodeDescriptor> nodes, ShardMap shardMap)
       throws IOException {
     Path dataDirectory =
         Files.createDirectories(directory.resolve(Integer.toString(descriptor.nodeId())));
@@ -87,7 +92,7 @@ final class ScratchCluster implements AutoCloseable {
             descriptor,
             dataDirectory,
             nodes,
-            SHARD_COUNT,
+            shardMap,
             1,
             ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
             ClusterConfig.DEFAULT_REPLACEMENT_DELAY,

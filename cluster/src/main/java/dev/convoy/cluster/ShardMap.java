@@ -1,0 +1,48 @@
+package dev.convoy.cluster;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Assigns the shards to Raft groups. A <em>shard index</em>, from 0 to {@code shardCount - 1},
+ * identifies a hash range; plans and the routing of rows use it. A <em>group id</em> identifies the
+ * Raft group that stores the range; the topology, the commit log and all messages to replicas use
+ * it.
+ *
+ * @param version identifies the map within its cluster
+ */
+public record ShardMap(long version, int firstGroupId, int shardCount) {
+  /** Returns the map with which a cluster is founded. */
+  public static ShardMap createInitial(int shardCount) {
+    return new ShardMap(0, 0, shardCount);
+  }
+
+  public int getGroupId(int shardIndex) {
+    return firstGroupId + Objects.checkIndex(shardIndex, shardCount);
+  }
+
+  public int getShardIndex(int groupId) {
+    return Objects.checkIndex(groupId - firstGroupId, shardCount);
+  }
+
+  /**
+   * Throws 40001 unless {@code writtenVersion}, which has routed a transaction's rows, is this
+   * version.
+   */
+  public void requireVersion(long writtenVersion) {
+    if (writtenVersion != version) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the shard map changed from version %d to %d during the transaction"
+              .formatted(writtenVersion, version));
+    }
+  }
+
+  /** Returns the group ids in the order of the shard indexes. */
+  public List<Integer> listGroupIds() {
+    return IntStream.range(firstGroupId, firstGroupId + shardCount).boxed().toList();
+  }
+}
