@@ -214,6 +214,26 @@ class BackupFidelityTest {
   }
 
   @Test
+  void restoresOverloadedFunctionsInARegprocColumn() throws Exception {
+    client.execute(
+        "CREATE TABLE functions AS SELECT oid::regproc AS \"Name\", ARRAY[oid::regproc] AS names FROM pg_proc WHERE proname = 'abs'");
+    assertRestoredEqual("SELECT \"Name\"::oid, names::oid[] FROM functions ORDER BY 1");
+  }
+
+  @Test
+  void findsAndRestoresAStoredNameAbove63Bytes() throws Exception {
+    String name = "n".repeat(70);
+    client.execute("SET convoy.allow_long_names = on");
+    client.execute("CREATE TABLE " + name + " (id integer)");
+    client.execute("RESET convoy.allow_long_names");
+    client.execute(
+        "CREATE TABLE names AS SELECT relname FROM pg_class WHERE relname = '%1$s' AND relname = ANY ('{%1$s}')"
+            .formatted(name));
+    assertThat(client.queryRows("TABLE names")).containsExactly(name);
+    assertRestoredEqual("TABLE names");
+  }
+
+  @Test
   void restoresTimesBeforeTheFirstDate() throws Exception {
     client.execute("SET convoy.allow_out_of_range_times = on; SET TimeZone = 'America/New_York'");
     client.execute(

@@ -68,7 +68,7 @@ final class IncompleteRestoreTest {
         part_count=1
         part.0.name=incomplete
         part.0.row_count=2
-        statement_count=4
+        statement_count=5
         statement.0=CREATE TABLE "incomplete" ("id" integer, "due" date, "paid" date) WITH (shard_key = 'id')
         statement.0.kind=table
         statement.0.table=incomplete
@@ -81,12 +81,18 @@ final class IncompleteRestoreTest {
         statement.3=CREATE INDEX "incomplete_valid" ON public."incomplete" USING btree ("id") WHERE due + 1 < paid
         statement.3.kind=index
         statement.3.table=incomplete
+        statement.4=CREATE INDEX "incomplete_oid" ON public."incomplete" USING btree ("id") WHERE (id::bigint - 2)::oid > 0
+        statement.4.kind=index
+        statement.4.table=incomplete
         """);
     writePart("1\t4714-11-24 BC\t2026-01-01\n2\t2026-01-01\t2026-01-01\n");
     CommandResult result = runCommand(cluster, "restore", "--directory", directory);
     assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
     assertThat(result.output())
-        .contains("left out: the index incomplete_day", "left out: the index incomplete_Hour");
+        .contains(
+            "left out: the index incomplete_day",
+            "left out: the index incomplete_Hour",
+            "left out: the index incomplete_oid");
     try (SqlClient client = cluster.connectAs(1, "convoy")) {
       assertThat(client.queryRows("SELECT id FROM incomplete")).containsExactlyInAnyOrder("1", "2");
       assertThat(

@@ -69,6 +69,7 @@ final class RefusedDefinitionTest {
     FlatVector times = FlatVector.of(SqlType.TIMESTAMP, List.of(0L, 1L));
     Batch rows = new Batch(2, new FlatVector[] {times, times});
     assertThat(createProjection(null).projectRows(rows).getRowCount()).isZero();
+    assertThat(createProjection(1).projectRows(rows).getRowCount()).isZero();
     assertThatThrownBy(() -> createProjection(IndexDescriptor.PREDICATE_VERSION).projectRows(rows))
         .hasMessageContaining("2026-01-05 10");
   }

@@ -33,7 +33,31 @@ final class ChangedPredicateTest {
         .addIndex("partial", "shipments", "lane_id, shipped_at, cost", predicateSql, true);
     String sql = "SELECT lane_id, count(*) FROM shipments WHERE " + predicateSql + " GROUP BY 1";
     assertThat(planner.explainQuery(sql)).contains("Scan partial");
-    planner.catalog().removePredicateVersions();
+    planner.catalog().setPredicateVersions(null);
+    assertThat(planner.explainQuery(sql).contains("Scan partial")).isEqualTo(isUnchanged);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          width_bucket(cost::float8, 0, 0.9, 3) = 2 | true
+          cost::text = 'name' | true
+          cost::integer::oid > 0 | false
+          CAST(cost::integer AS pg_catalog."oid") > 0 | false
+          length(coalesce(cost::text::name, repeat('x', 70))) > 63 | false
+          """)
+  void readsOnlyAnUnchangedIndexOfVersionOne(String predicateSql, boolean isUnchanged) {
+    TestPlanner planner = TestPlanner.createForCluster();
+    planner
+        .catalog()
+        .addIndex("partial", "shipments", "lane_id, shipped_at, cost", predicateSql, true);
+    String sql = "SELECT lane_id, count(*) FROM shipments WHERE " + predicateSql + " GROUP BY 1";
+    assertThat(planner.explainQuery(sql)).contains("Scan partial");
+
+    planner.catalog().setPredicateVersions(1);
     assertThat(planner.explainQuery(sql).contains("Scan partial")).isEqualTo(isUnchanged);
   }
 

@@ -153,7 +153,7 @@ public final class StatisticsCatalog implements Catalog {
   }
 
   /** Makes the indexes those of an earlier release. */
-  void removePredicateVersions() {
+  void setPredicateVersions(Integer version) {
     indexes.replaceAll(
         index ->
             new IndexDescriptor(
@@ -164,7 +164,7 @@ public final class StatisticsCatalog implements Catalog {
                 index.predicateSql(),
                 index.spreadKeys(),
                 index.isReady(),
-                null));
+                version));
   }
 
   private void addTable(String definition, long rowCount, ColumnStatistics... columns) {

@@ -22,7 +22,7 @@ public final class BackupMigration {
   private static final byte[] REPLACEMENT_CHARACTER = "\uFFFD".getBytes(UTF_8);
   private static final Pattern PREDICATE_OVERFLOW =
       Pattern.compile(
-          "(?:date|timestamp) out of range[^\"\\n]* in the predicate of index \"(.*)\"");
+          "(?:date|timestamp|oid) out of range[^\"\\n]* in the predicate of index \"(.*)\"");
 
   /** An index that cannot hold a row of its table. */
   public record InvalidIndex(String name, String reason) {}

@@ -75,14 +75,14 @@ public record IndexProjection(TableDescriptor table, IndexDescriptor index) {
   }
 
   /**
-   * Earlier releases stored rows for which the date arithmetic of a predicate overflows. The error
-   * names the index, so that its owner or {@code convoy restore} can drop it.
+   * Earlier releases stored rows for which the date arithmetic or the cast to oid of a predicate
+   * overflows. The error names the index, so that its owner or {@code convoy restore} can drop it.
    */
   private int selectRows(CompiledFilter filter, Batch rows, int[] matches) {
     try {
       return filter.selectRows(rows, matches);
     } catch (SqlException failure) {
-      if (!Timestamps.isRangeError(failure)) {
+      if (!Timestamps.isRangeError(failure) && !"oid out of range".equals(failure.getMessage())) {
         throw failure;
       }
       throw new SqlException(

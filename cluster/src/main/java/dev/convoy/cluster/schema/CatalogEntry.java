@@ -72,6 +72,14 @@ public sealed interface CatalogEntry {
 
   record LossBoundary(LostColumns.Boundary key, @Nullable Long value) implements CatalogEntry {}
 
+  record RelationOids(Long key, @Nullable FixedOids value) implements CatalogEntry {
+    /** No statement adds such an entry. */
+    @Override
+    public long measureBytes() {
+      return 0;
+    }
+  }
+
   record ShardLoss(Integer key, @Nullable PendingLoss value) implements CatalogEntry {}
 
   record DamagedTable(Long key, @Nullable TableDamage value) implements CatalogEntry {}

@@ -23,6 +23,10 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   public static final CatalogMap<Long, RelationDescriptor> RELATIONS =
       new CatalogMap<>(CatalogEntry.Relation.class, CatalogEntry.Relation::new);
 
+  /** By relation id. */
+  public static final CatalogMap<Long, FixedOids> FIXED_OIDS =
+      new CatalogMap<>(CatalogEntry.RelationOids.class, CatalogEntry.RelationOids::new);
+
   /** By index id. */
   public static final CatalogMap<Long, IndexState> INDEXES =
       new CatalogMap<>(CatalogEntry.Index.class, CatalogEntry.Index::new);
@@ -85,7 +89,7 @@ public final class CatalogMap<K extends Comparable<K>, V> {
 
   /** The maps by relation id whose entries are dropped with their relation. */
   static final List<CatalogMap<Long, ?>> RELATION_ATTRIBUTES =
-      List.of(RECOVERED_TABLES, RELATION_PRIVILEGES);
+      List.of(FIXED_OIDS, RECOVERED_TABLES, RELATION_PRIVILEGES);
 
   private final EntryFactory<K, V> entryFactory;
 

@@ -196,7 +196,7 @@ final class BindingContext {
   String qualifyRelationNames(String querySql) {
     if (pathDependentLiteral != null) {
       throw SqlException.createUnsupported(
-          "a view with the regclass literal '" + pathDependentLiteral + "' without its schema");
+          "a view with the literal '" + pathDependentLiteral + "' without its schema");
     }
     return searchPath.equals(SearchPath.DEFAULT)
         ? querySql

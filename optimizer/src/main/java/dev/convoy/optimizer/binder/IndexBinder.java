@@ -104,7 +104,7 @@ public final class IndexBinder {
     try {
       return bindPredicate(table, requireNonNull(index.predicateSql()), columns);
     } catch (SqlException failure) {
-      if (index.predicateVersion() == null
+      if (!Objects.equals(index.predicateVersion(), IndexDescriptor.PREDICATE_VERSION)
           && INVALID_TEXT_STATE.matcher(failure.getState().getCode()).matches()) {
         return Constant.FALSE;
       }

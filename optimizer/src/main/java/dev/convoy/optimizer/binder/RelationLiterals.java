@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Treats a regclass literal as any other name of a relation: in a view's text it does not depend on
- * the reader's search path, and the view depends on its relation.
+ * Treats a regclass literal, or the regtype literal of a row type, as any other name of a relation:
+ * in a view's text it does not depend on the reader's search path, and the view depends on its
+ * relation.
  */
 record RelationLiterals(BindingContext context) implements ObjectNames {
   @Override
@@ -22,20 +23,37 @@ record RelationLiterals(BindingContext context) implements ObjectNames {
   public Object parseLiteral(TypeKind kind, Object names) {
     return getDirectory(kind)
         .parseNames(
-            kind == TypeKind.REGCLASS
-                ? ObjectDirectory.mapElements(names, name -> qualifyName((String) name))
-                : names);
+            switch (kind) {
+              case REGCLASS ->
+                  ObjectDirectory.mapElements(names, name -> qualifyName((String) name));
+              case REGTYPE ->
+                  ObjectDirectory.mapElements(names, name -> qualifyRowType((String) name));
+              default -> names;
+            });
+  }
+
+  @Override
+  public boolean containsLongName(String name) {
+    return context.functions.getObjectNames().containsLongName(name);
+  }
+
+  private String qualifyRowType(String text) {
+    Long oid = getDirectory(TypeKind.REGTYPE).findOid(text);
+    if (oid != null && oid < ObjectDirectory.FIRST_USER_OID) {
+      return text;
+    }
+    String element = ObjectKeys.removeArraySuffix(text);
+    return qualifyName(element) + text.substring(element.length());
   }
 
   private String qualifyName(String text) {
+    if (text.matches("[0-9]+|-")) {
+      return text;
+    }
     List<String> parts = ObjectKeys.splitName(text);
-    String name = parts.getLast();
-    String schema =
-        text.matches("[0-9]+|-")
-            ? null
-            : context
-                .findSchema(new QualifiedName(parts.size() > 1 ? parts.getFirst() : null, name))
-                .orElse(null);
+    String qualifier = parts.size() > 1 ? parts.getFirst() : null;
+    String name = (String) truncateNames(parts.getLast());
+    String schema = context.findSchema(new QualifiedName(qualifier, name)).orElse(null);
     if (schema == null) {
       return text;
     }

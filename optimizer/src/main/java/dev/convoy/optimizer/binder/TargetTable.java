@@ -105,7 +105,8 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
     Expression assigned = assignValue(context, column, value);
     if (context.relationLiteralCount > literalCount) {
       // The stored text would not follow a rename.
-      throw SqlException.createUnsupported("a regclass literal in a DEFAULT expression");
+      throw SqlException.createUnsupported(
+          "a literal that names a relation in a DEFAULT expression");
     }
     return assigned;
   }

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
@@ -8,6 +9,7 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ArrayText;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Converts between the subscripts of a zero-based array, such as an int2vector, and those of the
@@ -15,6 +17,9 @@ import java.util.List;
  */
 final class ZeroBasedArrays {
   private static final Constant ONE = new Constant(SqlType.INTEGER, 1L);
+  private static final Constant ZERO = new Constant(SqlType.INTEGER, 0L);
+  private static final Set<String> DIMENSION_FUNCTIONS =
+      Set.of("array_length", "array_lower", "array_upper", "array_ndims");
 
   private ZeroBasedArrays() {}
 
@@ -45,6 +50,9 @@ final class ZeroBasedArrays {
     if (type == null) {
       return result;
     }
+    if (type.kind() == TypeKind.VECTOR && DIMENSION_FUNCTIONS.contains(functionName)) {
+      return measureVector(context, functionName, arguments);
+    }
     return switch (functionName) {
       case "array_lower", "array_upper", "array_position", "generate_subscripts" ->
           context.factory.createCall(
@@ -59,6 +67,23 @@ final class ZeroBasedArrays {
           throw SqlException.createUnsupported(functionName + " of a zero-based array");
       default -> result;
     };
+  }
+
+  /** Unlike an empty array, an empty vector has one dimension. */
+  private static Expression measureVector(
+      BindingContext context, String functionName, List<Expression> arguments) {
+    Expression length = context.factory.createCall("cardinality", List.of(arguments.getFirst()));
+    Expression zeroOrNull = context.factory.createCall("*", List.of(length, ZERO));
+    if (functionName.equals("array_ndims")) {
+      return context.factory.createCall("+", List.of(zeroOrNull, ONE));
+    }
+    return PlanBuilder.createGuarded(
+        context.factory.createComparison(ComparisonOperator.EQUAL, arguments.getLast(), ONE),
+        switch (functionName) {
+          case "array_lower" -> zeroOrNull;
+          case "array_upper" -> context.factory.createCall("-", List.of(length, ONE));
+          default -> length;
+        });
   }
 
   static boolean mayBeZeroBased(SqlType type) {

@@ -9,6 +9,20 @@ import java.util.regex.Pattern;
  * than they hold. The text is examined, because binding folds the calls on constants.
  */
 final class ChangedPredicates {
+  /** The conversions to a catalog type, whose values changed with predicate version 2. */
+  private static final Pattern CATALOG_TYPE_CAST =
+      Pattern.compile(
+          """
+          (?ix)
+            (?:::|\\bAS\\b|\\.)\\s*"?%1$s\\b
+          | \\b(?:%1$s|pg_typeof)"?\\s*(?:\\(|(?<=[\\s"])E?['$])
+          | (?<!')\\b%1$s'
+          | "char"
+          """
+              .formatted(
+                  "_?(?:oid|name|reg(?:class|type|namespace|role|proc|procedure)|int2vector|oidvector)"));
+
+  /** The operations whose results changed with predicate version 1. */
   private static final Pattern CHANGED_OPERATION =
       Pattern.compile(
           """
@@ -40,6 +54,12 @@ final class ChangedPredicates {
   static boolean mayHaveChanged(IndexDescriptor index) {
     if (index.predicateSql() == null
         || Objects.equals(index.predicateVersion(), IndexDescriptor.PREDICATE_VERSION)) {
+      return false;
+    }
+    if (CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
+      return true;
+    }
+    if (index.predicateVersion() != null) {
       return false;
     }
     String sql = PLAIN_TIME_LITERAL.matcher(index.predicateSql()).replaceAll("''");

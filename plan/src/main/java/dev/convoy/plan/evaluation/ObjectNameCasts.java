@@ -35,6 +35,13 @@ record ObjectNameCasts(ExpressionFactory factory, ObjectNames names) {
     }
     // An untyped placeholder keeps its cast, from which its type is inferred.
     boolean isLiteral = source.kind() == TypeKind.UNKNOWN && operand instanceof Constant;
+    if (isLiteral
+        && target.getScalarType().kind() == TypeKind.NAME
+        && factory.coerce(operand, target.withScalarType(SqlType.TEXT), CoercionContext.EXPLICIT)
+            instanceof Constant(_, Object texts)
+        && texts != null) {
+      return new Constant(target, names.truncateNames(texts));
+    }
     if (!target.hasObjectNames() || !(isLiteral || TypeCoercion.isString(source.getScalarType()))) {
       return operand;
     }

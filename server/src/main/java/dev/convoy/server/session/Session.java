@@ -28,6 +28,7 @@ import dev.convoy.server.system.UnimplementedNames;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.format.Strings;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
 import java.time.Duration;
@@ -113,6 +114,7 @@ public final class Session implements AutoCloseable {
   /** Returns the value of a parameter in the text format. */
   public Constant parseValue(SqlType type, String text) {
     return type.hasObjectNames()
+            || (type.getScalarType().equals(SqlType.NAME) && Strings.isLongName(text))
         ? withBinder(binder -> binder.evaluateArgument(new Term.StringLiteral(text), type))
         : new Constant(type, TextFormat.parse(type, text, getFormatContext()));
   }

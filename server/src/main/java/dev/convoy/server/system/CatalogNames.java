@@ -3,6 +3,7 @@ package dev.convoy.server.system;
 import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -36,6 +37,7 @@ final class CatalogNames implements ObjectNames {
   private final Snapshot snapshot;
   private final String temporarySchema;
   private final Supplier<List<String>> searchedSchemas;
+  private final Supplier<Set<String>> longNames;
   private final Map<TypeKind, ObjectDirectory> directories = new ConcurrentHashMap<>();
 
   /** The name of an object that belongs to a schema. */
@@ -45,6 +47,12 @@ final class CatalogNames implements ObjectNames {
     this.snapshot = snapshot;
     this.temporarySchema = temporarySchema;
     this.searchedSchemas = searchedSchemas;
+    longNames = Suppliers.memoize(() -> StoredNames.listLongNames(snapshot));
+  }
+
+  @Override
+  public boolean containsLongName(String name) {
+    return longNames.get().contains(name);
   }
 
   @Override
@@ -71,7 +79,8 @@ final class CatalogNames implements ObjectNames {
   }
 
   private List<CatalogRelation> listRelations() {
-    return CatalogRelation.listAll(new SystemCatalog(snapshot.getCatalog(), temporarySchema));
+    return CatalogRelation.listAll(
+        new SystemCatalog(snapshot.getCatalog(), temporarySchema), snapshot);
   }
 
   /** A table or view that has taken the name of a primary key hides its index. */

@@ -1,5 +1,8 @@
 package dev.convoy.server.system;
 
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.FixedOids;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -9,6 +12,7 @@ import dev.convoy.server.security.Securable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +138,7 @@ sealed interface CatalogRelation {
   }
 
   static List<CatalogRelation> listAll(SystemContext context) {
-    return listAll(context.getCatalog());
+    return listAll(context.getCatalog(), context.snapshot());
   }
 
   static <T extends CatalogRelation> List<T> listAll(SystemContext context, Class<T> type) {
@@ -142,7 +146,7 @@ sealed interface CatalogRelation {
   }
 
   /** Returns the system's relations, and then the user's in the order of their creation. */
-  static List<CatalogRelation> listAll(Catalog catalog) {
+  static List<CatalogRelation> listAll(Catalog catalog, Snapshot snapshot) {
     List<CatalogRelation> relations = new ArrayList<>();
     for (TableDescriptor table : SystemCatalog.getSystemTables()) {
       addSystemRelation(table.schema(), table.name(), null, relations);
@@ -151,6 +155,8 @@ sealed interface CatalogRelation {
       addSystemRelation(view.schema(), view.name(), view.querySql(), relations);
     }
     OidAllocator oids = new OidAllocator();
+    Map<Long, FixedOids> fixedOids = snapshot.getContents().getMap(CatalogMap.FIXED_OIDS);
+    fixedOids.values().forEach(oids::reserveOids);
     Stream.concat(
             catalog.getTables().stream()
                 .map(table -> catalog.findRelation(table.schema(), table.name())),
@@ -158,7 +164,10 @@ sealed interface CatalogRelation {
                 .map(view -> catalog.findRelation(view.schema(), view.name())))
         .flatMap(Optional::stream)
         .sorted(Comparator.comparingLong(RelationDescriptor::relationId))
-        .forEachOrdered(relation -> addUserRelation(catalog, relation, oids, relations));
+        .forEachOrdered(
+            relation ->
+                addUserRelation(
+                    catalog, relation, fixedOids.get(relation.relationId()), oids, relations));
     return relations;
   }
 
@@ -175,9 +184,10 @@ sealed interface CatalogRelation {
   private static void addUserRelation(
       Catalog catalog,
       RelationDescriptor relation,
+      @Nullable FixedOids fixed,
       OidAllocator oids,
       List<CatalogRelation> relations) {
-    long oid = oids.allocateBlock(relation.relationId());
+    long oid = fixed == null ? oids.allocateBlock(relation.relationId()) : fixed.relationOid();
     switch (relation) {
       case RelationDescriptor.View view -> relations.add(new View(oid, view));
       case RelationDescriptor.Table stored -> {
@@ -186,11 +196,20 @@ sealed interface CatalogRelation {
         Table table = new Table(oid, stored, hasKey || !indexes.isEmpty());
         relations.add(table);
         if (hasKey) {
-          relations.add(new Index(oid + OidAllocator.PRIMARY_INDEX_OFFSET, table, null));
+          relations.add(
+              new Index(
+                  fixed == null ? oid + OidAllocator.PRIMARY_INDEX_OFFSET : fixed.primaryIndexOid(),
+                  table,
+                  null));
         }
         for (IndexDescriptor index : indexes) {
+          String name = index.storage().name();
+          Long fixedOid = fixed == null ? null : fixed.oidsByIndexName().get(name);
           relations.add(
-              new Index(oids.allocateHashed(oid + " " + index.storage().name()), table, index));
+              new Index(
+                  fixedOid == null ? oids.allocateHashed(oid + " " + name) : fixedOid,
+                  table,
+                  index));
         }
       }
     }

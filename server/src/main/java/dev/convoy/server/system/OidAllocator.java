@@ -1,11 +1,15 @@
 package dev.convoy.server.system;
 
+import static dev.convoy.types.format.ObjectDirectory.FIRST_USER_OID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import dev.convoy.cluster.schema.FixedOids;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,7 +27,6 @@ final class OidAllocator {
 
   private static final int BLOCK_SIZE = 8;
   private static final long FIRST_SYSTEM_OID = 11_000;
-  private static final long FIRST_USER_OID = 16_384;
   private static final long FIRST_HASHED_OID = 1L << 30;
 
   /** Spreads the ids that differ in their upper half over the blocks. */
@@ -56,6 +59,14 @@ final class OidAllocator {
 
   static long getSystemBlock(int index) {
     return FIRST_SYSTEM_OID + (long) BLOCK_SIZE * index;
+  }
+
+  /** Excludes {@code fixed}, and the blocks that their dependent OIDs overlap, from allocation. */
+  void reserveOids(FixedOids fixed) {
+    Stream.concat(
+            Stream.of(fixed.relationOid(), fixed.relationOid() + 1, fixed.primaryIndexOid()),
+            fixed.oidsByIndexName().values().stream())
+        .forEach(oid -> Collections.addAll(usedOids, oid, oid - oid % BLOCK_SIZE));
   }
 
   /** Call it in the order of the ids, so that a new relation does not displace an older one. */

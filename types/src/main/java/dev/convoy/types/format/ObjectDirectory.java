@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * on every node, and a cached result cannot outlive a rename.
  */
 public final class ObjectDirectory {
+  /** Built-in objects have lower OIDs. */
+  public static final long FIRST_USER_OID = 16_384;
+
   private static final SqlType TEXT_ARRAY = SqlType.createArray(SqlType.TEXT);
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
   private static final long AMBIGUOUS = -1;

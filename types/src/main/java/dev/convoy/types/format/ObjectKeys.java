@@ -125,8 +125,12 @@ public final class ObjectKeys {
     return identifiers;
   }
 
+  public static String removeArraySuffix(String typeName) {
+    return ARRAY_SUFFIX.matcher(typeName).replaceFirst("");
+  }
+
   private static String parseType(String text, UnaryOperator<String> truncation) {
-    String element = ARRAY_SUFFIX.matcher(text).replaceFirst("");
+    String element = removeArraySuffix(text);
     Matcher modifiers = MODIFIERS.matcher(element);
     List<Integer> precision =
         modifiers.find() ? List.of(Integer.valueOf(modifiers.group(1))) : List.of();

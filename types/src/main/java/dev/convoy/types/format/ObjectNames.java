@@ -4,6 +4,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.time.EvaluationContext;
+import java.util.function.UnaryOperator;
 
 /** The names of a catalog's objects, which are the text of the OID aliases such as regclass. */
 @FunctionalInterface
@@ -16,6 +17,24 @@ public interface ObjectNames {
 
   /** Returns the objects that the values of {@code kind}, an OID alias, denote. */
   ObjectDirectory getDirectory(TypeKind kind);
+
+  /** Returns whether an object has exactly {@code name}, which exceeds 63 bytes. */
+  default boolean containsLongName(String name) {
+    return false;
+  }
+
+  /**
+   * Converts one text or a list to the type {@code name}. As an identifier, the name of an existing
+   * object stays whole.
+   */
+  default Object truncateNames(Object texts) {
+    return ObjectDirectory.mapElements(
+        texts,
+        text ->
+            text instanceof String name && Strings.isLongName(name) && !containsLongName(name)
+                ? Strings.truncateName(name)
+                : text);
+  }
 
   /** Returns the value of a literal of {@code kind}, whose {@code names} are one name or a list. */
   default Object parseLiteral(TypeKind kind, Object names) {
@@ -38,14 +57,16 @@ public interface ObjectNames {
 
   /** As {@link TextFormat#createParser}, but accepts a name for an OID alias. */
   default ValueParser createParser(SqlType type, EvaluationContext context) {
-    if (!type.hasObjectNames()) {
+    TypeKind kind = type.getScalarType().kind();
+    if (!type.hasObjectNames() && kind != TypeKind.NAME) {
       return TextFormat.createParser(type, context);
     }
-    ObjectDirectory directory = getDirectory(type.getScalarType().kind());
+    UnaryOperator<Object> conversion =
+        kind == TypeKind.NAME ? this::truncateNames : getDirectory(kind)::parseNames;
     SqlType textType = type.withScalarType(SqlType.TEXT);
     return (bytes, offset, length, target) ->
         target.appendValue(
-            directory.parseNames(
+            conversion.apply(
                 TextFormat.parse(textType, Strings.decode(bytes, offset, length), context)));
   }
 }

@@ -80,6 +80,10 @@ public final class Strings {
         : stripped;
   }
 
+  public static boolean isLongName(String text) {
+    return text.getBytes(UTF_8).length > MAX_NAME_BYTES;
+  }
+
   /** Returns the longest prefix of {@code text} that fits an identifier. */
   public static String truncateName(String text) {
     return truncateName(text, "");

@@ -23,9 +23,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -262,8 +265,11 @@ public final class BackupCommand implements Callable<Integer> {
             BUFFER_BYTES)) {
       rowCount =
           client.copyOut(
-              "COPY (SELECT * FROM public.%s WHERE %s) TO STDOUT"
-                  .formatted(SchemaFormatter.quoteName(part.table()), part.condition()),
+              "COPY (SELECT %s FROM public.%s WHERE %s) TO STDOUT"
+                  .formatted(
+                      formatSelectList(client, part.table()),
+                      SchemaFormatter.quoteName(part.table()),
+                      part.condition()),
               output);
     } catch (SQLException failure) {
       throw new SQLException(
@@ -271,6 +277,31 @@ public final class BackupCommand implements Callable<Integer> {
     }
     DurableFiles.publishFile(BackupManifest.getTemporaryFile(file), file);
     return reportPart(part.withContent(rowCount, digest));
+  }
+
+  /**
+   * Selects a regproc as its OID, which is the same in every cluster, since its name may be
+   * overloaded.
+   */
+  private static String formatSelectList(Client client, String table) throws SQLException {
+    try (Statement statement = client.connection().createStatement()) {
+      statement.setEscapeProcessing(false);
+      ResultSetMetaData columns =
+          statement
+              .executeQuery("SELECT * FROM " + SchemaFormatter.qualifyName(table) + " WHERE false")
+              .getMetaData();
+      StringJoiner items = new StringJoiner(", ");
+      for (int number = 1; number <= columns.getColumnCount(); number++) {
+        items.add(
+            SchemaFormatter.quoteName(columns.getColumnLabel(number))
+                + switch (columns.getColumnTypeName(number)) {
+                  case "regproc" -> "::oid";
+                  case "_regproc" -> "::oid[]";
+                  default -> "";
+                });
+      }
+      return items.toString();
+    }
   }
 
   private static BackupManifest.Part reportPart(BackupManifest.Part part) {

@@ -86,7 +86,7 @@ final class CatalogConverter {
                 LOG.warn("Dropping the unreadable catalog property {}", key, failure);
               }
             });
-    return contents;
+    return LegacyOids.addFixedOids(contents);
   }
 
   private long assignRelationId(
