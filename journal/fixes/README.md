@@ -158,6 +158,7 @@
 - [A write hung if one replica was down and the disk of another was stalled](recovery/stalled_follower_blocks-6.md)
 - [audit-7: a node with a stalled disk became the witness of a clean shutdown](recovery/stalled_witness_audit-7.md)
 - [leads-19: accept-data-loss discarded a commit whose rows had survived](recovery/surviving_prepare_leads-19.md)
+- [What a sync record proves](recovery/sync_record_proofs.md)
 - [K52, K53: writes did not resume within 3 s](recovery/time_until_writes_resume_K52.md)
 - [A short disk outage that also failed reads stopped the cluster beside a down node](recovery/unreadable_metadata_disk_blocks-5.md)
 - [A running replica answered in a term that it had failed to save](recovery/unsaved_term.md)

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.membership;
 
+import dev.convoy.cluster.raft.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +11,6 @@ import java.util.stream.Stream;
  * random id of a process. Thread-safe.
  */
 public final class IncarnationTracker {
-  /** Enough to find a clean shutdown behind several processes that only waited. */
-  private static final int KEPT_INCARNATION_COUNT = 16;
-
   private final long localIncarnation;
 
   /** The last processes of each peer, oldest first. */
@@ -40,7 +38,7 @@ public final class IncarnationTracker {
       peerIncarnations.put(
           peerId,
           Stream.concat(known.stream(), Stream.of(incarnation))
-              .skip(known.size() < KEPT_INCARNATION_COUNT ? 0 : 1)
+              .skip(known.size() < Membership.KEPT_INCARNATION_COUNT ? 0 : 1)
               .toList());
     }
   }

@@ -7,10 +7,12 @@ public enum DiskState {
   INTACT,
   /** Its files are a {@link DiskOrigin#COPY}, and nothing shows that they are old. */
   COPIED,
-  /** It is behind the {@link SyncRecord}. */
+  /** Its log is behind the {@link SyncRecord}. */
   ROLLED_BACK,
   /** Its log lacks synced entries, because a record is corrupt. */
-  DAMAGED;
+  DAMAGED,
+  /** Only its term is behind the {@link SyncRecord}: the vote file is corrupt or rolled back. */
+  VOTE_LOST;
 
   /** Returns the state of a disk about which no {@link SyncRecord} says anything. */
   public static DiskState fromOrigin(DiskOrigin origin) {
@@ -18,6 +20,10 @@ public enum DiskState {
   }
 
   boolean isRestored() {
-    return this == COPIED || this == ROLLED_BACK;
+    return this == COPIED || isBehindRecord();
+  }
+
+  boolean isBehindRecord() {
+    return this == ROLLED_BACK || this == VOTE_LOST;
   }
 }

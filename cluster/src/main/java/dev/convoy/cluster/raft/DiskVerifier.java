@@ -1,16 +1,11 @@
 package dev.convoy.cluster.raft;
 
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Proves that a replica's disk has lost nothing, from what its earlier processes have left.
- *
- * @param recordedIncarnations the processes that have maintained the {@link SyncRecord}
- */
+/** Proves that a replica's disk has lost nothing, from what its earlier processes have left. */
 public record DiskVerifier(
-    @Nullable CleanShutdown shutdown, DiskOrigin origin, List<Long> recordedIncarnations) {
+    @Nullable CleanShutdown shutdown, DiskOrigin origin, RecordedProcesses processes) {
   Optional<StartReason> proveIntact(
       Membership membership, ReplicaStatus local, PollResult result, CommitFloor floor) {
     if (result.isKnownToBeOld(membership.getLocalNodeId())) {
@@ -52,9 +47,7 @@ public record DiskVerifier(
     boolean isMatched =
         local.diskState() == DiskState.INTACT
             && result.hasQuorumAt(0)
-            && result.getReplies().keySet().stream()
-                .map(membership::listPreviousIncarnations)
-                .allMatch(met -> met.isEmpty() || recordedIncarnations.contains(met.getLast()));
+            && processes.isConfirmedBy(membership, result.getReplies().keySet());
     return isMatched ? Optional.of(new StartReason.SyncRecordMatched()) : Optional.empty();
   }
 }

@@ -8,6 +8,9 @@ import java.util.Set;
 
 /** What a node knows, and can ask, about groups apart from their logs. */
 public interface Membership {
+  /** How many processes of each peer a node remembers, including those that only waited. */
+  int KEPT_INCARNATION_COUNT = 16;
+
   int getLocalNodeId();
 
   /** Returns the random id of this process. */

@@ -142,9 +142,10 @@ final class PollResult {
     return hasRetiredMajorityWith(this::hasLostEntries);
   }
 
-  /** As {@link #hasLostMajority}, but also counts the disks that are behind their sync records. */
+  /** As {@link #hasLostMajority}, but also counts the logs that are behind their sync records. */
   boolean hasRolledBackMajority() {
-    return hasRetiredMajorityWith(id -> isEmpty(id) || isKnownToBeOld(id));
+    return hasRetiredMajorityWith(
+        id -> hasLostEntries(id) || isRecoveringFrom(id, state -> state == DiskState.ROLLED_BACK));
   }
 
   private boolean hasRetiredMajorityWith(Predicate<Integer> filter) {
@@ -192,9 +193,11 @@ final class PollResult {
    * Returns whether a disk or a sync record names an entry or vote that {@code nodeId} has lost.
    */
   boolean isKnownToBeOld(int nodeId) {
-    return lacksStoredEntry(nodeId)
-        || matches(
-            nodeId, status -> !status.isRunning() && status.diskState() == DiskState.ROLLED_BACK);
+    return lacksStoredEntry(nodeId) || isRecoveringFrom(nodeId, DiskState::isBehindRecord);
+  }
+
+  private boolean isRecoveringFrom(int nodeId, Predicate<DiskState> condition) {
+    return matches(nodeId, status -> !status.isRunning() && condition.test(status.diskState()));
   }
 
   private boolean lacksStoredEntry(int nodeId) {

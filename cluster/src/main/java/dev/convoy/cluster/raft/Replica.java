@@ -367,6 +367,9 @@ public final class Replica<S extends ReplicatedState> {
 
   private void runSession(boolean hasFailed) throws IOException, InterruptedException {
     GroupOptions options = new GroupOptions(host, groupId);
+    if (groupId < 0 && !hasPeers()) {
+      SyncRecorder.restoreMarker(host.getSyncRecordFile(), directory);
+    }
     ReplicaDisk disk = new ReplicaDisk(directory, options, hasPeers(), this::reportCorruption);
     try {
       corruptFiles.clear();
@@ -393,7 +396,7 @@ public final class Replica<S extends ReplicatedState> {
           new RecoveryProtocol(
               groupId,
               host.getMembership(),
-              new DiskVerifier(shutdown, origin, recordFile.listIncarnations()));
+              new DiskVerifier(shutdown, origin, recordFile.getProcesses()));
       session = new Session<>(disk, recovery, null);
       SnapshotRepair repair =
           new SnapshotRepair(host, groupId, factory, directory.resolve("repair"));
@@ -443,6 +446,7 @@ public final class Replica<S extends ReplicatedState> {
         gate.catchUp(start, corruptFiles);
         if (recorder != null) {
           recorder.startRecording();
+          host.getSyncRecordFile().recordStart(host.getMembership(), start.replies().keySet());
         }
         Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
         LOG.atLevel(

@@ -230,6 +230,8 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     }
     snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     snapshotConfiguration = new ConfigurationEntry();
+    // A sync record must not follow a partial copy, which would then pass for an intact disk.
+    log.setSyncListener(SyncListener.NONE);
     log.clear(1);
     if (corruptFiles.isEmpty()) {
       // The entries belong to a history that the group has left.

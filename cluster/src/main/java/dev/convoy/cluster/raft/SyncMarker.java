@@ -33,15 +33,26 @@ final class SyncMarker {
         .orElse(LogPosition.START);
   }
 
-  /** Writes to the page cache, which survives a crash of the process. */
-  void writePosition(LogPosition position) throws IOException {
-    byte[] content =
+  static void createIfUnreadable(Path directory, LogPosition position) throws IOException {
+    Path path = directory.resolve(FILE_NAME);
+    if (DurableFiles.readFile(path).isEmpty()) {
+      DurableFiles.createDirectory(directory);
+      DurableFiles.replaceFile(path, encodePosition(position));
+    }
+  }
+
+  private static byte[] encodePosition(LogPosition position) {
+    return DurableFiles.addChecksum(
         ByteBuffer.allocate(2 * Long.BYTES)
             .putLong(position.term())
             .putLong(position.index())
-            .array();
+            .array());
+  }
+
+  /** Writes to the page cache, which survives a crash of the process. */
+  void writePosition(LogPosition position) throws IOException {
     file.seek(0);
-    file.write(DurableFiles.addChecksum(content));
+    file.write(encodePosition(position));
     long previousCount = writeCount;
     writeCount = previousCount + 1;
   }

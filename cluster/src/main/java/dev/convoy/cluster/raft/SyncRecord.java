@@ -18,8 +18,11 @@ public record SyncRecord(long diskToken, long term, int votedNodeId, LogPosition
    */
   public DiskState classifyDisk(
       SyncRecord disk, Predicate<LogPosition> hasEntry, DiskOrigin origin) {
-    if (disk.term < term || disk.lastPosition.isBefore(lastPosition)) {
+    if (disk.lastPosition.isBefore(lastPosition)) {
       return DiskState.ROLLED_BACK;
+    }
+    if (disk.term < term) {
+      return DiskState.VOTE_LOST;
     }
     // A process that is killed between a sync and the update leaves the disk ahead.
     boolean hasVote = disk.term > term || votedNodeId == 0 || votedNodeId == disk.votedNodeId;

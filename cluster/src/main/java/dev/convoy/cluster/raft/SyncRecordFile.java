@@ -17,10 +17,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SyncRecordFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SyncRecordFile.class);
-  private static final int MAX_INCARNATION_COUNT = 64;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
@@ -43,14 +41,16 @@ public final class SyncRecordFile implements AutoCloseable {
   private final @Nullable SyncRecordLocation location;
   private final int nodeId;
   private final Path dataDirectory;
-  private List<Long> incarnations;
+  private final long incarnation;
+  private RecordedProcesses processes;
   private @Nullable SyncRecord syncRecord;
   private @Nullable OpenFile file;
   private boolean hasLoggedFailure;
 
   private record OpenFile(Path path, RandomAccessFile handle) {}
 
-  private record Content(String dataDirectory, List<Long> incarnations, SyncRecord syncRecord) {}
+  private record Content(
+      String dataDirectory, RecordedProcesses processes, SyncRecord syncRecord) {}
 
   /** With a null {@code location}, the record ends with this process. */
   public SyncRecordFile(
@@ -58,7 +58,8 @@ public final class SyncRecordFile implements AutoCloseable {
     this.location = location;
     this.nodeId = nodeId;
     this.dataDirectory = dataDirectory.toAbsolutePath();
-    incarnations = List.of(incarnation);
+    this.incarnation = incarnation;
+    processes = RecordedProcesses.NONE;
   }
 
   /**
@@ -88,10 +89,7 @@ public final class SyncRecordFile implements AutoCloseable {
     Content saved = readContent(path).orElse(null);
     if (syncRecord == null && saved != null) {
       syncRecord = saved.syncRecord();
-      incarnations =
-          Stream.concat(incarnations.stream(), saved.incarnations().stream())
-              .limit(MAX_INCARNATION_COUNT)
-              .toList();
+      processes = saved.processes().withWaitingProcess(incarnation);
     }
     if (syncRecord != null) {
       writeRecord(syncRecord);
@@ -129,9 +127,17 @@ public final class SyncRecordFile implements AutoCloseable {
     return Optional.ofNullable(syncRecord);
   }
 
-  /** Returns the last processes that have opened the file, this one first. */
-  synchronized List<Long> listIncarnations() {
-    return incarnations;
+  synchronized RecordedProcesses getProcesses() {
+    return processes;
+  }
+
+  /**
+   * Call once the replica has passed its gate with replies of {@code peerIds}, and has a record.
+   */
+  synchronized void recordStart(Membership membership, Collection<Integer> peerIds)
+      throws IOException {
+    processes = processes.withStartedProcess(membership, peerIds);
+    writeRecord(findRecord().orElseThrow());
   }
 
   /** Throws only if an outdated file remains. */
@@ -140,8 +146,7 @@ public final class SyncRecordFile implements AutoCloseable {
     if (file == null) {
       return;
     }
-    byte[] body =
-        RecordCodec.encode(new Content(dataDirectory.toString(), incarnations, newRecord));
+    byte[] body = RecordCodec.encode(new Content(dataDirectory.toString(), processes, newRecord));
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + body.length);
     buffer.putInt(computeChecksum(body)).putInt(body.length).put(body);
     try {
@@ -163,9 +168,16 @@ public final class SyncRecordFile implements AutoCloseable {
     int checksum = buffer.getInt();
     int length = Math.clamp(buffer.getInt(), 0, buffer.remaining());
     byte[] body = Arrays.copyOfRange(buffer.array(), HEADER_BYTES, HEADER_BYTES + length);
-    return length > 0 && computeChecksum(body) == checksum
-        ? Optional.of(RecordCodec.decode(body, Content.class))
-        : Optional.empty();
+    if (length == 0 || computeChecksum(body) != checksum) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(RecordCodec.decode(body, Content.class));
+    } catch (RuntimeException e) {
+      // Nodes of other builds share the directory.
+      LOG.debug("Cannot decode {}", path, e);
+      return Optional.empty();
+    }
   }
 
   private static int computeChecksum(byte[] bytes) {

@@ -8,6 +8,8 @@ import java.security.SecureRandom;
 
 /** Compares the disk of the metadata replica with its {@link SyncRecord}, and updates that. */
 final class SyncRecorder implements SyncListener {
+  private static final String TOKEN_FILE = "sync-token";
+
   private final SyncRecordFile file;
   private final ReplicaDisk disk;
   private final DiskOrigin origin;
@@ -19,8 +21,27 @@ final class SyncRecorder implements SyncListener {
     this.file = file;
     this.disk = disk;
     this.origin = origin;
-    tokenFile = directory.resolve("sync-token");
-    diskToken = DurableFiles.readFile(tokenFile).map(Longs::fromByteArray).orElse(0L);
+    tokenFile = directory.resolve(TOKEN_FILE);
+    diskToken = readToken(directory);
+  }
+
+  private static long readToken(Path directory) throws IOException {
+    return DurableFiles.readFile(directory.resolve(TOKEN_FILE))
+        .map(Longs::fromByteArray)
+        .orElse(0L);
+  }
+
+  /**
+   * Replaces a missing or corrupt {@link SyncMarker} of the closed replica in {@code directory} by
+   * the record's position. A damaged log would otherwise pass for a restored backup. The replica
+   * must have no peers: a repair could append their entries to a backup that has diverged.
+   */
+  static void restoreMarker(SyncRecordFile file, Path directory) throws IOException {
+    SyncRecord saved = file.findRecord().orElse(null);
+    if (saved != null && saved.diskToken() == readToken(directory)) {
+      SyncMarker.createIfUnreadable(
+          directory.resolve(ReplicaDisk.LOG_DIRECTORY), saved.lastPosition());
+    }
   }
 
   /** Valid until JRaft starts. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.convoy.testsupport.LogRecords;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,12 +29,7 @@ final class SyncRecordTest {
       cluster.waitUntilUp();
       accounts.commitInsert(2, 10, 20);
 
-      cluster.stop(2);
-      cluster.clearSharedMemory(2);
-      cluster.start(2);
-      waitUntilRefused(cluster, 2, "run 'convoy admin confirm-disks'");
-      var _ = cluster.getNode(1).confirmDisks(false);
-      cluster.waitUntilUp();
+      rebootAndConfirmSecondNode(cluster);
       assertThat(accounts.read(2)).hasSize(20);
     }
   }
@@ -96,6 +92,65 @@ final class SyncRecordTest {
       cluster.waitUntilUp();
       assertThat(accounts.read(1)).hasSize(10);
     }
+  }
+
+  /** Node 3 has last met a process of node 2 that is older than the record. */
+  @Test
+  void servesAfterACrashBesideAPeerThatMissedAReboot() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stop(3);
+      rebootAndConfirmSecondNode(cluster);
+      accounts.commitInsert(2, 0, 10);
+      cluster.stop(1, 2);
+      cluster.start(2, 3);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(3)).hasSize(10);
+    }
+  }
+
+  @Test
+  void reportsNoLossIfAMajorityHasLostOnlyItsVotes() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 10);
+      cluster.stop(1, 2, 3);
+      for (int nodeId = 1; nodeId <= 2; nodeId++) {
+        Files.delete(cluster.getDirectory(nodeId).resolve("replicas/metadata/vote"));
+      }
+      cluster.start(1, 2);
+      waitUntilRefused(cluster, 1, "confirm-disks --force");
+      cluster.start(3);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(1)).hasSize(10);
+    }
+  }
+
+  @Test
+  void reportsACorruptLastCommitWithoutTheSyncMarker() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
+      Accounts.create(cluster, "accounts").commitInsert(1, 0, 10);
+      cluster.stop(1);
+      // The evidence is saved once a second, and so may not name the last commit.
+      Files.delete(cluster.getDirectory(1).resolve("evidence"));
+      Path log = cluster.getDirectory(1).resolve("replicas/metadata/log");
+      LogRecords.corruptRecord(log, LogRecords.listIndexes(log).getLast());
+      Files.delete(log.resolve("synced"));
+      for (int attempt = 0; attempt < 2; attempt++) {
+        cluster.start(1);
+        waitUntilRefused(cluster, 1, "accept-data-loss");
+        cluster.stop(1);
+      }
+    }
+  }
+
+  private static void rebootAndConfirmSecondNode(TestCluster cluster) throws IOException {
+    cluster.stop(2);
+    cluster.clearSharedMemory(2);
+    cluster.start(2);
+    waitUntilRefused(cluster, 2, "run 'convoy admin confirm-disks'");
+    var _ = cluster.getNode(1).confirmDisks(false);
+    cluster.waitUntilUp();
   }
 
   /** The node continues on a copy, so that the saved files count as original, as an image does. */

@@ -55,7 +55,7 @@ final class BarrierTest {
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     return new RecoveryProtocol(
-            -1, membership, new DiskVerifier(null, DiskOrigin.ORIGINAL, List.of()))
+            -1, membership, new DiskVerifier(null, DiskOrigin.ORIGINAL, RecordedProcesses.NONE))
         .decide(
             createStatus(ReplicaStatus.Phase.RECOVERING, LEADER_TERM),
             RecoveryProtocol.GRACE_PERIOD);

@@ -52,7 +52,8 @@ final class CleanShutdownTest {
     CleanShutdown shutdown =
         new CleanShutdown(10, TERM, POSITION, List.of(2)).withWaitingIncarnation(11);
     RecoveryDecision decision =
-        new RecoveryProtocol(0, membership, new DiskVerifier(shutdown, origin, List.of()))
+        new RecoveryProtocol(
+                0, membership, new DiskVerifier(shutdown, origin, RecordedProcesses.NONE))
             .decide(createStatus(ReplicaStatus.Phase.RECOVERING), Duration.ZERO);
     assertThat(decision instanceof RecoveryDecision.Start).isEqualTo(isStartExpected);
   }

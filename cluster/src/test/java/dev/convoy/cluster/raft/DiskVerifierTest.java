@@ -3,11 +3,13 @@ package dev.convoy.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 was the first of five metadata members to stop cleanly. */
@@ -17,6 +19,8 @@ final class DiskVerifierTest {
   private static final List<Integer> PEER_IDS = List.of(2, 3, 4, 5);
   private static final Voters VOTERS = new Voters(List.of(MEMBER_IDS));
   private static final long STOPPED_INCARNATION = 10;
+  private static final long[] WAITING_INCARNATIONS =
+      LongStream.range(101, 100 + Membership.KEPT_INCARNATION_COUNT).toArray();
 
   @Test
   void waitsForEveryWitnessAfterAReboot() {
@@ -38,6 +42,18 @@ final class DiskVerifierTest {
         "[5]", decideRestart(List.of(2, 3, 4), DiskState.INTACT, STOPPED_INCARNATION + 1));
   }
 
+  @Test
+  void skipsTheProcessesThatOnlyWaited() {
+    List<Integer> peerIds = List.of(2, 3, 4);
+    long waitingIncarnation = WAITING_INCARNATIONS[0];
+    assertThat(decideRestart(peerIds, DiskState.INTACT, STOPPED_INCARNATION, waitingIncarnation))
+        .hasFieldOrPropertyWithValue("reason", new StartReason.SyncRecordMatched());
+    assertWaitsFor(
+        "[5]",
+        decideRestart(peerIds, DiskState.INTACT, STOPPED_INCARNATION + 1, waitingIncarnation));
+    assertWaitsFor("[5]", decideRestart(peerIds, DiskState.INTACT, WAITING_INCARNATIONS));
+  }
+
   private static void assertWaitsFor(String nodeIds, RecoveryDecision decision) {
     assertThat(decision)
         .isInstanceOfSatisfying(
@@ -46,7 +62,7 @@ final class DiskVerifierTest {
   }
 
   private static RecoveryDecision decideRestart(
-      List<Integer> answeringIds, DiskState diskState, long metIncarnation) {
+      List<Integer> answeringIds, DiskState diskState, long... metIncarnations) {
     ReplicaStatus status =
         new ReplicaStatus(
             ReplicaStatus.Phase.RECOVERING, POSITION.term(), POSITION, VOTERS, null, diskState);
@@ -57,7 +73,7 @@ final class DiskVerifierTest {
                 switch (method.getName()) {
                   case "getLocalNodeId" -> 1;
                   case "getIncarnation" -> 20L;
-                  case "listPreviousIncarnations" -> List.of(metIncarnation);
+                  case "listPreviousIncarnations" -> Longs.asList(metIncarnations);
                   case "listMemberIds", "listTargetIds" -> MEMBER_IDS;
                   case "getRetiredIds" -> Set.of();
                   case "getStoredPositions" -> Map.of();
@@ -75,7 +91,11 @@ final class DiskVerifierTest {
     return new RecoveryProtocol(
             -1,
             membership,
-            new DiskVerifier(shutdown, DiskOrigin.ORIGINAL, List.of(STOPPED_INCARNATION)))
+            new DiskVerifier(
+                shutdown,
+                DiskOrigin.ORIGINAL,
+                new RecordedProcesses(
+                    List.of(STOPPED_INCARNATION), Longs.asList(WAITING_INCARNATIONS))))
         .decide(status, RecoveryProtocol.GRACE_PERIOD);
   }
 }

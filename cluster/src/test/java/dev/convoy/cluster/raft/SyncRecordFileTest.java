@@ -34,7 +34,8 @@ final class SyncRecordFileTest {
     "9, 5, 0, 10, true, ORIGINAL, UNKNOWN",
     "9, 5, 2, 11, false, ORIGINAL, UNKNOWN",
     "9, 5, 2, 9, false, ORIGINAL, ROLLED_BACK",
-    "8, 4, 2, 10, true, COPY, ROLLED_BACK"
+    "8, 4, 2, 9, false, COPY, ROLLED_BACK",
+    "8, 4, 2, 10, true, COPY, VOTE_LOST"
   })
   void classifiesADisk(
       long diskToken,

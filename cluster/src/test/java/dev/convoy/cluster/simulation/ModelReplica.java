@@ -38,7 +38,7 @@ final class ModelReplica {
         new RecoveryProtocol(
             groupId,
             process.membership,
-            new DiskVerifier(log.shutdown, log.origin, process.memory.incarnations));
+            new DiskVerifier(log.shutdown, log.origin, process.memory.processes));
     if (groupId == Topology.METADATA_GROUP_ID) {
       process.memory.stopRecording();
       diskState = process.memory.classifyDisk(log);
@@ -143,6 +143,8 @@ final class ModelReplica {
     log.forbidVotesThrough(log.getLastPosition().term(), process.nodeId);
     if (groupId == Topology.METADATA_GROUP_ID) {
       process.memory.startRecording(log, world.createDiskToken());
+      process.memory.processes =
+          process.memory.processes.withStartedProcess(process.membership, start.replies().keySet());
     }
     log.shutdown = null;
     log.origin = DiskOrigin.ORIGINAL;

@@ -46,7 +46,7 @@ final class NodeProcess implements TopologyHolder {
     history = exchange.getHistory();
     membership = new ModelMembership(this, exchange);
     memory = world.memories.computeIfAbsent(nodeId, _ -> new SharedMemory());
-    memory.incarnations.add(membership.getIncarnation());
+    memory.processes = memory.processes.withWaitingProcess(membership.getIncarnation());
   }
 
   @Override

@@ -1,14 +1,13 @@
 package dev.convoy.cluster.simulation;
 
 import dev.convoy.cluster.raft.DiskState;
+import dev.convoy.cluster.raft.RecordedProcesses;
 import dev.convoy.cluster.raft.SyncRecord;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sync record on one machine. */
 final class SharedMemory {
-  final List<Long> incarnations = new ArrayList<>();
+  RecordedProcesses processes = RecordedProcesses.NONE;
   private @Nullable SyncRecord syncRecord;
 
   /** The log whose writes update the record, if a process on this machine runs it. */
