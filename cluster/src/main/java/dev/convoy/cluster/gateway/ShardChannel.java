@@ -24,7 +24,7 @@ final class ShardChannel {
   private static final Set<SqlState> REFUSAL_STATES =
       Set.of(SqlState.OUT_OF_MEMORY, SqlState.DISK_FULL);
 
-  private final int shardId;
+  private final int groupId;
   private final ShardClient shards;
   private final MetadataReader metadataReader;
   private final Batcher<ShardCommand, Result> batcher =
@@ -39,8 +39,8 @@ final class ShardChannel {
   /** The result of one command, and the entry that held it. */
   record Result(CommandResult result, ShardReply.Applied entry) {}
 
-  ShardChannel(int shardId, ShardClient shards, MetadataReader metadataReader) {
-    this.shardId = shardId;
+  ShardChannel(int groupId, ShardClient shards, MetadataReader metadataReader) {
+    this.groupId = groupId;
     this.shards = shards;
     this.metadataReader = metadataReader;
   }
@@ -56,7 +56,7 @@ final class ShardChannel {
   /** See {@link ShardClient#appendChunk}. */
   CompletableFuture<ShardReply.Applied> sendChunk(
       Supplier<ShardCommand> chunk, CompletableFuture<?> cancellation) {
-    return shards.appendChunk(shardId, chunk, cancellation);
+    return shards.appendChunk(groupId, chunk, cancellation);
   }
 
   static boolean isSmall(ShardCommand command) {
@@ -84,15 +84,15 @@ final class ShardChannel {
 
   /** Discards the writes of {@code transaction}, which will never commit on this shard. */
   CompletableFuture<?> abort(TransactionId transaction) {
-    return shards.append(shardId, new ShardEntry(Resolution.NONE, List.of(transaction), List.of()));
+    return shards.append(groupId, new ShardEntry(Resolution.NONE, List.of(transaction), List.of()));
   }
 
   private CompletableFuture<List<Result>> append(
       List<ShardCommand> commands, CompletableFuture<?> cancellation) {
-    Resolution resolution = metadataReader.getLatestMetadata().getResolution(shardId);
+    Resolution resolution = metadataReader.getLatestMetadata().getResolution(groupId);
     return shards
         .append(
-            shardId,
+            groupId,
             new ShardEntry(resolution.removeThrough(resolvedVersion), List.of(), commands),
             cancellation)
         // A fence can drop the entry of the last reply. The shard then refuses, and changes
@@ -101,7 +101,7 @@ final class ShardChannel {
             failure ->
                 SqlException.from(failure).getState() == SqlState.DATA_CORRUPTED
                     ? shards.append(
-                        shardId, new ShardEntry(resolution, List.of(), commands), cancellation)
+                        groupId, new ShardEntry(resolution, List.of(), commands), cancellation)
                     : CompletableFuture.failedFuture(failure))
         .whenComplete(
             (reply, failure) -> resolvedVersion = failure == null ? reply.resolvedVersion() : 0)

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowIds the only rows to return, or null
  */
 public record RemoteScan(
-    int shardId,
+    int groupId,
     ReadToken token,
     TableDescriptor table,
     List<Integer> ordinals,

@@ -126,7 +126,7 @@ public final class RemoteScanService {
 
     private Reader(RemoteScan scan) {
       this.scan = scan;
-      nextPage = leaders.callQueued(scan.shardId(), LEADER_TIMEOUT, createRequest(scan, null));
+      nextPage = leaders.callQueued(scan.groupId(), LEADER_TIMEOUT, createRequest(scan, null));
     }
 
     /**
@@ -141,7 +141,7 @@ public final class RemoteScanService {
         if (hasNext) {
           nextPage =
               leaders.callQueued(
-                  scan.shardId(),
+                  scan.groupId(),
                   page.nodeId(),
                   LEADER_TIMEOUT,
                   createRequest(scan, page.nextId()));
@@ -168,7 +168,7 @@ public final class RemoteScanService {
     if (cursor == null) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "a scan of shard " + request.scan().shardId() + " for an index was interrupted");
+          "a scan of shard " + request.scan().groupId() + " for an index was interrupted");
     }
     PageId nextId = pageId == null ? new PageId(cursorIds.nextLong(), 1) : pageId.getNext();
     boolean isFinished = true;
@@ -196,7 +196,7 @@ public final class RemoteScanService {
     private final int[] outputIndexes;
 
     Cursor(RemoteScan scan) {
-      TableReader reader = shards.openShard(scan.shardId(), scan.token());
+      TableReader reader = shards.openShard(scan.groupId(), scan.token());
       ScanRequest request = scan.createRequest();
       outputIndexes = scan.ordinals().stream().mapToInt(request.ordinals()::indexOf).toArray();
       query =

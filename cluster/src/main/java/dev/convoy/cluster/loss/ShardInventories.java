@@ -24,9 +24,9 @@ final class ShardInventories {
   ShardInventories(ShardClient shards, Map<Integer, PendingLoss> losses) {
     this.losses = losses;
     losses.forEach(
-        (shardId, loss) ->
-            Futures.await(shards.listTablesAfterLoss(shardId, loss.version()))
-                .forEach(table -> tables.put(table.descriptor().tableId(), shardId, table)));
+        (groupId, loss) ->
+            Futures.await(shards.listTablesAfterLoss(groupId, loss.version()))
+                .forEach(table -> tables.put(table.descriptor().tableId(), groupId, table)));
   }
 
   /** Returns the losses by shard id. */

@@ -32,14 +32,14 @@ record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table) {
   /**
    * Adds the ids of a replicated table's rows to {@code rowIds}, and omits the rows that it had.
    */
-  void readRows(int shardId, Roaring64Bitmap rowIds, Consumer<Batch> consumer) {
+  void readRows(int groupId, Roaring64Bitmap rowIds, Consumer<Batch> consumer) {
     int[] ordinals = IntStream.range(0, table.columns().size()).toArray();
     if (table.distribution() != TableDistribution.REPLICATED) {
-      startScan(shardId, Constant.TRUE, ordinals).readRows(consumer);
+      startScan(groupId, Constant.TRUE, ordinals).readRows(consumer);
       return;
     }
     startScan(
-            shardId,
+            groupId,
             Constant.TRUE,
             Ints.concat(ordinals, new int[] {TableDescriptor.ROW_ID_ORDINAL}))
         .readRows(
@@ -72,20 +72,20 @@ record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table) {
     return Collections.max(rowCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
-  boolean hasNull(Collection<Integer> shardIds, int ordinal) {
+  boolean hasNull(Collection<Integer> groupIds, int ordinal) {
     Expression filter = new IsNull(RemoteScan.createColumn(table, ordinal));
-    return shardIds.stream().anyMatch(id -> countRows(startScan(id, filter, ordinal)) > 0);
+    return groupIds.stream().anyMatch(id -> countRows(startScan(id, filter, ordinal)) > 0);
   }
 
-  private RemoteScanService.Reader startScan(int shardId, Expression filter, int... ordinals) {
+  private RemoteScanService.Reader startScan(int groupId, Expression filter, int... ordinals) {
     ReadToken token =
         RecordCodec.decode(
-                snapshot.getReadToken(snapshot.getShardMap().getShardIndex(shardId)),
+                snapshot.getReadToken(snapshot.getShardMap().getShardIndex(groupId)),
                 GroupReadToken.class)
             .token();
     return gateway
         .getScans()
-        .startScan(new RemoteScan(shardId, token, table, Ints.asList(ordinals), filter, null));
+        .startScan(new RemoteScan(groupId, token, table, Ints.asList(ordinals), filter, null));
   }
 
   private static long countRows(RemoteScanService.Reader reader) {

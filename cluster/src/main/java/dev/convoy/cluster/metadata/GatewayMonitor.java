@@ -201,16 +201,16 @@ final class GatewayMonitor {
   }
 
   /** Returns a version that every member of the shard has reported as resolved, or 0. */
-  long computeLowestResolvedVersion(int shardId) {
+  long computeLowestResolvedVersion(int groupId) {
     Topology topology = state.getTopology();
-    return topology.getGroup(shardId).nodeIds().stream()
+    return topology.getGroup(groupId).nodeIds().stream()
         .filter(nodeId -> !topology.retiredNodeIds().contains(nodeId))
         .mapToLong(
             nodeId -> {
               Report report = reports.get(nodeId);
               return report == null
                   ? 0
-                  : report.heartbeat().health().resolvedVersions().getOrDefault(shardId, 0L);
+                  : report.heartbeat().health().resolvedVersions().getOrDefault(groupId, 0L);
             })
         .min()
         .orElse(0);
@@ -294,11 +294,11 @@ final class GatewayMonitor {
         localNodeId,
         topology.listShardGroupIds().stream()
             .map(
-                shardId ->
+                groupId ->
                     new ClusterStatus.ShardStatus(
-                        shardId,
-                        topology.getGroup(shardId).nodeIds(),
-                        leaderIds.getOrDefault(shardId, 0)))
+                        groupId,
+                        topology.getGroup(groupId).nodeIds(),
+                        leaderIds.getOrDefault(groupId, 0)))
             .toList());
   }
 

@@ -93,17 +93,17 @@ public final class MetadataClient {
    * Makes a linearizable read of what the commit log knows about a shard, and records a pending
    * loss.
    */
-  public CompletableFuture<CommitFloor> readFloor(int shardId, Duration timeout) {
+  public CompletableFuture<CommitFloor> readFloor(int groupId, Duration timeout) {
     return readConfirmed(
             MetadataProtocol.READ_FLOOR,
-            new MetadataProtocol.FloorRequest(shardId),
+            new MetadataProtocol.FloorRequest(groupId),
             timeout,
             MetadataProtocol.ClaimedFloor::claim)
         .thenApply(
             reply -> {
               CommitFloor floor = reply.floor();
               if (floor.acceptedEra() > 0) {
-                acceptedLosses.addShardEras(Map.of(shardId, floor.era()));
+                acceptedLosses.addShardEras(Map.of(groupId, floor.era()));
               }
               return floor;
             });

@@ -42,7 +42,7 @@ final class MetadataLeader {
   private final GatewayMonitor monitor;
   private final CommitPacer pacer =
       new CommitPacer(this::propose, interval -> Futures.delay(interval.toMillis()));
-  private final Set<Integer> busyShardIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> busyGroupIds = ConcurrentHashMap.newKeySet();
   private final Queue<MetadataCommand.ShardProgress> progress = new ConcurrentLinkedQueue<>();
   private long tickCount;
   private long previousVersion;
@@ -95,7 +95,7 @@ final class MetadataLeader {
 
   MetadataProtocol.ClaimedFloor readFloor(MetadataProtocol.FloorRequest request) {
     return new MetadataProtocol.ClaimedFloor(
-        replica.claimLeadership(), state.getFloor(request.shardId()));
+        replica.claimLeadership(), state.getFloor(request.groupId()));
   }
 
   CompletableFuture<MetadataReply> execute(MetadataCommand command) {
@@ -160,25 +160,25 @@ final class MetadataLeader {
       return CompletableFuture.allOf();
     }
     return execute(new MetadataCommand.RecordProgress(horizon, reports))
-        .whenComplete((_, _) -> reports.forEach(report -> busyShardIds.remove(report.shardId())));
+        .whenComplete((_, _) -> reports.forEach(report -> busyGroupIds.remove(report.shardId())));
   }
 
   private void resolveShards(long overdueVersion, long round) {
-    for (int shardId : state.getShardMap().listGroupIds()) {
-      if (!busyShardIds.contains(shardId)) {
+    for (int groupId : state.getShardMap().listGroupIds()) {
+      if (!busyGroupIds.contains(groupId)) {
         state
-            .findDueEntry(shardId, overdueVersion, (round + shardId) % TICKS_PER_HORIZON_ROUND == 0)
-            .ifPresent(entry -> pushEntry(shardId, entry));
+            .findDueEntry(groupId, overdueVersion, (round + groupId) % TICKS_PER_HORIZON_ROUND == 0)
+            .ifPresent(entry -> pushEntry(groupId, entry));
       }
     }
   }
 
-  private void pushEntry(int shardId, ShardEntry entry) {
-    busyShardIds.add(shardId);
+  private void pushEntry(int groupId, ShardEntry entry) {
+    busyGroupIds.add(groupId);
     if (entry.isLossAccepted()) {
-      appendLossEntry(shardId);
+      appendLossEntry(groupId);
     } else {
-      appendEntry(shardId, entry);
+      appendEntry(groupId, entry);
     }
   }
 
@@ -187,33 +187,33 @@ final class MetadataLeader {
    * {@link MetadataCommand.RecordSurvivingLog}. An earlier entry lacks the archived outcomes, and a
    * retry could deliver it to that leader.
    */
-  private void appendLossEntry(int shardId) {
+  private void appendLossEntry(int groupId) {
     var _ =
         shards
-            .append(shardId, new ShardEntry(Resolution.NONE, List.of(), List.of()))
-            .thenApply(_ -> state.findDueEntry(shardId, 0, false))
+            .append(groupId, new ShardEntry(Resolution.NONE, List.of(), List.of()))
+            .thenApply(_ -> state.findDueEntry(groupId, 0, false))
             .exceptionally(_ -> Optional.empty())
             .thenAccept(
                 dueEntry ->
                     dueEntry.ifPresentOrElse(
-                        entry -> appendEntry(shardId, entry), () -> busyShardIds.remove(shardId)));
+                        entry -> appendEntry(groupId, entry), () -> busyGroupIds.remove(groupId)));
   }
 
-  private void appendEntry(int shardId, ShardEntry entry) {
+  private void appendEntry(int groupId, ShardEntry entry) {
     var _ =
         shards
-            .append(shardId, entry)
+            .append(groupId, entry)
             .whenComplete(
                 (reply, failure) -> {
                   if (failure == null) {
                     progress.add(
                         new MetadataCommand.ShardProgress(
-                            shardId,
+                            groupId,
                             reply.position(),
                             entry.resolution().version(),
                             entry.horizon()));
                   } else {
-                    busyShardIds.remove(shardId);
+                    busyGroupIds.remove(groupId);
                   }
                 });
   }
@@ -230,10 +230,10 @@ final class MetadataLeader {
 
   private void releaseOutcomes() {
     Map<Integer, Long> versions = new HashMap<>();
-    for (int shardId : state.getShardMap().listGroupIds()) {
-      long version = monitor.computeLowestResolvedVersion(shardId);
-      if (state.hasReleasableOutcome(shardId, version)) {
-        versions.put(shardId, version);
+    for (int groupId : state.getShardMap().listGroupIds()) {
+      long version = monitor.computeLowestResolvedVersion(groupId);
+      if (state.hasReleasableOutcome(groupId, version)) {
+        versions.put(groupId, version);
       }
     }
     if (!versions.isEmpty()) {

@@ -50,7 +50,7 @@ final class MetadataProtocol {
 
   record ClaimedUpdate(LeaderClaim claim, MetadataUpdate update) {}
 
-  record FloorRequest(int shardId) {}
+  record FloorRequest(int groupId) {}
 
   record ClaimedFloor(LeaderClaim claim, CommitFloor floor) {}
 }

@@ -48,8 +48,8 @@ public record MetadataSnapshot(
   }
 
   /** Returns the position that a replica must have applied to read this version. */
-  public LogPosition getPosition(int shardId) {
-    return shards.getOrDefault(shardId, ShardCommits.EMPTY).position();
+  public LogPosition getPosition(int groupId) {
+    return shards.getOrDefault(groupId, ShardCommits.EMPTY).position();
   }
 
   /** Returns whether the table has no rows. Its estimated row count is 0 only then. */
@@ -58,8 +58,8 @@ public record MetadataSnapshot(
     return statistics == null || statistics.get().rowCount() == 0;
   }
 
-  public Resolution getResolution(int shardId) {
-    ShardCommits shard = shards.getOrDefault(shardId, ShardCommits.EMPTY);
+  public Resolution getResolution(int groupId) {
+    ShardCommits shard = shards.getOrDefault(groupId, ShardCommits.EMPTY);
     return new Resolution(shard.resolvedVersion(), version, shard.outcomes());
   }
 

@@ -31,12 +31,12 @@ final class OutcomeArchive {
   private final Map<Integer, Deque<ArchivedOutcome>> entries = new TreeMap<>();
 
   /** The shards whose entries were all compared with the surviving log since the last loss. */
-  private final Set<Integer> checkedShardIds = new HashSet<>();
+  private final Set<Integer> checkedGroupIds = new HashSet<>();
 
   /** The shard's log has all prepares of the transaction at {@code position}. */
   record ArchivedOutcome(Outcome outcome, LogPosition position) {}
 
-  record Image(Map<Integer, List<ArchivedOutcome>> entries, Set<Integer> checkedShardIds) {}
+  record Image(Map<Integer, List<ArchivedOutcome>> entries, Set<Integer> checkedGroupIds) {}
 
   OutcomeArchive(CommitLog commitLog) {
     this.commitLog = commitLog;
@@ -51,9 +51,9 @@ final class OutcomeArchive {
   }
 
   /** Returns whether {@link #releaseEntries} would remove an entry. */
-  boolean hasReleasableEntry(int shardId, long version) {
-    return hasEntryThrough(shardId, version)
-        || streamResolved(shardId).count() > getCapacity() + getRecentCapacity();
+  boolean hasReleasableEntry(int groupId, long version) {
+    return hasEntryThrough(groupId, version)
+        || streamResolved(groupId).count() > getCapacity() + getRecentCapacity();
   }
 
   /**
@@ -62,30 +62,30 @@ final class OutcomeArchive {
    * prepares, however late they committed. It also keeps the latest, for a replica that follows its
    * leader but cannot report.
    */
-  void releaseEntries(int shardId, long version) {
-    while (hasEntryThrough(shardId, version)) {
-      getEntries(shardId).removeFirst();
+  void releaseEntries(int groupId, long version) {
+    while (hasEntryThrough(groupId, version)) {
+      getEntries(groupId).removeFirst();
     }
-    long olderCount = Math.max(0, streamResolved(shardId).count() - getRecentCapacity());
+    long olderCount = Math.max(0, streamResolved(groupId).count() - getRecentCapacity());
     Set<ArchivedOutcome> excess =
-        streamResolved(shardId)
+        streamResolved(groupId)
             .limit(olderCount)
             .sorted(Comparator.comparing(ArchivedOutcome::position))
             .skip(getCapacity())
             .collect(Collectors.toSet());
-    getEntries(shardId).removeAll(excess);
+    getEntries(groupId).removeAll(excess);
   }
 
-  private boolean hasEntryThrough(int shardId, long version) {
-    Deque<ArchivedOutcome> shardEntries = getEntries(shardId);
+  private boolean hasEntryThrough(int groupId, long version) {
+    Deque<ArchivedOutcome> shardEntries = getEntries(groupId);
     return !shardEntries.isEmpty()
         && shardEntries.getFirst().outcome().version()
-            <= Math.min(version, commitLog.getResolvedVersion(shardId));
+            <= Math.min(version, commitLog.getResolvedVersion(groupId));
   }
 
-  private Stream<ArchivedOutcome> streamResolved(int shardId) {
-    long resolvedVersion = commitLog.getResolvedVersion(shardId);
-    return getEntries(shardId).stream()
+  private Stream<ArchivedOutcome> streamResolved(int groupId) {
+    long resolvedVersion = commitLog.getResolvedVersion(groupId);
+    return getEntries(groupId).stream()
         .takeWhile(entry -> entry.outcome().version() <= resolvedVersion);
   }
 
@@ -97,52 +97,52 @@ final class OutcomeArchive {
     return MAX_RECENT_COUNT / commitLog.getShardMap().shardCount();
   }
 
-  void acceptLoss(List<Integer> shardIds) {
-    shardIds.forEach(checkedShardIds::remove);
+  void acceptLoss(List<Integer> groupIds) {
+    groupIds.forEach(checkedGroupIds::remove);
   }
 
   /** Drops the commits of which a log that stops at {@code end} may have only a part. */
-  void retainSurvivors(int shardId, LogPosition end) {
+  void retainSurvivors(int groupId, LogPosition end) {
     // A delayed report must not drop the commits that follow the loss.
-    if (commitLog.isLossPending(shardId)) {
-      getEntries(shardId).removeIf(entry -> end.isBefore(entry.position()));
-      checkedShardIds.add(shardId);
+    if (commitLog.isLossPending(groupId)) {
+      getEntries(groupId).removeIf(entry -> end.isBefore(entry.position()));
+      checkedGroupIds.add(groupId);
     }
   }
 
   /** Returns the commits whose prepares have all survived, if the shard has lost its log's end. */
-  Optional<List<Outcome>> findSurvivors(int shardId) {
-    return checkedShardIds.contains(shardId)
-        ? Optional.of(getEntries(shardId).stream().map(ArchivedOutcome::outcome).toList())
+  Optional<List<Outcome>> findSurvivors(int groupId) {
+    return checkedGroupIds.contains(groupId)
+        ? Optional.of(getEntries(groupId).stream().map(ArchivedOutcome::outcome).toList())
         : Optional.empty();
   }
 
   Image capture() {
     Map<Integer, List<ArchivedOutcome>> copies = new TreeMap<>();
-    entries.forEach((shardId, shardEntries) -> copies.put(shardId, List.copyOf(shardEntries)));
-    return new Image(copies, Set.copyOf(checkedShardIds));
+    entries.forEach((groupId, shardEntries) -> copies.put(groupId, List.copyOf(shardEntries)));
+    return new Image(copies, Set.copyOf(checkedGroupIds));
   }
 
   /** Call after the commit log is restored. Without {@code image}, only its commits are known. */
   void restore(@Nullable Image image) {
     entries.clear();
-    checkedShardIds.clear();
+    checkedGroupIds.clear();
     if (image == null) {
       commitLog.getShardMap().listGroupIds().forEach(this::addUnresolvedCommits);
       return;
     }
-    image.entries().forEach((shardId, saved) -> getEntries(shardId).addAll(saved));
-    checkedShardIds.addAll(image.checkedShardIds());
+    image.entries().forEach((groupId, saved) -> getEntries(groupId).addAll(saved));
+    checkedGroupIds.addAll(image.checkedGroupIds());
   }
 
   /** The shard's position is the only known bound of their prepares. */
-  private void addUnresolvedCommits(int shardId) {
-    for (Outcome outcome : commitLog.listUnresolvedOutcomes(shardId)) {
-      getEntries(shardId).add(new ArchivedOutcome(outcome, commitLog.getPosition(shardId)));
+  private void addUnresolvedCommits(int groupId) {
+    for (Outcome outcome : commitLog.listUnresolvedOutcomes(groupId)) {
+      getEntries(groupId).add(new ArchivedOutcome(outcome, commitLog.getPosition(groupId)));
     }
   }
 
-  private Deque<ArchivedOutcome> getEntries(int shardId) {
-    return entries.computeIfAbsent(shardId, _ -> new ArrayDeque<>());
+  private Deque<ArchivedOutcome> getEntries(int groupId) {
+    return entries.computeIfAbsent(groupId, _ -> new ArrayDeque<>());
   }
 }

@@ -32,7 +32,7 @@ final class OrphanCleaner {
   private final MetadataClient metadata;
   private final ShardClient shards;
   private final Gateway gateway;
-  private final Set<Integer> busyShardIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> busyGroupIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Set<TransactionId>> previouslyPending = new HashMap<>();
   private long roundCount;
 
@@ -49,7 +49,7 @@ final class OrphanCleaner {
     shardService
         .getRunningReplicas()
         .forEach(
-            (shardId, replica) -> {
+            (groupId, replica) -> {
               Set<TransactionId> contended =
                   new HashSet<>(replica.getState().drainContendedTransactions());
               if (contended.isEmpty() && !isFullScan) {
@@ -64,23 +64,23 @@ final class OrphanCleaner {
               contended.retainAll(pending);
               Set<TransactionId> suspects = new HashSet<>(contended);
               if (isFullScan) {
-                previouslyPending.getOrDefault(shardId, Set.of()).stream()
+                previouslyPending.getOrDefault(groupId, Set.of()).stream()
                     .filter(pending::contains)
                     .forEach(suspects::add);
-                previouslyPending.put(shardId, pending);
+                previouslyPending.put(groupId, pending);
               }
-              if (!suspects.isEmpty() && busyShardIds.add(shardId)) {
+              if (!suspects.isEmpty() && busyGroupIds.add(groupId)) {
                 var _ =
                     metadata
                         .findFinished(suspects, contended)
-                        .thenCompose(finished -> abortUnlessCommitted(shardId, finished))
-                        .whenComplete((_, _) -> busyShardIds.remove(shardId));
+                        .thenCompose(finished -> abortUnlessCommitted(groupId, finished))
+                        .whenComplete((_, _) -> busyGroupIds.remove(groupId));
               }
             });
   }
 
   /** The metadata is read after the transactions have finished, so it has those that committed. */
-  private CompletableFuture<?> abortUnlessCommitted(int shardId, List<TransactionId> finished) {
+  private CompletableFuture<?> abortUnlessCommitted(int groupId, List<TransactionId> finished) {
     if (finished.isEmpty()) {
       return CompletableFuture.allOf();
     }
@@ -89,6 +89,6 @@ final class OrphanCleaner {
         .thenCompose(
             metadata ->
                 shards.append(
-                    shardId, new ShardEntry(metadata.getResolution(shardId), finished, List.of())));
+                    groupId, new ShardEntry(metadata.getResolution(groupId), finished, List.of())));
   }
 }

@@ -169,17 +169,17 @@ final class PeerDirectory extends LocalMembership {
   }
 
   @Override
-  public void fenceShard(int shardId, long era) {
+  public void fenceShard(int groupId, long era) {
     Futures.await(
         metadata.execute(
-            new MetadataCommand.FenceShard(shardId, era), MetadataReply.Done.class, TIMEOUT));
+            new MetadataCommand.FenceShard(groupId, era), MetadataReply.Done.class, TIMEOUT));
   }
 
   @Override
-  public void recordSurvivingLog(int shardId, LogPosition end) {
+  public void recordSurvivingLog(int groupId, LogPosition end) {
     Futures.await(
         metadata.execute(
-            new MetadataCommand.RecordSurvivingLog(shardId, end),
+            new MetadataCommand.RecordSurvivingLog(groupId, end),
             MetadataReply.Done.class,
             TIMEOUT));
   }

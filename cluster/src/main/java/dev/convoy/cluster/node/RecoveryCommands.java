@@ -252,7 +252,7 @@ final class RecoveryCommands {
       // A gate fences its shard before it reports a loss, so these eras follow the lost entries.
       Map<Integer, Long> lossEras =
           Maps.toMap(
-              groupIds, shardId -> Futures.await(metadata.readFloor(shardId, TIMEOUT)).era());
+              groupIds, groupId -> Futures.await(metadata.readFloor(groupId, TIMEOUT)).era());
       Futures.await(metadata.execute(new MetadataCommand.AcceptShardLoss(List.copyOf(groupIds))));
       metadata.getAcceptedLosses().addShardEras(lossEras);
     }

@@ -203,18 +203,18 @@ public final class RepairPlanner {
     if (range.getCount() == 0 || range.getMax() - range.getMin() < 2) {
       return;
     }
-    for (int shardId : topology.listShardGroupIds()) {
-      ReplicaSet group = topology.getGroup(shardId);
+    for (int groupId : topology.listShardGroupIds()) {
+      ReplicaSet group = topology.getGroup(groupId);
       if (group.isMoving() || !liveNodeIds.containsAll(group.nodeIds())) {
         continue;
       }
       Map<Integer, Integer> counts = countReplicas();
       int source =
           Collections.max(group.nodeIds(), Comparator.comparing(id -> counts.getOrDefault(id, 0)));
-      Optional<Integer> receiver = findReceiver(shardId);
+      Optional<Integer> receiver = findReceiver(groupId);
       if (receiver.isPresent()
           && counts.getOrDefault(source, 0) - counts.getOrDefault(receiver.get(), 0) >= 2) {
-        startMove(shardId, source, receiver.get());
+        startMove(groupId, source, receiver.get());
       }
     }
   }

@@ -22,9 +22,9 @@ public final class AcceptedLosses {
     return metadataEra.getAsLong();
   }
 
-  /** Returns the era that follows the last loss of {@code shardId}, or 0. */
-  public long getShardEra(int shardId) {
-    return shardEras.getOrDefault(shardId, 0L);
+  /** Returns the era that follows the last loss of {@code groupId}, or 0. */
+  public long getShardEra(int groupId) {
+    return shardEras.getOrDefault(groupId, 0L);
   }
 
   /** Returns {@link #getShardEra} of each shard with a loss, by shard id. */
@@ -33,11 +33,11 @@ public final class AcceptedLosses {
   }
 
   public void addShardEras(Map<Integer, Long> eras) {
-    eras.forEach((shardId, era) -> shardEras.merge(shardId, era, Math::max));
+    eras.forEach((groupId, era) -> shardEras.merge(groupId, era, Math::max));
   }
 
   /** A loss of metadata affects every shard. */
-  boolean affectsShard(int shardId) {
-    return shardEras.containsKey(shardId) || getMetadataEra() > 0;
+  boolean affectsShard(int groupId) {
+    return shardEras.containsKey(groupId) || getMetadataEra() > 0;
   }
 }

@@ -30,12 +30,12 @@ final class PendingLossCheck {
   /** Runs {@code proposal}, or fails with 57P03 if {@code request} must wait for the loss entry. */
   CompletableFuture<ShardReply> proposeEntry(
       ShardProtocol.Append request, Supplier<CompletableFuture<ShardReply>> proposal) {
-    int shardId = request.shardId();
-    if (!losses.affectsShard(shardId)) {
+    int groupId = request.groupId();
+    if (!losses.affectsShard(groupId)) {
       return proposal.get();
     }
-    if (hasUnverifiedLoss(shardId) && !isExempt(request)) {
-      return requireNoPendingLoss(shardId).thenCompose(_ -> proposal.get());
+    if (hasUnverifiedLoss(groupId) && !isExempt(request)) {
+      return requireNoPendingLoss(groupId).thenCompose(_ -> proposal.get());
     }
     // After a loss of metadata, the shard keeps its era, and refuses the entries of later views.
     return proposal
@@ -43,19 +43,19 @@ final class PendingLossCheck {
         .thenCompose(
             reply ->
                 reply instanceof ShardReply.Incomplete
-                    ? requireNoPendingLoss(shardId).thenApply(_ -> reply)
+                    ? requireNoPendingLoss(groupId).thenApply(_ -> reply)
                     : CompletableFuture.completedFuture(reply));
   }
 
   /** Learns that a loss has ended, so that no later write has to ask the metadata group. */
-  void verifyInBackground(int shardId) {
-    if (hasUnverifiedLoss(shardId)) {
-      var _ = requireNoPendingLoss(shardId);
+  void verifyInBackground(int groupId) {
+    if (hasUnverifiedLoss(groupId)) {
+      var _ = requireNoPendingLoss(groupId);
     }
   }
 
-  private boolean hasUnverifiedLoss(int shardId) {
-    return losses.getShardEra(shardId) > verifiedEras.getOrDefault(shardId, 0L);
+  private boolean hasUnverifiedLoss(int groupId) {
+    return losses.getShardEra(groupId) > verifiedEras.getOrDefault(groupId, 0L);
   }
 
   private static boolean isExempt(ShardProtocol.Append request) {
@@ -64,21 +64,21 @@ final class PendingLossCheck {
         || (entry.resolution().equals(Resolution.NONE) && entry.commands().isEmpty());
   }
 
-  private CompletableFuture<Void> requireNoPendingLoss(int shardId) {
-    long era = losses.getShardEra(shardId);
+  private CompletableFuture<Void> requireNoPendingLoss(int groupId) {
+    long era = losses.getShardEra(groupId);
     return floorReader
-        .apply(shardId)
+        .apply(groupId)
         .thenAccept(
             floor -> {
               if (floor.acceptedEra() > era) {
-                throw createPendingFailure(shardId);
+                throw createPendingFailure(groupId);
               }
-              verifiedEras.merge(shardId, era, Math::max);
+              verifiedEras.merge(groupId, era, Math::max);
             });
   }
 
-  static SqlException createPendingFailure(int shardId) {
+  static SqlException createPendingFailure(int groupId) {
     return Futures.createUnavailable(
-        "a replica of shard " + shardId + " has not yet applied the accepted loss of data");
+        "a replica of shard " + groupId + " has not yet applied the accepted loss of data");
   }
 }

@@ -44,7 +44,7 @@ public final class ShardClient {
 
   private final LeaderClient leaders;
 
-  private record Admission(int shardId, CompletableFuture<Void> future) {}
+  private record Admission(int groupId, CompletableFuture<Void> future) {}
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
@@ -58,8 +58,8 @@ public final class ShardClient {
   }
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */
-  public CompletableFuture<ShardReply.Applied> append(int shardId, ShardEntry entry) {
-    return append(shardId, entry, new CompletableFuture<>());
+  public CompletableFuture<ShardReply.Applied> append(int groupId, ShardEntry entry) {
+    return append(groupId, entry, new CompletableFuture<>());
   }
 
   /**
@@ -67,22 +67,22 @@ public final class ShardClient {
    * {@code cancellation} is done.
    */
   public CompletableFuture<ShardReply.Applied> append(
-      int shardId, ShardEntry entry, CompletableFuture<?> cancellation) {
+      int groupId, ShardEntry entry, CompletableFuture<?> cancellation) {
     boolean hasInserts =
         entry.commands().stream().anyMatch(command -> countPayloadBytes(command) > 0);
     byte[] bytes = RecordCodec.encodeSharing(entry);
     CompletableFuture<ShardReply> appended =
         bytes.length > MAX_CONTROL_BYTES
-            ? appendLarge(shardId, hasInserts, bytes.length, () -> bytes, cancellation)
+            ? appendLarge(groupId, hasInserts, bytes.length, () -> bytes, cancellation)
             : leaders.callQueued(
-                shardId,
+                groupId,
                 TIMEOUT,
                 attempt ->
                     attempt.send(
                         ShardProtocol.APPEND,
-                        new ShardProtocol.Append(shardId, 0, hasInserts, bytes),
+                        new ShardProtocol.Append(groupId, 0, hasInserts, bytes),
                         REPLY_TIMEOUT));
-    return appended.thenApply(reply -> requireApplied(shardId, reply));
+    return appended.thenApply(reply -> requireApplied(groupId, reply));
   }
 
   /**
@@ -90,40 +90,40 @@ public final class ShardClient {
    * chunks that wait take no memory.
    */
   public CompletableFuture<ShardReply.Applied> appendChunk(
-      int shardId, Supplier<ShardCommand> chunk, CompletableFuture<?> cancellation) {
+      int groupId, Supplier<ShardCommand> chunk, CompletableFuture<?> cancellation) {
     Supplier<byte[]> entry =
         () -> RecordCodec.encode(new ShardEntry(Resolution.NONE, List.of(), List.of(chunk.get())));
-    return appendLarge(shardId, true, ShardCommand.MAX_CHUNK_BYTES, entry, cancellation)
-        .thenApply(reply -> requireApplied(shardId, reply));
+    return appendLarge(groupId, true, ShardCommand.MAX_CHUNK_BYTES, entry, cancellation)
+        .thenApply(reply -> requireApplied(groupId, reply));
   }
 
-  private static ShardReply.Applied requireApplied(int shardId, ShardReply reply) {
+  private static ShardReply.Applied requireApplied(int groupId, ShardReply reply) {
     return switch (reply) {
       case ShardReply.Applied applied -> applied;
-      case ShardReply.Incomplete _ -> throw ShardState.createLossFailure(shardId);
+      case ShardReply.Incomplete _ -> throw ShardState.createLossFailure(groupId);
     };
   }
 
   /** Waits for room on this node and then on the leader, so that overload cannot cause resends. */
   private CompletableFuture<ShardReply> appendLarge(
-      int shardId,
+      int groupId,
       boolean hasInserts,
       int byteCount,
       Supplier<byte[]> entry,
       CompletableFuture<?> cancellation) {
     long ticketId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     ByteWindow shardWindow =
-        shardWindows.computeIfAbsent(shardId, _ -> new ByteWindow(WINDOW_BYTES));
+        shardWindows.computeIfAbsent(groupId, _ -> new ByteWindow(WINDOW_BYTES));
     CompletableFuture<Void> admission = shardWindow.request(ticketId, byteCount);
-    waitingAdmissions.put(ticketId, new Admission(shardId, admission));
+    waitingAdmissions.put(ticketId, new Admission(groupId, admission));
 
     return failOnCancellation(admission, cancellation)
         .whenComplete((_, _) -> waitingAdmissions.remove(ticketId))
         .thenCompose(
             _ ->
                 sendLarge(
-                    new ShardProtocol.Reserve(shardId, ticketId, byteCount),
-                    () -> new ShardProtocol.Append(shardId, ticketId, hasInserts, entry.get()),
+                    new ShardProtocol.Reserve(groupId, ticketId, byteCount),
+                    () -> new ShardProtocol.Append(groupId, ticketId, hasInserts, entry.get()),
                     cancellation))
         .whenComplete((_, _) -> shardWindow.release(ticketId));
   }
@@ -165,16 +165,16 @@ public final class ShardClient {
                 .whenComplete((_, _) -> nodeWindow.release(reservation.ticketId()));
 
     return leaders
-        .callQueued(reservation.shardId(), BULK_TIMEOUT, requests)
-        .whenComplete((_, failure) -> rejectWaitingIfUnavailable(reservation.shardId(), failure));
+        .callQueued(reservation.groupId(), BULK_TIMEOUT, requests)
+        .whenComplete((_, failure) -> rejectWaitingIfUnavailable(reservation.groupId(), failure));
   }
 
   /** Each waiting entry of a shard without a leader would hold the window for another timeout. */
-  private void rejectWaitingIfUnavailable(int shardId, @Nullable Throwable failure) {
+  private void rejectWaitingIfUnavailable(int groupId, @Nullable Throwable failure) {
     if (failure != null && SqlException.from(failure).getState() == SqlState.CANNOT_CONNECT_NOW) {
       waitingAdmissions.forEach(
           (_, admission) -> {
-            if (admission.shardId() == shardId) {
+            if (admission.groupId() == groupId) {
               admission.future().completeExceptionally(failure);
             }
           });
@@ -186,23 +186,23 @@ public final class ShardClient {
   }
 
   /** Returns the statistics of the resolved rows of {@code table} on one shard. */
-  public CompletableFuture<TableSummary> summarizeTable(int shardId, TableDescriptor table) {
+  public CompletableFuture<TableSummary> summarizeTable(int groupId, TableDescriptor table) {
     return leaders.callQueued(
-        shardId,
+        groupId,
         TIMEOUT,
         attempt ->
             attempt.send(
                 ShardProtocol.SUMMARIZE,
-                new ShardProtocol.Summarize(shardId, table),
+                new ShardProtocol.Summarize(groupId, table),
                 QUEUE_TIMEOUT));
   }
 
-  public CompletableFuture<ShardSize> measureShard(int shardId) {
+  public CompletableFuture<ShardSize> measureShard(int groupId) {
     return leaders.callQueued(
-        shardId,
+        groupId,
         TIMEOUT,
         attempt ->
-            attempt.send(ShardProtocol.MEASURE, new ShardProtocol.Measure(shardId), REPLY_TIMEOUT));
+            attempt.send(ShardProtocol.MEASURE, new ShardProtocol.Measure(groupId), REPLY_TIMEOUT));
   }
 
   /**
@@ -210,11 +210,11 @@ public final class ShardClient {
    * in time.
    */
   public CompletableFuture<List<TableInventory>> listTablesAfterLoss(
-      int shardId, long lossVersion) {
-    ShardProtocol.ListTables request = new ShardProtocol.ListTables(shardId, lossVersion);
+      int groupId, long lossVersion) {
+    ShardProtocol.ListTables request = new ShardProtocol.ListTables(groupId, lossVersion);
     return leaders
         .callQueued(
-            shardId,
+            groupId,
             TIMEOUT,
             attempt -> attempt.send(ShardProtocol.LIST_TABLES, request, REPLY_TIMEOUT))
         .thenApply(ShardProtocol.TableList::tables);

@@ -31,19 +31,19 @@ final class ShardProtocol {
   /**
    * {@code entry} is an encoded {@link ShardEntry}; {@code ticketId} is 0 without a reservation.
    */
-  record Append(int shardId, long ticketId, boolean hasInserts, byte[] entry) {}
+  record Append(int groupId, long ticketId, boolean hasInserts, byte[] entry) {}
 
   /** Asks for room for a large entry. The reply comes when the leader has it. */
-  record Reserve(int shardId, long ticketId, int byteCount) {}
+  record Reserve(int groupId, long ticketId, int byteCount) {}
 
   record Reserved() {}
 
   /** Asks for the tables of a shard that has applied the loss at {@code lossVersion}. */
-  record ListTables(int shardId, long lossVersion) {}
+  record ListTables(int groupId, long lossVersion) {}
 
   record TableList(List<TableInventory> tables) {}
 
-  record Measure(int shardId) {}
+  record Measure(int groupId) {}
 
-  record Summarize(int shardId, TableDescriptor table) {}
+  record Summarize(int groupId, TableDescriptor table) {}
 }

@@ -72,76 +72,76 @@ public final class ShardService {
     transport.registerHandler(
         ShardProtocol.MEASURE,
         (_, request) -> {
-          ReplicaStore store = getLeader(request.shardId()).getState().getStore();
+          ReplicaStore store = getLeader(request.groupId()).getState().getStore();
           return CompletableFuture.supplyAsync(
-              () -> new ShardSize(request.shardId(), store.measureTableBytes()), summaryExecutor);
+              () -> new ShardSize(request.groupId(), store.measureTableBytes()), summaryExecutor);
         });
     transport.registerHandler(
         ShardProtocol.LIST_TABLES,
         (_, request) -> {
-          ReplicaStore store = getLeader(request.shardId()).getState().getStore();
+          ReplicaStore store = getLeader(request.groupId()).getState().getStore();
           return CompletableFuture.supplyAsync(
               () ->
                   store
                       .listTablesAfterLoss(request.lossVersion())
                       .map(ShardProtocol.TableList::new)
-                      .orElseThrow(() -> PendingLossCheck.createPendingFailure(request.shardId())),
+                      .orElseThrow(() -> PendingLossCheck.createPendingFailure(request.groupId())),
               summaryExecutor);
         });
     transport.registerHandler(
         ShardProtocol.SUMMARIZE,
         (_, request) -> {
-          ReplicaStore store = getLeader(request.shardId()).getState().getStore();
+          ReplicaStore store = getLeader(request.groupId()).getState().getStore();
           return CompletableFuture.supplyAsync(
               () -> store.summarizeTable(request.table()), summaryExecutor);
         });
   }
 
-  public void addReplica(int shardId, Replica<ShardState> replica) {
-    replicas.put(shardId, replica);
+  public void addReplica(int groupId, Replica<ShardState> replica) {
+    replicas.put(groupId, replica);
   }
 
-  public void removeReplica(int shardId) {
-    replicas.remove(shardId);
+  public void removeReplica(int groupId) {
+    replicas.remove(groupId);
   }
 
   /** Returns the replicas that have passed the recovery gate, by shard id. */
   public Map<Integer, RunningReplica<ShardState>> getRunningReplicas() {
     Map<Integer, RunningReplica<ShardState>> running = new HashMap<>();
     replicas.forEach(
-        (shardId, replica) ->
-            replica.findRunning().ifPresent(value -> running.put(shardId, value)));
+        (groupId, replica) ->
+            replica.findRunning().ifPresent(value -> running.put(groupId, value)));
     return running;
   }
 
   /** Returns a reader once the local replica has applied what {@code token} requires. */
-  public TableReader openShard(int shardId, ReadToken token) {
-    return Futures.await(openShardAsync(shardId, token));
+  public TableReader openShard(int groupId, ReadToken token) {
+    return Futures.await(openShardAsync(groupId, token));
   }
 
   /** As {@link #openShard}. The future is complete at once unless the replica is behind. */
-  public CompletableFuture<TableReader> openShardAsync(int shardId, ReadToken token) {
-    RunningReplica<ShardState> replica = getRunning(shardId);
-    return awaitToken(shardId, replica, token)
+  public CompletableFuture<TableReader> openShardAsync(int groupId, ReadToken token) {
+    RunningReplica<ShardState> replica = getRunning(groupId);
+    return awaitToken(groupId, replica, token)
         .thenApply(_ -> replica.getState().createReader(token));
   }
 
   private static CompletableFuture<Void> awaitToken(
-      int shardId, RunningReplica<ShardState> replica, ReadToken token) {
+      int groupId, RunningReplica<ShardState> replica, ReadToken token) {
     return replica
         .awaitApplied(token.position())
-        .thenCompose(_ -> awaitBaseVersion(shardId, replica.getState().getStore(), token));
+        .thenCompose(_ -> awaitBaseVersion(groupId, replica.getState().getStore(), token));
   }
 
   /** While a loss is pending, the token's position does not cover the entry of its base version. */
   private static CompletableFuture<Void> awaitBaseVersion(
-      int shardId, ReplicaStore store, ReadToken token) {
+      int groupId, ReplicaStore store, ReadToken token) {
     BooleanSupplier isBehind = () -> store.getResolvedVersion() < token.resolution().baseVersion();
     return Futures.pollWhile(isBehind, LOSS_POLL_INTERVAL, LOSS_TIMEOUT)
         .thenRun(
             () -> {
               if (isBehind.getAsBoolean()) {
-                throw PendingLossCheck.createPendingFailure(shardId);
+                throw PendingLossCheck.createPendingFailure(groupId);
               }
             });
   }
@@ -196,7 +196,7 @@ public final class ShardService {
             .max()
             .orElse(0);
     List<Integer> recoveringIds =
-        replicas.keySet().stream().filter(shardId -> !running.containsKey(shardId)).toList();
+        replicas.keySet().stream().filter(groupId -> !running.containsKey(groupId)).toList();
     // Listing thousands of files is too slow for every heartbeat. Free space is measured with them.
     if (recoveringIds.isEmpty()
         || !recoveringIds.equals(measuredIds)
@@ -241,12 +241,12 @@ public final class ShardService {
    */
   public void checkReservations() {
     windows.forEach(
-        (shardId, window) -> {
-          if (Optional.ofNullable(replicas.get(shardId))
+        (groupId, window) -> {
+          if (Optional.ofNullable(replicas.get(groupId))
               .flatMap(Replica::findRunning)
               .filter(RunningReplica::isLeader)
               .isEmpty()) {
-            window.rejectWaiting(() -> createNotLeader(shardId));
+            window.rejectWaiting(() -> createNotLeader(groupId));
           }
           window.expireUnused(RESERVATION_TIMEOUT);
           for (int senderId : window.listUnusedOwnerIds()) {
@@ -260,14 +260,14 @@ public final class ShardService {
 
   private CompletableFuture<ShardProtocol.Reserved> reserve(
       int senderId, ShardProtocol.Reserve request) {
-    var _ = getLeader(request.shardId());
-    return getWindow(request.shardId())
+    var _ = getLeader(request.groupId());
+    return getWindow(request.groupId())
         .request(senderId, request.ticketId(), request.byteCount())
         .thenApply(_ -> new ShardProtocol.Reserved());
   }
 
   private CompletableFuture<ShardReply> appendReserved(ShardProtocol.Append request) {
-    ByteWindow window = getWindow(request.shardId());
+    ByteWindow window = getWindow(request.groupId());
     long ticketId = request.ticketId();
     window.markInUse(ticketId);
     return CompletableFuture.completedFuture(request)
@@ -276,18 +276,18 @@ public final class ShardService {
   }
 
   @VisibleForTesting
-  ByteWindow getWindow(int shardId) {
-    return windows.computeIfAbsent(shardId, _ -> new ByteWindow(WINDOW_BYTES));
+  ByteWindow getWindow(int groupId) {
+    return windows.computeIfAbsent(groupId, _ -> new ByteWindow(WINDOW_BYTES));
   }
 
-  private SqlException createNotLeader(int shardId) {
-    return Futures.createUnavailable("node " + localNodeId + " does not lead shard " + shardId);
+  private SqlException createNotLeader(int groupId) {
+    return Futures.createUnavailable("node " + localNodeId + " does not lead shard " + groupId);
   }
 
   private CompletableFuture<ShardReply> append(ShardProtocol.Append request) {
-    RunningReplica<ShardState> leader = getLeader(request.shardId());
+    RunningReplica<ShardState> leader = getLeader(request.groupId());
     if (request.hasInserts()) {
-      requireDiskSpace(request.shardId(), leader);
+      requireDiskSpace(request.groupId(), leader);
     }
     writeMemory.checkEntry(leader.getState().getStore(), request.entry());
     return pendingLossCheck.proposeEntry(
@@ -295,11 +295,11 @@ public final class ShardService {
   }
 
   /** A full minority of followers may fall behind; a full majority would stop the shard. */
-  private void requireDiskSpace(int shardId, RunningReplica<ShardState> leader) {
+  private void requireDiskSpace(int groupId, RunningReplica<ShardState> leader) {
     if (spareBytes < 0) {
       throw new SqlException(
           SqlState.DISK_FULL,
-          "cannot write to shard " + shardId + ": the disk of node " + localNodeId + " is full");
+          "cannot write to shard " + groupId + ": the disk of node " + localNodeId + " is full");
     }
     if (!fullPeerIds.isEmpty()) {
       List<Integer> memberIds = leader.listMemberIds();
@@ -308,7 +308,7 @@ public final class ShardService {
         throw new SqlException(
             SqlState.DISK_FULL,
             "cannot write to shard "
-                + shardId
+                + groupId
                 + ": the disks of the nodes "
                 + fullIds
                 + " are full");
@@ -316,19 +316,19 @@ public final class ShardService {
     }
   }
 
-  private RunningReplica<ShardState> getLeader(int shardId) {
-    RunningReplica<ShardState> replica = getRunning(shardId);
+  private RunningReplica<ShardState> getLeader(int groupId) {
+    RunningReplica<ShardState> replica = getRunning(groupId);
     if (!replica.isLeader()) {
-      throw createNotLeader(shardId);
+      throw createNotLeader(groupId);
     }
     return replica;
   }
 
-  private RunningReplica<ShardState> getRunning(int shardId) {
-    Replica<ShardState> replica = replicas.get(shardId);
+  private RunningReplica<ShardState> getRunning(int groupId) {
+    Replica<ShardState> replica = replicas.get(groupId);
     if (replica == null) {
       throw Futures.createUnavailable(
-          "node " + localNodeId + " has no open replica of shard " + shardId);
+          "node " + localNodeId + " has no open replica of shard " + groupId);
     }
     return replica.getRunning();
   }

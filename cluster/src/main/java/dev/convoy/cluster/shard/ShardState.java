@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 
 /** Applies {@link ShardEntry} records to a {@link ReplicaStore}. */
 public final class ShardState implements ReplicatedState {
-  private final int shardId;
+  private final int groupId;
   private final ReplicaStore store;
   private final BooleanSupplier hasPeers;
 
@@ -40,19 +40,19 @@ public final class ShardState implements ReplicatedState {
   /** The pending transactions that have blocked a prepare. A hint, not replicated state. */
   private final Set<TransactionId> contendedTransactions = ConcurrentHashMap.newKeySet();
 
-  private ShardState(int shardId, BooleanSupplier hasPeers, ReplicaStore store) {
+  private ShardState(int groupId, BooleanSupplier hasPeers, ReplicaStore store) {
     this.hasPeers = hasPeers;
-    this.shardId = shardId;
+    this.groupId = groupId;
     this.store = store;
   }
 
   public static Factory<ShardState> createFactory(
-      int shardId, Executor compactionExecutor, BooleanSupplier hasPeers, DiskSpace diskSpace) {
+      int groupId, Executor compactionExecutor, BooleanSupplier hasPeers, DiskSpace diskSpace) {
     return new Factory<>() {
       @Override
       public ShardState createState(Path workDirectory, Runnable corruptionListener) {
         return new ShardState(
-            shardId,
+            groupId,
             hasPeers,
             new ReplicaStore(
                 workDirectory,
@@ -84,7 +84,7 @@ public final class ShardState implements ReplicatedState {
   TableReader createReader(ReadToken token) {
     Resolution resolution = token.resolution();
     if (store.getResolvedVersion() < resolution.baseVersion()) {
-      throw createLossFailure(shardId);
+      throw createLossFailure(groupId);
     }
     return store.createReader(
         new ReadSnapshot(
@@ -96,10 +96,10 @@ public final class ShardState implements ReplicatedState {
             token.changes()));
   }
 
-  static SqlException createLossFailure(int shardId) {
+  static SqlException createLossFailure(int groupId) {
     return new SqlException(
         SqlState.DATA_CORRUPTED,
-        "shard " + shardId + " lacks committed writes: a majority of its replicas lost their data");
+        "shard " + groupId + " lacks committed writes: a majority of its replicas lost their data");
   }
 
   @Override

@@ -42,7 +42,7 @@ final class LeaderlessShardTest {
     transport.registerHandler(
         ShardProtocol.RESERVE,
         (_, request) ->
-            ledShardIds.contains(request.shardId())
+            ledShardIds.contains(request.groupId())
                 ? CompletableFuture.completedFuture(new ShardProtocol.Reserved())
                 : CompletableFuture.failedFuture(Futures.createUnavailable("no leader")));
     transport.registerHandler(
