@@ -98,7 +98,7 @@ public final class Admission {
     return foreignClusterIds.getOrDefault(nodeId, 0L);
   }
 
-  public boolean isFenced() {
+  public boolean isProcessFenced() {
     return fenceMessage != null;
   }
 
@@ -127,7 +127,7 @@ public final class Admission {
     List<Connection> previousConnections;
     Challenge challenge;
     synchronized (this) {
-      if (!isOpen || isFenced()) {
+      if (!isOpen || isProcessFenced()) {
         return HandshakeResult.DEFERRED;
       }
       if (table.isOfOtherCluster(origin)) {
@@ -177,7 +177,7 @@ public final class Admission {
         isAdmittedByPeer = true;
       }
     }
-    return !isFenced() && !isSuperseded(connection);
+    return !isProcessFenced() && !isSuperseded(connection);
   }
 
   /** Merges the {@code changes} of the peer's table. */
@@ -259,7 +259,7 @@ public final class Admission {
 
   private void fence(String message) {
     synchronized (this) {
-      if (isFenced()) {
+      if (isProcessFenced()) {
         return;
       }
       fenceMessage = message;

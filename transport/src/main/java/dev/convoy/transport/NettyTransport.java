@@ -60,7 +60,7 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   /** Also expires requests: a timer per request would wake a thread twice for each. */
   private void runPeriodicTasks() {
-    if (!admission.isFenced()) {
+    if (!admission.isProcessFenced()) {
       peers.forEach(this::checkLiveness);
       openMissingConnection();
     }

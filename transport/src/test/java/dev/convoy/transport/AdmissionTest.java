@@ -88,7 +88,7 @@ class AdmissionTest {
 
     connect(admitting, refusing);
     waitUntil(original.getAdmission()::isFenced);
-    assertThat(second.getAdmission().isFenced()).isFalse();
+    assertThat(second.getAdmission().isProcessFenced()).isFalse();
     connect(second, refusing);
   }
 

@@ -30,11 +30,11 @@ class KnownAdmissionIssueTest {
       original.call(4, ECHO, new Message(), TIMEOUT).join();
       copy.setPeer(4, gateway.getListenAddress());
       long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-      while (!original.getAdmission().isFenced() && System.nanoTime() - deadlineNanos < 0) {
+      while (!original.getAdmission().isProcessFenced() && System.nanoTime() - deadlineNanos < 0) {
         var _ = copy.call(4, ECHO, new Message(), TIMEOUT);
         Thread.sleep(10);
       }
-      assertThat(original.getAdmission().isFenced())
+      assertThat(original.getAdmission().isProcessFenced())
           .as("if it is not fenced, remove its known issue from README.md")
           .isTrue();
     }

@@ -26,9 +26,10 @@ final class KnownRecoveryIssueTest {
       waitUntil(
           "a process is fenced",
           () ->
-              cluster.getTransport(3).getAdmission().isFenced()
-                  || cluster.getTransport(4).getAdmission().isFenced());
-      assertFails(() -> assertThat(cluster.getTransport(3).getAdmission().isFenced()).isFalse());
+              cluster.getTransport(3).getAdmission().isProcessFenced()
+                  || cluster.getTransport(4).getAdmission().isProcessFenced());
+      assertFails(
+          () -> assertThat(cluster.getTransport(3).getAdmission().isProcessFenced()).isFalse());
     }
   }
 

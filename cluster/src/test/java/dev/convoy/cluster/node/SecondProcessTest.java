@@ -80,7 +80,7 @@ final class SecondProcessTest {
     TestCluster cluster = accounts.cluster();
     waitUntil(
         "process " + processId + " is fenced",
-        () -> cluster.getTransport(processId).getAdmission().isFenced());
+        () -> cluster.getTransport(processId).getAdmission().isProcessFenced());
     assertFailsWith(SqlState.ADMIN_SHUTDOWN, () -> accounts.commitInsert(processId, 100, 101));
     waitUntil(
         "process " + processId + " is not up",
