@@ -24,7 +24,7 @@ public final class NumberSuffixes {
             });
   }
 
-  /** Returns {@code sql}, a statement that an earlier release stored, with a space before each. */
+  /** Returns the statement {@code sql} with a space before each such name. */
   public static String separateSuffixes(String sql) {
     List<CommonToken> tokens = new StatementTokenizer(sql).readStatement();
     StringBuilder text = new StringBuilder(sql);

@@ -177,7 +177,7 @@ public final class SqlParser {
 
   /**
    * Returns the stored statement {@code sql} with a valid name for each schema and database that
-   * earlier releases ignored, and {@link #parseStatements} refuses.
+   * {@link #parseStatements} refuses.
    */
   public static String replaceInvalidSchemas(String sql) {
     return replaceNodes(

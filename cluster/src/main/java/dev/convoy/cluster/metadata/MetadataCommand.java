@@ -59,7 +59,7 @@ public sealed interface MetadataCommand {
   /** The group has committed the configuration that {@code targetNodeIds} asked for. */
   record CompleteMove(int groupId, List<Integer> targetNodeIds) implements MetadataCommand {}
 
-  /** Only logs of release 0.1.0 have {@code isAbandoned}; {@link AbandonNode} replaces it. */
+  /** {@code isAbandoned} is only replayed; to abandon a node, propose {@link AbandonNode}. */
   record RemoveNode(int nodeId, boolean isAbandoned) implements MetadataCommand {}
 
   record AbandonNode(int nodeId) implements MetadataCommand {}
@@ -68,8 +68,8 @@ public sealed interface MetadataCommand {
    * Precedes every answer of a leader. The first one names the cluster.
    *
    * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
-   * @param registrationNumber the highest that the leader's node has heard of; null in the logs of
-   *     earlier releases, whose new eras skip fewer numbers
+   * @param registrationNumber the highest that the leader's node has heard of; if it is null, a new
+   *     era skips fewer numbers
    * @param minClusterVersion the lowest at which the leader's build serves. It takes effect first.
    *     An entry of its own before this one would count as part of the previous term's history.
    */

@@ -93,7 +93,7 @@ public final class NodeDirectory implements AutoCloseable {
     if (found.isPresent() && found.get().formatVersion() < expected.formatVersion()) {
       UnsendableEntries.removeFrom(getReplicaDirectory(), expected.nodeId());
     }
-    // An earlier release then refuses the directory, whose new records it could not read.
+    // A build with a lower FORMAT_VERSION then refuses the directory.
     if (!found.equals(Optional.of(expected))) {
       SuccessorFiles.convertFiles(getReplicaDirectory());
       DurableFiles.writeFile(file, RecordCodec.encode(expected));

@@ -17,7 +17,7 @@ public enum DiskOrigin {
   ORIGINAL,
   /** A backup, or a directory that was moved or given another owner. */
   COPY,
-  /** The replica has not run here, or only with an earlier release. */
+  /** The directory has no mark of its origin. */
   UNKNOWN;
 
   private static final String RECORD_FILE = "origin";

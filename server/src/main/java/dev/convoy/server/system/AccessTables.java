@@ -62,7 +62,7 @@ final class AccessTables {
             .addConstants("rolinherit", BOOLEAN, true)
             .addConstants("rolcreaterole rolcreatedb rolreplication rolbypassrls", BOOLEAN, false)
             .addConstants("rolpassword", TEXT, "********")
-            // The views and backups of release 0.1.0 may name this column.
+            // PostgreSQL lacks this column. Stored views may name it, so it cannot be removed.
             .addColumn("rolcanwrite", BOOLEAN, RoleRow::canWrite),
         new VirtualTable<>("convoy", "role_memberships", AccessTables::listMemberships)
             .addColumn("member_name", TEXT, row -> row.member().name())
