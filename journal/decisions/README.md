@@ -70,6 +70,7 @@
 - [The metadata leader at 200 nodes](cluster/metadata_leader.md)
 - [Operating a cluster under the dashboard load](cluster/operation_under_load.md)
 - [Paused and slow nodes](cluster/stalled_nodes.md)
+- [A versioned shard map](cluster/versioned_shard_map.md)
 - [Warm-up and JVM options](cluster/warm_up.md)
 
 ## Catalog

@@ -65,7 +65,7 @@ class AdmissionTest {
     connect(original, peer);
     Transport duplicate = start(2);
     duplicate.setPeer(1, peer.getListenAddress());
-    waitUntil(duplicate.getAdmission()::isFenced);
+    waitUntil(duplicate.getAdmission()::isProcessFenced);
     assertThatThrownBy(duplicate.call(2, ECHO, new Text(""), TIMEOUT)::join)
         .hasMessageContaining("another process is running as node 2");
     assertThat(isAnswered(original, 1)).isTrue();
@@ -87,7 +87,7 @@ class AdmissionTest {
     LockSupport.parkNanos(Duration.ofMillis(1500).toNanos());
 
     connect(admitting, refusing);
-    waitUntil(original.getAdmission()::isFenced);
+    waitUntil(original.getAdmission()::isProcessFenced);
     assertThat(second.getAdmission().isProcessFenced()).isFalse();
     connect(second, refusing);
   }
@@ -106,7 +106,7 @@ class AdmissionTest {
     } finally {
       resumption.complete(null);
     }
-    waitUntil(original.getAdmission()::isFenced);
+    waitUntil(original.getAdmission()::isProcessFenced);
   }
 
   /**
@@ -123,7 +123,7 @@ class AdmissionTest {
 
     assertThat(isAnswered(uninformed, 1)).isTrue();
     assertThat(isAnswered(uninformed, 2)).isFalse();
-    waitUntil(original.getAdmission()::isFenced);
+    waitUntil(original.getAdmission()::isProcessFenced);
   }
 
   @Test
