@@ -10,7 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.convoy</groupId>
-      <artifactId>convoy-optimizer</artifactId>
+      <artifactId>convoy-plan</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -9,6 +9,7 @@ import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
@@ -85,7 +86,8 @@ final class RefusedDefinitionTest {
             "started < " + REFUSED_LITERAL,
             List.of(),
             true,
-            predicateVersion));
+            predicateVersion),
+        IndexBinder::bindMaintainedPredicate);
   }
 
   private static BoundStatement bindStatement(String sql) {

@@ -206,7 +206,7 @@ public final class IndexBuildWorker {
                   token,
                   table,
                   List.of(index.tableOrdinals().getFirst()),
-                  new IndexProjection(table, index).getPredicate(),
+                  new IndexProjection(table, index, gateway.getPredicateBinder()).getPredicate(),
                   null))
           .readRows(
               keys -> {

@@ -61,7 +61,7 @@ final class IndexWriter {
     this.indexCount = indexCount;
     this.context = context;
     IndexDescriptor index = state.descriptor();
-    projection = new IndexProjection(table, index);
+    projection = new IndexProjection(table, index, context.gateway().getPredicateBinder());
     storage = new TableWriter(context, index.storage(), (_, _) -> {});
     // The newest spread keys cover the rows that this transaction wrote under an older snapshot.
     router =

@@ -2,7 +2,7 @@ package dev.convoy.cluster.index;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.convoy.optimizer.binder.IndexBinder;
+import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.CompiledFilter;
@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the rows of {@code index} from those of {@code table}. Thread-safe. */
-public record IndexProjection(TableDescriptor table, IndexDescriptor index) {
+public record IndexProjection(
+    TableDescriptor table, IndexDescriptor index, PredicateBinder binder) {
   private record PredicateKey(TableDescriptor table, String sql, @Nullable Integer version) {}
 
   private static final Cache<PredicateKey, Expression> PREDICATES =
@@ -36,7 +37,7 @@ public record IndexProjection(TableDescriptor table, IndexDescriptor index) {
             .asMap()
             .computeIfAbsent(
                 new PredicateKey(table, sql, index.predicateVersion()),
-                _ -> IndexBinder.bindMaintainedPredicate(table, index, listColumns()));
+                _ -> binder.bindPredicate(table, index, listColumns()));
   }
 
   /**

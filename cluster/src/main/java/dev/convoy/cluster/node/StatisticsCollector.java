@@ -88,7 +88,9 @@ final class StatisticsCollector {
         snapshot.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
       List<@Nullable Object> keys =
           callOnExecutor(
-              () -> KeySample.findFrequentKeys(new IndexProjection(table, index), results));
+              () ->
+                  KeySample.findFrequentKeys(
+                      new IndexProjection(table, index, gateway.getPredicateBinder()), results));
       if (!keys.isEmpty()) {
         var _ = gateway.spreadKeys(index, keys);
       }
