@@ -76,7 +76,7 @@ public record IndexProjection(
   }
 
   /**
-   * Earlier releases stored rows for which the date arithmetic or the cast to oid of a predicate
+   * A table may hold rows for which the date arithmetic or the cast to oid of a predicate
    * overflows. The error names the index, so that its owner or {@code convoy restore} can drop it.
    */
   private int selectRows(CompiledFilter filter, Batch rows, int[] matches) {

@@ -96,8 +96,8 @@ public final class IndexBinder {
   }
 
   /**
-   * Returns the condition of the rows that writes add to {@code index}. That is FALSE if only an
-   * earlier release accepted its predicate, because no plan then reads the index.
+   * Returns the condition of the rows that writes add to {@code index}. That is FALSE if the
+   * predicate is invalid and has another predicate version, because no plan then reads the index.
    */
   public static Expression bindMaintainedPredicate(
       TableDescriptor table, IndexDescriptor index, List<Column> columns) {

@@ -76,7 +76,7 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
     return context.coerce(value, column.type(), CoercionContext.ASSIGNMENT);
   }
 
-  /** An error names the column, because an earlier release may have stored an invalid default. */
+  /** An error names the column, because the statement does not contain the stored default. */
   Expression bindDefault(int ordinal) {
     ColumnDescriptor column = descriptor.columns().get(ordinal);
     try {

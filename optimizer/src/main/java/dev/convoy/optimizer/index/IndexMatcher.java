@@ -2,6 +2,7 @@ package dev.convoy.optimizer.index;
 
 import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.optimizer.cost.EstimateCorrections;
+import dev.convoy.optimizer.migration.ChangedPredicates;
 import dev.convoy.optimizer.rewrite.Implication;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;

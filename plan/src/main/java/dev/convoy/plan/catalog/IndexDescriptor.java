@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     shard. All rows of any other value are on the shard of its hash. The list only grows.
  * @param isReady false while the index is being built: writes maintain it, and queries ignore it
  * @param predicateVersion the version of the functions by which the predicate has selected the
- *     rows; null without a predicate, and before 0.2.0
+ *     rows; null without a predicate, and for version 0
  */
 public record IndexDescriptor(
     long tableId,

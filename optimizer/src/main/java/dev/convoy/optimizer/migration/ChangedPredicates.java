@@ -1,4 +1,4 @@
-package dev.convoy.optimizer.index;
+package dev.convoy.optimizer.migration;
 
 import dev.convoy.plan.catalog.IndexDescriptor;
 import java.util.Objects;
@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * Recognizes the partial indexes of an earlier release whose predicate may now select other rows
  * than they hold. The text is examined, because binding folds the calls on constants.
  */
-final class ChangedPredicates {
+public final class ChangedPredicates {
   /** The conversions to a catalog type, whose values changed with predicate version 2. */
   private static final Pattern CATALOG_TYPE_CAST =
       Pattern.compile(
@@ -51,7 +51,7 @@ final class ChangedPredicates {
 
   private ChangedPredicates() {}
 
-  static boolean mayHaveChanged(IndexDescriptor index) {
+  public static boolean mayHaveChanged(IndexDescriptor index) {
     if (index.predicateSql() == null
         || Objects.equals(index.predicateVersion(), IndexDescriptor.PREDICATE_VERSION)) {
       return false;
