@@ -1,6 +1,6 @@
 # Preserve unattributed rows, and mark damaged tables
 
-Closes survivors-2, survivors-5, rebuild-2 and leads-19.
+Closes survivors-2, survivors-5, rebuild-2, leads-19, and losstest-1 to losstest-5.
 
 **Problem.** `accept-data-loss` deleted surviving rows in four known cases. All had one cause: a shard deleted whatever an archive in the metadata group
 did not tell it to keep. The archives are bounded, and formats 1 and 2 had none. Reading the code showed four more cases of that kind:
@@ -29,15 +29,16 @@ copies all those rows to ordinary tables, and only then lets the shards delete t
 - The shard records which tables had a commit at the loss. A statement that was bound before it can write the new storage before the check, which would hide the damage.
 - The copy starts only once the commit log has the shards' new positions. A scan at a lost position failed after 10 s, and the command took 14 s instead of 4.
 - All tables are unavailable until the check ends, because only the shard knows which ones it lacks a change of.
-- An unknown stored table belongs to the relation with its id. Without one, it belongs to the table with its name and, unless that is newer, to every newer table whose relation is older or that has half of its column names.
-  The name alone missed the second of two swaps, because a shard keeps the name of the first write. The rule can mark a table needlessly, if it had no commit on that shard.
-  A copy with another name and other columns is a table with lost inserts like any other, and its source is recovered.
+- An unknown stored table belongs to the relation with its id. Without one, it may be the source of the table with its name, of one whose ids enclose its own, and of any with later writes and half of its column names.
+  Narrower rules failed: a shard keeps the name of the first write, a staging table can be older than its source (losstest-1), and a new table can have the old name (losstest-2). The rule marks a similar table needlessly
+  if that has no commit on the shard. A copy with another name and other columns is a table with lost inserts like any other, and its source is recovered.
+- A shard counts the dropped columns of its inserts, since a forgotten `DROP COLUMN` would otherwise show NULLs that nobody wrote (losstest-4). Old checkpoints lack that count.
 
 **Kept.** `OutcomeArchive` now only decides whether rows return to their table or go to a recovered one. Without it, an operator would have to sort out the last commits after every loss.
 `LostColumns` stays for directories that accepted a loss of metadata under format 3, and to fail transactions that span one.
 
 **Deleted.** `RewriteRepair`, `RewriteProjection`, `NullabilityRepair`, `RewriteArchive` and `LostRewrites`. A frozen archive replays old logs, in which its repairs consumed versions.
-The upgrade accepts an unfinished loss again, so the sources that the old repair needed are preserved.
+The upgrade checks every shard that ever accepted a loss (losstest-5). At first it accepted unfinished losses again; for all of them, that would rebuild the indexes and let the gate accept a new loss.
 
 **Cost.** A missed rewrite now needs an operator's `TRUNCATE` and `INSERT`, where it was repeated by itself in the simple cases. Tables that were dropped on purpose while the survivor was away come back
 as recovered tables. A statement looks into two empty catalog maps for each relation.

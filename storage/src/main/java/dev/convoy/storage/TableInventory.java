@@ -11,4 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     descriptor} only for {@link LossFinding#UNKNOWN_OUTCOME}
  */
 public record TableInventory(
-    TableDescriptor descriptor, long originId, @Nullable LossFinding finding) {}
+    TableDescriptor descriptor,
+    long lastCommitVersion,
+    int droppedColumnCount,
+    long originId,
+    @Nullable LossFinding finding) {}

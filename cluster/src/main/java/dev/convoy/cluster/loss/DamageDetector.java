@@ -1,16 +1,13 @@
 package dev.convoy.cluster.loss;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.schema.CatalogContents;
-import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.PendingLoss;
 import dev.convoy.cluster.schema.TableDamage;
-import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.LossFinding;
@@ -24,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Compares the catalog with the shards' tables. In doubt, it takes a table for damaged. */
@@ -33,10 +31,12 @@ final class DamageDetector {
   private final ShardInventories inventories;
   private final boolean isMetadataLoss;
 
-  /** The stored tables that the catalog lacks, by the id of each table that they may belong to. */
-  private final Multimap<Long, UnknownTable> relatedTables = ArrayListMultimap.create();
+  private final List<UnknownTable> unknownTables = new ArrayList<>();
 
-  private record UnknownTable(long tableId, Set<Integer> shardIds) {}
+  /**
+   * A stored table that the catalog lacks. {@code version} is the oldest last commit of its shards.
+   */
+  private record UnknownTable(TableDescriptor descriptor, long version, Set<Integer> shardIds) {}
 
   DamageDetector(Gateway gateway, Snapshot snapshot, ShardInventories inventories) {
     this.gateway = gateway;
@@ -47,65 +47,37 @@ final class DamageDetector {
     isMetadataLoss = newLosses.values().stream().anyMatch(PendingLoss::isMetadataLoss);
     for (Map<Integer, TableInventory> parts : inventories.listParts(LossFinding.UNKNOWN_TABLE)) {
       TableDescriptor stored = ShardInventories.getWidestPart(parts).descriptor();
-      for (long tableId : listRelatedTableIds(snapshot.getContents(), stored)) {
-        relatedTables.put(
-            tableId,
-            new UnknownTable(
-                stored.tableId(), Sets.intersection(parts.keySet(), newLosses.keySet())));
+      long version =
+          parts.values().stream().mapToLong(TableInventory::lastCommitVersion).min().orElseThrow();
+      Set<Integer> shardIds = Sets.intersection(parts.keySet(), newLosses.keySet());
+      if (!shardIds.isEmpty()) {
+        unknownTables.add(new UnknownTable(stored, version, shardIds));
       }
     }
-  }
-
-  /** A relation's id is its first table id. */
-  private static List<Long> listRelatedTableIds(CatalogContents contents, TableDescriptor stored) {
-    if (contents.findRelation(stored.tableId()).orElse(null)
-        instanceof RelationDescriptor.Table table) {
-      return List.of(table.descriptor().tableId());
-    }
-    TableDescriptor named = contents.findTable(CatalogContents.Name.of(stored)).orElse(null);
-    if (named != null && named.tableId() > stored.tableId()) {
-      return List.of(named.tableId());
-    }
-    List<Long> tableIds = new ArrayList<>();
-    for (RelationDescriptor relation : contents.getMap(CatalogMap.RELATIONS).values()) {
-      if (relation instanceof RelationDescriptor.Table table && mayBeRelated(table, stored)) {
-        tableIds.add(table.descriptor().tableId());
-      }
-    }
-    return tableIds;
-  }
-
-  /**
-   * Shards do not learn of a rename. So a newer table also counts if its relation is older than
-   * {@code stored}, or if it has half of the column names and may be a copy.
-   */
-  private static boolean mayBeRelated(RelationDescriptor.Table table, TableDescriptor stored) {
-    if (!table.schema().equals(stored.schema())) {
-      return false;
-    }
-    Set<String> names = Set.copyOf(table.columnNames());
-    long sharedCount =
-        stored.columns().stream().filter(column -> names.contains(column.name())).count();
-    return table.name().equals(stored.name())
-        || (table.descriptor().tableId() > stored.tableId()
-            && (table.relationId() < stored.tableId()
-                || 2 * sharedCount >= stored.columns().size()));
   }
 
   Optional<TableDamage.Cause> findDamage(TableDescriptor table) {
+    if (inventories.getLosses().values().stream()
+        .allMatch(loss -> table.tableId() > loss.maxTableId())) {
+      return Optional.empty();
+    }
     Map<Integer, TableInventory> parts = inventories.getParts(table.tableId());
+    if (isMetadataLoss && hasForgottenDrop(table, parts.values())) {
+      return Optional.of(TableDamage.Cause.FORGOTTEN_DROP);
+    }
     if (hasMissedReplacement(table, parts.keySet())) {
       return Optional.of(TableDamage.Cause.MISSED_REPLACEMENT);
     }
     if (!isMetadataLoss) {
       return Optional.empty();
     }
-    if (hasForgottenDrop(table.tableId(), parts.values())) {
-      return Optional.of(TableDamage.Cause.FORGOTTEN_DROP);
-    }
+    int droppedCount = table.getHistory().types().size() - table.columns().size();
     TableDescriptor knownColumns = StoredColumns.describe(table);
     if (!parts.values().stream()
-        .allMatch(part -> StoredColumns.startsWith(knownColumns, part.descriptor()))) {
+        .allMatch(
+            part ->
+                StoredColumns.startsWith(knownColumns, part.descriptor())
+                    && part.droppedColumnCount() <= droppedCount)) {
       return Optional.of(TableDamage.Cause.FORGOTTEN_COLUMNS);
     }
     return violatesNotNull(table, parts.keySet())
@@ -121,17 +93,54 @@ final class DamageDetector {
       // One copy that has the replacement restores the others.
       return false;
     }
-    return relatedTables.get(table.tableId()).stream()
-        .anyMatch(
-            stored ->
-                stored.tableId() < table.tableId()
-                    && !committedShardIds.containsAll(stored.shardIds()));
+    return unknownTables.stream()
+        .anyMatch(unknown -> mayBeSource(unknown, table, committedShardIds));
   }
 
-  private boolean hasForgottenDrop(long tableId, Collection<TableInventory> parts) {
+  /**
+   * A relation's id is one of its table ids, and later ones ascend. Shards do not learn of a
+   * rename, and nothing records a copy, so a table with later writes and half of the column names
+   * counts too.
+   */
+  private boolean mayBeSource(
+      UnknownTable unknown, TableDescriptor table, Set<Integer> committedShardIds) {
+    TableDescriptor stored = unknown.descriptor();
+    boolean hasLaterWrite = snapshot.getTableVersion(table.tableId()) > unknown.version();
+    if (committedShardIds.containsAll(unknown.shardIds())) {
+      return hasSameName(table, stored) && table.tableId() < stored.tableId() && hasLaterWrite;
+    }
+    CatalogContents contents = snapshot.getContents();
+    long relationId = contents.findRelationOfTable(table.tableId()).orElseThrow().relationId();
+    if (contents.findRelation(stored.tableId()).isPresent()) {
+      return relationId == stored.tableId();
+    }
+    return hasSameName(table, stored)
+        || (table.schema().equals(stored.schema())
+            && ((relationId < stored.tableId() && stored.tableId() < table.tableId())
+                || (hasLaterWrite && hasHalfOfColumnNames(table, stored))));
+  }
+
+  private static boolean hasSameName(TableDescriptor table, TableDescriptor stored) {
+    return CatalogContents.Name.of(table).equals(CatalogContents.Name.of(stored));
+  }
+
+  private static boolean hasHalfOfColumnNames(TableDescriptor table, TableDescriptor stored) {
+    Set<String> names =
+        table.columns().stream().map(ColumnDescriptor::name).collect(Collectors.toSet());
+    return 2 * stored.columns().stream().filter(column -> names.contains(column.name())).count()
+        >= stored.columns().size();
+  }
+
+  private boolean hasForgottenDrop(TableDescriptor table, Collection<TableInventory> parts) {
+    long tableId = table.tableId();
     return parts.stream().anyMatch(part -> part.finding() == LossFinding.CANCELLED_DROP)
-        || relatedTables.get(tableId).stream().anyMatch(stored -> stored.tableId() > tableId)
-        || (parts.isEmpty() && snapshot.getCatalog().getStatistics(tableId).rowCount() > 0);
+        || unknownTables.stream()
+            .map(UnknownTable::descriptor)
+            .anyMatch(stored -> stored.tableId() > tableId && hasSameName(table, stored))
+        // The row count of a table without writes is a default.
+        || (parts.isEmpty()
+            && snapshot.getTableVersion(tableId) > 0
+            && snapshot.getCatalog().getStatistics(tableId).rowCount() > 0);
   }
 
   /** The lost entries may have dropped the constraint or its column, and plans rely on it. */

@@ -4,6 +4,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -14,16 +15,20 @@ import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.LossFinding;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 import org.slf4j.Logger;
@@ -38,6 +43,7 @@ public record LossRecovery(Gateway gateway, ShardClient shards) {
     CatalogContents latest = gateway.readSchema();
     Map<Integer, PendingLoss> losses = latest.getMap(CatalogMap.PENDING_LOSSES);
     if (PendingLoss.isInspectionPending(latest)) {
+      losses.forEach(this::ensureRowsArePreserved);
       markDamagedTables(new ShardInventories(shards, losses));
       recoverRows();
       return;
@@ -52,6 +58,24 @@ public record LossRecovery(Gateway gateway, ShardClient shards) {
     if (!losses.isEmpty() && tryCopyRows(latest, new ShardInventories(shards, losses))) {
       finishLosses(losses);
     }
+  }
+
+  /** Changes nothing unless the shard has logged {@code loss} below cluster version 4. */
+  private void ensureRowsArePreserved(int shardId, PendingLoss loss) {
+    MetadataSnapshot metadata = Futures.await(gateway.readMetadata());
+    CatalogContents contents = metadata.catalog().schema();
+    Set<Long> tableIds = new HashSet<>(contents.getMap(CatalogMap.INDEXES).keySet());
+    contents.listTables().forEach(table -> tableIds.add(table.tableId()));
+    // This entry fails until the shard has the loss's outcomes.
+    Futures.await(
+        shards.append(
+            shardId, new ShardEntry(metadata.getResolution(shardId), List.of(), List.of())));
+    AcceptedLoss accepted = new AcceptedLoss(loss.version(), tableIds);
+    Futures.await(
+        shards.append(
+            shardId,
+            new ShardEntry(
+                Resolution.NONE, accepted, 0, List.of(), List.of(), ClusterVersion.MIN_SUPPORTED)));
   }
 
   private void markDamagedTables(ShardInventories inventories) {
@@ -83,7 +107,8 @@ public record LossRecovery(Gateway gateway, ShardClient shards) {
                       transaction.putEntry(
                           CatalogMap.PENDING_LOSSES,
                           shardId,
-                          new PendingLoss(loss.version(), loss.isMetadataLoss(), true)));
+                          new PendingLoss(
+                              loss.version(), loss.maxTableId(), loss.isMetadataLoss(), true)));
         });
   }
 

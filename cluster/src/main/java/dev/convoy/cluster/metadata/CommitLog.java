@@ -134,6 +134,11 @@ final class CommitLog {
     return getShard(shardId).lossVersion > getShard(shardId).pushedVersion;
   }
 
+  /** Returns the version of the shard's last accepted loss, or 0. */
+  long getLossVersion(int shardId) {
+    return getShard(shardId).lossVersion;
+  }
+
   void skipVersions(long count) {
     version += count;
   }

@@ -2,8 +2,10 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.migration.catalog.LegacyCatalog;
 import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
+import dev.convoy.cluster.schema.LostColumns;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Applies the entries below cluster version 4 whose results depend on the {@link LegacyCatalog}.
@@ -82,19 +84,18 @@ record LegacyReplay(
   }
 
   /**
-   * Accepts again each loss that a shard has yet to log or whose repair is unfinished, so that the
-   * shard preserves the rows which that repair needed. Call once the catalog is converted.
+   * Schedules the recovery of every shard with an accepted loss. The repairs of format 3 may be
+   * unfinished, and formats 1 and 2 had none. Call once the catalog is converted.
    */
-  void resumeLosses(LossState losses, long index) {
-    boolean isMetadataLoss = catalog.isNullCheckPending();
-    List<Integer> unrepairedIds = catalog.listShardsWithLostRewrites();
-    List<Integer> shardIds =
-        commitLog.getShardMap().listGroupIds().stream()
-            .filter(
-                id -> isMetadataLoss || commitLog.isLossPending(id) || unrepairedIds.contains(id))
-            .toList();
-    if (!shardIds.isEmpty()) {
-      losses.acceptLoss(shardIds, isMetadataLoss, index);
+  void resumeLosses(LossState losses, boolean hasMetadataLoss, LongSupplier tableIdAllocator) {
+    boolean lacksBoundary = hasMetadataLoss && !catalog.hasLostColumnsBoundary();
+    if (lacksBoundary) {
+      commits.commitChanges(LostColumns.planBoundary(tableIdAllocator.getAsLong()));
     }
+    losses.scheduleRecovery(
+        commitLog.getShardMap().listGroupIds().stream()
+            .filter(id -> commitLog.getLossVersion(id) > 0)
+            .toList(),
+        lacksBoundary || catalog.isNullCheckPending());
   }
 }

@@ -70,6 +70,10 @@ final class Lineage {
     return new HistoryMark(clusterId, terms.isEmpty() ? 0 : terms.getLast().termId(), position);
   }
 
+  boolean hasAcceptedLoss() {
+    return acceptedEra > 0;
+  }
+
   /** Returns whether this history has {@code mark}, or an operator has accepted its loss. */
   boolean covers(HistoryMark mark) {
     long index = mark.position().index();

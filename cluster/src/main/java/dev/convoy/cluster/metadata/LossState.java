@@ -31,7 +31,13 @@ final class LossState {
     // A repeated command may follow RecordSurvivingLog, which a running replica never sends again.
     archive.acceptLoss(shardIds.stream().filter(id -> !commitLog.isLossPending(id)).toList());
     commitLog.acceptLoss(shardIds, index);
-    List<SchemaChange> changes = new ArrayList<>(catalog.planRepairs(shardIds));
+    commits.commitChanges(catalog.planRepairs(shardIds));
+    scheduleRecovery(shardIds, isMetadataLoss);
+  }
+
+  /** Records the last accepted loss of each shard as a {@link PendingLoss}. */
+  void scheduleRecovery(List<Integer> shardIds, boolean isMetadataLoss) {
+    List<SchemaChange> changes = new ArrayList<>();
     for (int shardId : shardIds) {
       boolean includesMetadata =
           isMetadataLoss
@@ -40,7 +46,12 @@ final class LossState {
                   .find(CatalogMap.PENDING_LOSSES, shardId)
                   .filter(previous -> previous.isMetadataLoss() && !previous.isInspected())
                   .isPresent();
-      PendingLoss loss = new PendingLoss(commitLog.getVersion(), includesMetadata, false);
+      PendingLoss loss =
+          new PendingLoss(
+              commitLog.getLossVersion(shardId),
+              catalog.getTableStates().getLastTableId(),
+              includesMetadata,
+              false);
       changes.add(new SchemaChange.Put(CatalogMap.PENDING_LOSSES.createEntry(shardId, loss)));
     }
     commits.commitChanges(changes);

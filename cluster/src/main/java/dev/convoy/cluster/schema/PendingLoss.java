@@ -5,10 +5,12 @@ import java.util.Map;
 /**
  * An accepted loss of one shard, whose preserved rows are not yet all in recovered tables.
  *
+ * @param maxTableId the tables with higher ids were created after the loss
  * @param isMetadataLoss whether the catalog may lack changes that the shard has
  * @param isInspected whether every table that the loss has damaged has its {@link TableDamage}
  */
-public record PendingLoss(long version, boolean isMetadataLoss, boolean isInspected) {
+public record PendingLoss(
+    long version, long maxTableId, boolean isMetadataLoss, boolean isInspected) {
   /** Returns whether it is still unknown which tables of {@code contents} are damaged. */
   public static boolean isInspectionPending(CatalogContents contents) {
     Map<Integer, PendingLoss> losses = contents.getMap(CatalogMap.PENDING_LOSSES);

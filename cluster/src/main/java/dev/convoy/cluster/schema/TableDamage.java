@@ -18,7 +18,7 @@ public record TableDamage(Cause cause, boolean isCopied) {
   public enum Cause {
     MISSED_REPLACEMENT("a shard lacks its rewrite, truncation or replacement"),
     FORGOTTEN_DROP("the catalog lacks its rewrite, truncation or drop"),
-    FORGOTTEN_COLUMNS("it stores columns that the catalog lacks"),
+    FORGOTTEN_COLUMNS("the catalog lacks a change of its columns"),
     VIOLATED_NOT_NULL("it stores NULL in a NOT NULL column");
 
     private final String description;

@@ -19,7 +19,7 @@ final class ResumedLossTest {
   private long index;
 
   @Test
-  void resumesOnlyTheLossThatAShardHasYetToLog() {
+  void schedulesTheRecoveryOfEachShardWithALoss() {
     NodeDescriptor node = new NodeDescriptor(1, "host", 1, List.of(NodeRole.values()));
     applyCommand(
         new MetadataCommand.Initialize(
@@ -34,8 +34,10 @@ final class ResumedLossTest {
     applyCommand(new MetadataCommand.BeginTerm(1, 1, 0, 0L, ClusterVersion.V4));
 
     long lossVersion = state.findDueEntry(1, 0, false).orElseThrow().loss().version();
+    PendingLoss expected = new PendingLoss(lossVersion, 0, false, false);
     assertThat(state.createUpdate(new MetadataUpdate.Request(0, 0, 0)).catalog().entries())
-        .containsExactly(new CatalogEntry.ShardLoss(1, new PendingLoss(lossVersion, false, false)));
+        .containsExactly(
+            new CatalogEntry.ShardLoss(0, expected), new CatalogEntry.ShardLoss(1, expected));
   }
 
   private void applyCommand(MetadataCommand command) {

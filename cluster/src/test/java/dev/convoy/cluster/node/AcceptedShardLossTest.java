@@ -251,7 +251,8 @@ final class AcceptedShardLossTest {
   private static void assertDroppedRowsAreMoved(Accounts accounts) {
     TestCluster cluster = accounts.cluster();
     LossResult result = LossResult.awaitRecovery(cluster);
-    assertThat(result.damagedNames()).isEmpty();
+    // All its rows are lost, and its columns are those of the dropped table: it may be a copy.
+    assertThat(result.damagedNames()).containsOnly("accounts");
     assertThat(result.keysBySourceName().get("dropped")).hasSize(100_000);
     try (Transaction transaction = accounts.begin(1)) {
       result.recoveredTables().forEach(transaction::dropTable);

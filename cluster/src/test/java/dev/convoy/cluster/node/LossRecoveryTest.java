@@ -36,7 +36,7 @@ final class LossRecoveryTest {
   void startCluster(@TempDir Path directory) {
     cluster =
         new TestCluster(directory, 4, 2, 3, Duration.ofHours(1), TestCluster::listSeparateRoles);
-    lostRows = Accounts.create(cluster, "lost");
+    lostRows = createTable("lost", TableDistribution.SHARDED);
   }
 
   @AfterEach
@@ -72,16 +72,20 @@ final class LossRecoveryTest {
   }
 
   @Test
-  void marksACopyThatHasReplacedARenamedTable() {
+  void marksThePossibleCopiesOfADroppedTable() {
+    Accounts olderCopy = Accounts.create(cluster, "older");
+    var _ = Accounts.create(cluster, "untouched");
     Accounts source = createTable("staging", TableDistribution.SHARDED);
     stopCurrentSurvivor(cluster);
-    var _ = createTable("accounts", TableDistribution.SHARDED);
+    olderCopy.commitInsert(1, 0, ROW_COUNT);
+    var _ = createTable("newer", TableDistribution.SHARDED);
     try (Transaction transaction = source.begin(1)) {
       transaction.dropTable(source.table());
       transaction.commit();
     }
+    var _ = Accounts.create(cluster, "staging");
 
-    assertThat(acceptLoss().damagedNames()).containsOnly("accounts");
+    assertThat(acceptLoss().damagedNames()).containsOnly("older", "newer", "staging");
   }
 
   @Test
@@ -130,7 +134,7 @@ final class LossRecoveryTest {
 
   private LossResult acceptLoss() {
     // Both shards lose this commit.
-    lostRows.commitInsert(1, 0, ROW_COUNT);
+    lostRows.commitInsert(1, ROW_COUNT, 2 * ROW_COUNT);
     abandonMajority(cluster);
     Set<String> groupNames = new HashSet<>();
     // Each call accepts only the losses that have been reported so far.

@@ -51,6 +51,7 @@ public final class Checkpoint implements AutoCloseable {
       StoredTable table,
       TableDescriptor descriptor,
       long lastCommitVersion,
+      int droppedColumnCount,
       boolean isDamaged,
       List<UnreadableSegment> unreadableSegments,
       SegmentIndex segments,
@@ -79,6 +80,7 @@ public final class Checkpoint implements AutoCloseable {
                         table,
                         table.getDescriptor(),
                         table.getLastCommitVersion(),
+                        table.getDroppedColumnCount(),
                         table.isDamaged(),
                         table.getUnreadableSegments(),
                         table.getSegmentIndex(),
@@ -149,7 +151,9 @@ public final class Checkpoint implements AutoCloseable {
       manifest.writeEntry(entry);
     }
     for (TableCapture table : tables) {
-      manifest.writeEntry(new ManifestEntry.Table(table.descriptor(), table.lastCommitVersion()));
+      manifest.writeEntry(
+          new ManifestEntry.Table(
+              table.descriptor(), table.lastCommitVersion(), table.droppedColumnCount()));
       if (table.isDamaged()) {
         manifest.writeEntry(new ManifestEntry.Damage());
       }

@@ -124,10 +124,14 @@ public final class CheckpointLoader {
       case ManifestEntry.Damage _ -> requireNonNull(currentTable).markDamaged();
       case ManifestEntry.Chunk(ShardCommand.PayloadChunk chunk) ->
           state.getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
-      case ManifestEntry.Table(TableDescriptor descriptor, long lastCommitVersion) -> {
+      case ManifestEntry.Table(
+              TableDescriptor descriptor,
+              long lastCommitVersion,
+              int droppedColumnCount) -> {
         currentTable = new StoredTable(descriptor, state.files);
         currentTable.widenTo(descriptor);
         currentTable.recordCommit(lastCommitVersion);
+        currentTable.recordDroppedColumns(droppedColumnCount);
         state.tables.put(descriptor.tableId(), currentTable);
         segmentsByTable.put(currentTable, new ArrayList<>());
       }

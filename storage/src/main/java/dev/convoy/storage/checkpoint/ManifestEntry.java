@@ -67,7 +67,8 @@ public sealed interface ManifestEntry {
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}
 
   /** The entries up to the next table belong to this one. */
-  record Table(TableDescriptor descriptor, long lastCommitVersion) implements ManifestEntry {}
+  record Table(TableDescriptor descriptor, long lastCommitVersion, int droppedColumnCount)
+      implements ManifestEntry {}
 
   /** The table lacks a committed write. */
   record Damage() implements ManifestEntry {}

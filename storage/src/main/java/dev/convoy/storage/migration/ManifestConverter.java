@@ -90,7 +90,7 @@ public final class ManifestConverter implements ManifestFiles.Decoder {
       case LegacyManifestEntry.Table(TableDescriptor table, Long lastCommitVersion) -> {
         columnCount = table.columns().size();
         originalColumnCounts.put(table.tableId(), table.getHistory().getOriginalCount());
-        yield new ManifestEntry.Table(table, requireNonNullElse(lastCommitVersion, 0L));
+        yield new ManifestEntry.Table(table, requireNonNullElse(lastCommitVersion, 0L), 0);
       }
       case LegacyManifestEntry.Damage _ -> new ManifestEntry.Damage();
       case LegacyManifestEntry.SegmentFile file ->

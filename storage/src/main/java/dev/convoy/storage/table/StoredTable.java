@@ -29,6 +29,7 @@ public final class StoredTable {
   private RecentRows recentRows;
   private volatile long recentBytes;
   private long lastCommitVersion;
+  private int droppedColumnCount;
   private volatile boolean isDamaged;
   private final List<UnreadableSegment> unreadableSegments = new CopyOnWriteArrayList<>();
 
@@ -58,6 +59,15 @@ public final class StoredTable {
   /** Returns 0 if there was no commit, or if its version is unknown. */
   public long getLastCommitVersion() {
     return lastCommitVersion;
+  }
+
+  /** Returns the most columns that an insert has stored as NULL because they were dropped. */
+  public int getDroppedColumnCount() {
+    return droppedColumnCount;
+  }
+
+  public void recordDroppedColumns(int count) {
+    droppedColumnCount = Math.max(droppedColumnCount, count);
   }
 
   public void recordCommit(long version) {

@@ -209,6 +209,7 @@ final class PrepareExecution {
 
   private CommandResult insertPayload(StoredTable table, byte[] payload) {
     TableDescriptor columns = StoredColumns.describe(prepare.table());
+    table.recordDroppedColumns(columns.columns().size() - prepare.table().columns().size());
     if (StoredColumns.startsWith(table.getDescriptor(), columns)) {
       return PayloadEncoder.isSegment(payload)
           ? insertSegment(table, payload)

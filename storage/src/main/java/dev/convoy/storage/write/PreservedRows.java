@@ -258,13 +258,16 @@ public final class PreservedRows {
     return committedTableIds.stream()
         .map(state.tables::get)
         .filter(Objects::nonNull)
-        .map(StoredTable::getDescriptor)
         .map(
             table -> {
-              Mark mark = marksByTableId.get(table.tableId());
-              return mark == null
-                  ? new TableInventory(table, table.tableId(), null)
-                  : new TableInventory(table, mark.originId(), mark.finding());
+              long tableId = table.getDescriptor().tableId();
+              Mark mark = marksByTableId.get(tableId);
+              return new TableInventory(
+                  table.getDescriptor(),
+                  table.getLastCommitVersion(),
+                  table.getDroppedColumnCount(),
+                  mark == null ? tableId : mark.originId(),
+                  mark == null ? null : mark.finding());
             })
         .toList();
   }

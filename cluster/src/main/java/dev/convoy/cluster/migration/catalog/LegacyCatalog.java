@@ -228,8 +228,8 @@ public final class LegacyCatalog {
             });
   }
 
-  public List<Integer> listShardsWithLostRewrites() {
-    return LegacyRepairs.listShardsWithLostRewrites(schema);
+  public boolean hasLostColumnsBoundary() {
+    return schema.properties().containsKey(LegacyRepairs.LOST_COLUMNS_KEY);
   }
 
   /** Returns whether the repair after a loss of metadata is unfinished. */

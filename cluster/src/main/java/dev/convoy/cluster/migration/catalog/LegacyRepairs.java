@@ -89,13 +89,4 @@ final class LegacyRepairs {
     return Optional.ofNullable(schema.properties().get(key))
         .map(value -> LegacyProperties.decodeRecord(value, PendingRewrites.class));
   }
-
-  /** Returns the shards that keep the sources of rewrites which they lack. */
-  static List<Integer> listShardsWithLostRewrites(LegacySchema schema) {
-    return schema.properties().keySet().stream()
-        .filter(key -> key.startsWith(LOST_REWRITES_PREFIX))
-        .flatMap(key -> findRewrites(schema, key).stream())
-        .flatMap(pending -> pending.lostShardIds().stream())
-        .toList();
-  }
 }
