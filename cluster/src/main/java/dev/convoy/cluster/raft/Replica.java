@@ -322,7 +322,7 @@ public final class Replica<S extends ReplicatedState> {
       if (findRunning().filter(RunningReplica::isCurrent).isPresent()) {
         diskState = DiskState.UNKNOWN;
       }
-      findRunning().ifPresent(running -> running.tick(maxLogBytes));
+      findRunning().ifPresent(running -> running.runPeriodicTasks(maxLogBytes));
     } finally {
       isTicking.set(false);
     }

@@ -479,7 +479,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
-  void tick(long maxLogBytes) {
+  void runPeriodicTasks(long maxLogBytes) {
     resignIfDiskStalled();
     maintainLog();
     if (disk.getVotes().hasFailedSave()) {

@@ -46,11 +46,11 @@ final class FailedTermSaveTest {
   @Test
   void acknowledgesNoEntryUntilTermIsSaved() throws IOException {
     assertThatThrownBy(this::appendEntry).hasMessageContaining("cannot save its term");
-    follower.getRunning().tick(Long.MAX_VALUE);
+    follower.getRunning().runPeriodicTasks(Long.MAX_VALUE);
     assertThatThrownBy(this::appendEntry).hasMessageContaining("cannot save its term");
 
     Files.delete(blockingDirectory);
-    follower.getRunning().tick(Long.MAX_VALUE);
+    follower.getRunning().runPeriodicTasks(Long.MAX_VALUE);
     assertThat(new VoteFile(voteFile).getTerm()).isEqualTo(TERM);
     assertThat(appendEntry().getSuccess()).isTrue();
   }
@@ -70,7 +70,7 @@ final class FailedTermSaveTest {
     assertThat(replica.isCurrent()).isFalse();
 
     Files.delete(blockingDirectory);
-    replica.tick(Long.MAX_VALUE);
+    replica.runPeriodicTasks(Long.MAX_VALUE);
     assertThat(replica.isCurrent()).as("before it has caught up again").isFalse();
     replica.markCurrent();
     assertThat(replica.isCurrent()).isTrue();

@@ -85,7 +85,7 @@ final class ModelMetadata {
             leader -> leader.isStableLeader() && !leader.getVoters().listIds().contains(nodeId));
   }
 
-  void tick() {
+  void runPeriodicTasks() {
     World world = process.world;
     getState()
         .listOpeningCommands(raft.getTerm(), process.history, world.initialTopology, world.random)

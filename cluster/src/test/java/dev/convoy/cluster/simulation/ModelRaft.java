@@ -104,7 +104,7 @@ final class ModelRaft {
     }
   }
 
-  void tick() {
+  void runPeriodicTasks() {
     silentTickCount++;
     if (role == Role.LEADER) {
       replicate();

@@ -93,11 +93,11 @@ final class ModelReplica {
   }
 
   /** The copy is a later step than the decision, so that anything can happen in between. */
-  void tick() {
+  void runPeriodicTasks() {
     if (raft != null && hasMissedAcceptance()) {
       process.restartReplica(groupId);
     } else if (raft != null) {
-      raft.tick();
+      raft.runPeriodicTasks();
     } else if (decision instanceof RecoveryDecision.Start start) {
       decision = null;
       catchUp(start);

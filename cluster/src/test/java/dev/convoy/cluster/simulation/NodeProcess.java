@@ -166,9 +166,11 @@ final class NodeProcess implements TopologyHolder {
     if (!world.isReleasedProtocol) {
       tasks.add(this::announceStoredPosition);
     }
-    tasks.add(() -> findLeadingMetadata().ifPresent(ModelMetadata::tick));
+    tasks.add(() -> findLeadingMetadata().ifPresent(ModelMetadata::runPeriodicTasks));
     for (int groupId : replicas.keySet()) {
-      tasks.add(() -> Optional.ofNullable(replicas.get(groupId)).ifPresent(ModelReplica::tick));
+      tasks.add(
+          () ->
+              Optional.ofNullable(replicas.get(groupId)).ifPresent(ModelReplica::runPeriodicTasks));
       tasks.add(
           () ->
               findRaft(groupId)
