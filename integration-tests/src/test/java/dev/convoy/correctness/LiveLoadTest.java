@@ -48,6 +48,7 @@ final class LiveLoadTest {
               runBenchmark(RUN + " --duration 3 --change-rate 1000 --change-form " + form)
                   .getCheckedOutput()
                   .strip())
+          .contains("shipments_by_lane: ", "recent_shipments_by_customer: ")
           .endsWith("(" + form + ", checked)");
     }
     try (SqlClient client = new SqlClient(cluster.connect(1))) {

@@ -52,15 +52,24 @@ final class AnswerVerification {
   }
 
   /**
-   * Prints the wrong ones among a sample of {@code answers}, or with {@code checksAll} among all.
-   * Returns whether some were checked and none is wrong.
+   * Prints the wrong ones among a sample of each of {@code answerGroups}, or with {@code checksAll}
+   * among all. Returns whether some were checked and none is wrong.
    */
   boolean verifyAnswers(
-      DataSet data, WriteHistory history, List<Event.Answer> answers, boolean checksAll)
+      DataSet data, WriteHistory history, List<List<Event.Answer>> answerGroups, boolean checksAll)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     AnswerChecker checker = new AnswerChecker(data, history, scratchDirectory);
+    List<Event.Answer> answers = answerGroups.stream().flatMap(List::stream).toList();
     List<Event.Answer> checkable = answers.stream().filter(history::canCheck).toList();
-    List<Event.Answer> sample = checksAll ? checkable : drawSample(data, checkable);
+    List<Event.Answer> sample =
+        checksAll
+            ? checkable
+            : answerGroups.stream()
+                .flatMap(
+                    group ->
+                        drawSample(data, group.stream().filter(history::canCheck).toList())
+                            .stream())
+                .toList();
     List<String> mismatches = checker.findMismatches(sample);
     printMismatches(mismatches);
     System.out.println(

@@ -27,7 +27,10 @@ final class ArrivalSchedule {
 
   private ArrivalSchedule() {}
 
-  /** Returns the arrivals from {@code startSeconds} to {@code endSeconds}, in time order. */
+  /**
+   * Returns the arrivals from {@code startSeconds}, which is not positive, to {@code endSeconds},
+   * in time order.
+   */
   static List<Arrival> drawArrivals(
       RandomGenerator random,
       List<QueryTemplate> templates,
@@ -64,13 +67,13 @@ final class ArrivalSchedule {
     return arrivals;
   }
 
+  /** A Poisson process, given that it has the expected counts before and after the warm-up ends. */
   private static DoubleStream drawTimes(
       RandomGenerator random, double rate, double startSeconds, double endSeconds) {
-    return DoubleStream.iterate(
-            startSeconds,
-            seconds -> seconds < endSeconds,
-            seconds -> seconds + random.nextExponential() / rate)
-        .skip(1);
+    return DoubleStream.of(startSeconds, endSeconds)
+        .flatMap(
+            bound ->
+                random.doubles(Math.round(rate * Math.abs(bound))).map(uniform -> uniform * bound));
   }
 
   private static double sumWeights(List<QueryTemplate> templates) {

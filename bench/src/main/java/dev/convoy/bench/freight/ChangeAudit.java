@@ -88,7 +88,7 @@ final class ChangeAudit {
     try (Statement statement = connection.createStatement();
         ResultSet indexes =
             statement.executeQuery(
-                "SELECT indexname, coalesce(substring(indexdef FROM ' WHERE .*'), '') FROM pg_indexes WHERE indexdef NOT LIKE 'CREATE UNIQUE%' AND tablename = '"
+                "SELECT name, coalesce(substring(definition FROM ' WHERE .*'), '') FROM convoy.indexes WHERE table_name = '"
                     + table.getName()
                     + "'")) {
       while (indexes.next()) {

@@ -190,9 +190,9 @@ final class ChangeGenerator {
     int laneId = rows.drawLane(id);
     long deviation =
         random.nextLong(1, MAX_DEVIATION_MILLISECONDS)
-            * (rows.isLate(id, laneId, rows.drawContract(id, laneId)) ? 1 : -1);
+            * (rows.isLate(random.nextLong(), laneId, rows.drawContract(id, laneId)) ? 1 : -1);
     Map<String, String> values = new LinkedHashMap<>();
-    values.put("status", "delivered");
+    values.put("status", random.nextDouble() < 0.05 ? "returned" : "delivered");
     values.put(
         "delivered_at",
         TIMESTAMP_FORMAT.format(

@@ -91,6 +91,7 @@ final class LoadDriver {
     ConnectionPool pool = template.isPortal() ? portalPool : queryPool;
     ConnectionPool.Operation<Event.Timing> query =
         connection -> {
+          long minVersion = recorder.getObservedVersion();
           String rows =
               template.isPortal()
                   ? Sql.queryText(
@@ -102,6 +103,12 @@ final class LoadDriver {
             return recorder.createTiming(template.name(), arrivalSeconds);
           }
           Event.Timing timing = recorder.createTiming(template.name(), arrivalSeconds, connection);
+          if (timing.counters().snapshotVersion() < minVersion) {
+            throw new SQLException(
+                "WRONG: snapshot %d lacks the acknowledged version %d"
+                    .formatted(timing.counters().snapshotVersion(), minVersion),
+                "XX000");
+          }
           recorder.appendEvent(
               new Event.Answer(
                   template,

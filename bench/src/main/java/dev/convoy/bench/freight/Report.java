@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** The latency statistics of one run, from the events of all its drivers. */
 final class Report {
   private static final double TARGET_P99_MILLISECONDS = 2000;
+  private static final double MIN_REACHED_FRACTION = 0.95;
   private static final int WINDOW_SECONDS = 10;
   private static final int MAX_LISTED_ERROR_COUNT = 5;
 
@@ -58,9 +59,16 @@ final class Report {
         .toList();
   }
 
-  /** Returns a description of each of {@code limits} that the run exceeded. */
-  List<String> listExceededLimits(LiveLimits limits) {
+  /**
+   * Returns a description of each of {@code limits} that the run exceeded. It must also have had no
+   * error, and have nearly reached {@code changeRate}.
+   */
+  List<String> listExceededLimits(LiveLimits limits, double changeRate) {
     return Stream.of(
+            Optional.of((timings.size() - selectSuccesses(timings).size()) + " statements failed")
+                .filter(_ -> hasErrors()),
+            Optional.of("only " + computeChangeRate() + " rows a second changed")
+                .filter(_ -> computeChangeRate() < MIN_REACHED_FRACTION * changeRate),
             describeExcess("dashboard", dashboards, limits.dashboardMilliseconds),
             describeExcess("portal", portalQueries, limits.portalMilliseconds),
             describeExcess("lag", changes, limits.lagMilliseconds))
@@ -179,6 +187,11 @@ final class Report {
     return String.join("\n", lines);
   }
 
+  private long computeChangeRate() {
+    return commits.stream().mapToLong(Event.ChangeCommit::changedRowCount).sum()
+        / starts.getFirst().durationSeconds();
+  }
+
   private String formatCommits() {
     int durationSeconds = starts.getFirst().durationSeconds();
     double previousSeconds = 0;
@@ -190,7 +203,7 @@ final class Report {
     return String.format(
         Locale.ROOT,
         "changed %d rows a second in %.1f transactions a second; %d retries; longest time without a commit %.2f s",
-        commits.stream().mapToLong(Event.ChangeCommit::changedRowCount).sum() / durationSeconds,
+        computeChangeRate(),
         (double) commits.size() / durationSeconds,
         commits.stream().mapToLong(commit -> commit.attemptCount() - 1L).sum(),
         Math.max(maxGapSeconds, durationSeconds - previousSeconds));

@@ -17,9 +17,11 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -131,8 +133,8 @@ public final class RunCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--change-rate excludes --write-rate " + writeRate);
     }
     boolean hasErrors = false;
-    int sustainedRate = 0;
-    List<Event.Answer> answers = new ArrayList<>();
+    Set<Integer> sustainedRates = new HashSet<>(live.changeRates);
+    List<List<Event.Answer>> answersByRun = new ArrayList<>();
     for (CacheSetting cacheSetting :
         requireNonNullElse(
             cacheSettings, List.of(live.isLive() ? CacheSetting.ON : CacheSetting.OFF))) {
@@ -140,20 +142,22 @@ public final class RunCommand implements Callable<Integer> {
       int highestRate = 0;
       for (Step step : listSteps(cache)) {
         List<Event> events = RunLog.readEvents(executeRun(namePrefix, step));
-        answers.addAll(Event.selectKind(events, Event.Answer.class));
+        answersByRun.add(Event.selectKind(events, Event.Answer.class));
         Report report = new Report(events);
         System.out.println(report.formatText());
         hasErrors |= report.hasErrors();
         highestRate = report.meetsTarget() ? Math.max(highestRate, step.queryRate()) : highestRate;
         if (live.isLive()) {
-          List<String> exceeded = report.listExceededLimits(live.limits);
+          List<String> exceeded =
+              report.listExceededLimits(live.limits, (double) step.changeRate() / part.count());
           System.out.println(
               "at "
                   + step.changeRate()
                   + " changed rows a second: "
                   + (exceeded.isEmpty() ? "all limits hold" : String.join("; ", exceeded)));
-          sustainedRate =
-              exceeded.isEmpty() ? Math.max(sustainedRate, step.changeRate()) : sustainedRate;
+          if (!exceeded.isEmpty()) {
+            sustainedRates.remove(step.changeRate());
+          }
         }
       }
       if (rates.size() > 1) {
@@ -166,14 +170,17 @@ public final class RunCommand implements Callable<Integer> {
     }
     if (live.isLive()) {
       boolean isChecked = !live.isUnchecked && !live.isPostgres && part.count() == 1;
-      boolean isWrong = isChecked && !verifyRuns(answers);
+      boolean isWrong = isChecked && !verifyRuns(answersByRun);
       hasErrors |= isWrong;
-      System.out.println(
-          "sustained change rate: "
-              + (isWrong ? 0 : sustainedRate)
-              + " rows a second ("
-              + live.form.getName()
-              + (isWrong ? ", the check failed)" : isChecked ? ", checked)" : ", not checked)"));
+      int sustainedRate = isWrong || sustainedRates.isEmpty() ? 0 : Collections.max(sustainedRates);
+      System.out.printf(
+          Locale.ROOT,
+          "sustained change rate: %d rows a second, beside %d queries a minute and %.0f portal queries a second (%s, %s)%n",
+          sustainedRate,
+          Collections.max(rates),
+          live.portalRate,
+          live.form.getName(),
+          isWrong ? "the check failed" : isChecked ? "checked" : "not checked");
     }
     return hasErrors ? 1 : 0;
   }
@@ -191,7 +198,7 @@ public final class RunCommand implements Callable<Integer> {
         .toList();
   }
 
-  private boolean verifyRuns(List<Event.Answer> answers)
+  private boolean verifyRuns(List<List<Event.Answer>> answersByRun)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     DataSet data = dataOptions.getDataSet();
     List<Event> events = RunLog.readWriteEvents(dataOptions.getResultsDirectory(), data);
@@ -201,8 +208,9 @@ public final class RunCommand implements Callable<Integer> {
             && !ChangeAudit.findDefects(
                     cluster, changes, events, verification.getScratchDirectory())
                 .isEmpty();
-    return (answers.isEmpty()
-            || verification.verifyAnswers(data, WriteHistory.create(data, events), answers, false))
+    return (answersByRun.stream().allMatch(List::isEmpty)
+            || verification.verifyAnswers(
+                data, WriteHistory.create(data, events), answersByRun, false))
         && !hasDefects;
   }
 

@@ -94,7 +94,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 .filter(answer -> templates.contains(answer.template()))
                 .toList();
     WriteHistory history = WriteHistory.create(data, events);
-    return verification.verifyAnswers(data, history, answers, isLive) && defects.isEmpty() ? 0 : 1;
+    return verification.verifyAnswers(data, history, List.of(answers), isLive) && defects.isEmpty()
+        ? 0
+        : 1;
   }
 
   /**

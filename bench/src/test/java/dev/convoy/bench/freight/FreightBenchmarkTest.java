@@ -93,6 +93,8 @@ class FreightBenchmarkTest {
         new Event.Timing(
             "q01", 49, Double.POSITIVE_INFINITY, StatementCounters.NONE, "57014 timeout"));
     assertThat(new Report(events).meetsTarget()).isFalse();
+    assertThat(new Report(events).listExceededLimits(LiveLimits.CLUSTER, 0))
+        .contains("1 statements failed");
   }
 
   @Test
@@ -104,9 +106,11 @@ class FreightBenchmarkTest {
                 new Event.Timing("q01", 1, 499, StatementCounters.NONE, ""),
                 new Event.Timing("p01", 1, 201, StatementCounters.NONE, ""),
                 new Event.Timing(Event.Timing.CHANGE_KIND, 1, 2001, StatementCounters.NONE, "")));
-    assertThat(report.listExceededLimits(LiveLimits.MACHINE))
+    assertThat(report.listExceededLimits(LiveLimits.MACHINE, 0))
         .containsExactly("portal p99 201 ms exceeds 200 ms", "lag p99 2001 ms exceeds 2000 ms");
-    assertThat(report.listExceededLimits(LiveLimits.CLUSTER)).isEmpty();
+    assertThat(report.listExceededLimits(LiveLimits.CLUSTER, 0)).isEmpty();
+    assertThat(report.listExceededLimits(LiveLimits.CLUSTER, 100))
+        .containsExactly("only 0 rows a second changed");
     assertThat(report.formatText()).containsPattern("portal +1 +0 ");
   }
 
