@@ -122,6 +122,10 @@ final class CatalogTest {
       strings = {
         "SELECT coalesce(proallargtypes, proargtypes::oid[]) FROM pg_proc",
         "SELECT (coalesce(proallargtypes, proargtypes::oid[]))[1] FROM pg_proc",
+        "SELECT proargtypes < '23 23' FROM pg_proc",
+        "SELECT proargtypes >= ALL (SELECT proargtypes FROM pg_proc) FROM pg_proc",
+        "SELECT greatest(proargtypes, '23 23') FROM pg_proc",
+        "SELECT max(proargtypes) FROM pg_proc",
         "SELECT proallargtypes = proargtypes::oid[] FROM pg_proc",
         "CREATE TABLE arguments AS SELECT proargtypes::oid[] FROM pg_proc",
         "CREATE TABLE loads (id integer); CREATE TABLE log (source regclass DEFAULT 'loads')"

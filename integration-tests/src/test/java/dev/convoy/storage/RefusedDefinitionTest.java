@@ -86,7 +86,8 @@ final class RefusedDefinitionTest {
             "started < " + REFUSED_LITERAL,
             List.of(),
             true,
-            predicateVersion),
+            predicateVersion,
+            null),
         IndexBinder::bindMaintainedPredicate);
   }
 

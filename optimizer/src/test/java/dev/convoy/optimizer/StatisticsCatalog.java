@@ -164,7 +164,8 @@ public final class StatisticsCatalog implements Catalog {
                 index.predicateSql(),
                 index.spreadKeys(),
                 index.isReady(),
-                version));
+                version,
+                null));
   }
 
   private void addTable(String definition, long rowCount, ColumnStatistics... columns) {

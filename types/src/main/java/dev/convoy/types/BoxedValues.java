@@ -35,6 +35,15 @@ public final class BoxedValues {
     };
   }
 
+  /**
+   * Raises 0A000 for {@code operation} if {@link #compare} does not give the order of {@code type}.
+   */
+  public static void checkOrder(SqlType type, String operation) {
+    if (type.containsOidVector()) {
+      throw SqlException.createUnsupported(operation + " of type " + type);
+    }
+  }
+
   /** Compares as SQL does: -0 equals 0, and NaN equals NaN and exceeds every other value. */
   public static int compareDoubles(double left, double right) {
     return left == right ? 0 : Double.compare(left, right);

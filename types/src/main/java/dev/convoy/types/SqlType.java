@@ -89,6 +89,10 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
     return new SqlType(TypeKind.ARRAY, -1, 0, elementType);
   }
 
+  public boolean containsOidVector() {
+    return equals(OIDVECTOR) || OIDVECTOR.equals(elementType);
+  }
+
   public boolean isInteger() {
     return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT;
   }

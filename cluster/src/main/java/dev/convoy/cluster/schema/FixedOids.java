@@ -1,11 +1,16 @@
 package dev.convoy.cluster.schema;
 
+import java.util.List;
 import java.util.Map;
 
 /**
  * The OIDs of a table or view and of its indexes, where they do not derive from the relation id.
  *
- * @param primaryIndexOid applies only if the relation has a primary key
+ * @param primaryIndexOid applies only to a primary key on {@code keyColumnIds}
+ * @param oidsByIndexName applies only to indexes without a nonce
  */
 public record FixedOids(
-    long relationOid, long primaryIndexOid, Map<String, Long> oidsByIndexName) {}
+    long relationOid,
+    long primaryIndexOid,
+    List<Integer> keyColumnIds,
+    Map<String, Long> oidsByIndexName) {}

@@ -24,6 +24,8 @@ final class WindowFunctions {
 
   private final OperatorContext context;
   private @Nullable RangeAggregator aggregator;
+  private int previousFrameStart;
+  private int previousFrameEnd;
 
   WindowFunctions(WindowCall call, SortedPartitions partitions, OperatorContext context) {
     this.call = call;
@@ -112,10 +114,42 @@ final class WindowFunctions {
     };
   }
 
+  /**
+   * As in PostgreSQL, neither end of a frame moves backwards, although a RANGE bound with an offset
+   * of months or days can.
+   */
+  private SortedPartitions.Frames computeFrames() {
+    SortedPartitions.Frames frames = partitions.computeFrames(call.frame());
+    int[] starts = frames.starts();
+    int[] ends = frames.ends();
+    for (int index = 0; index < starts.length; index++) {
+      if (starts[index] < previousFrameStart || ends[index] < previousFrameEnd) {
+        requireUnchangedOrdinal(partitions.getChunkStart() + index);
+        starts[index] = Math.max(starts[index], previousFrameStart);
+        ends[index] = Math.max(ends[index], previousFrameEnd);
+      }
+      previousFrameStart = starts[index];
+      previousFrameEnd = ends[index];
+    }
+    return frames;
+  }
+
+  /** PostgreSQL does not advance the frame for an ordinal that is NULL or beyond the partition. */
+  private void requireUnchangedOrdinal(int row) {
+    SortedPartitions.ColumnValues ordinals =
+        call.name().equals("nth_value") ? findArgument(1) : null;
+    if (ordinals != null
+        && !ordinals.isNull(row)
+        && (ordinals.isNull(row - 1) || ordinals.getLong(row - 1) != ordinals.getLong(row))) {
+      throw SqlException.createUnsupported(
+          "nth_value with a varying second argument in a RANGE frame whose bound moves backwards");
+    }
+  }
+
   private SortedPartitions.RowVisitor createValueVisitor() {
     SortedPartitions.ColumnValues values = requireNonNull(findArgument(0));
     SortedPartitions.ColumnValues ordinals = findArgument(1);
-    SortedPartitions.Frames frames = partitions.computeFrames(call.frame());
+    SortedPartitions.Frames frames = computeFrames();
     boolean isLast = call.name().equals("last_value");
     return (row, _, _) -> {
       int source = -1;
@@ -156,7 +190,7 @@ final class WindowFunctions {
               ? new TreeAggregator(aggregate, partitions.getLayout(), partitions.getRows(), context)
               : RangeAggregator.create(aggregate, partitions.getLayout(), resident, context);
     }
-    SortedPartitions.Frames frames = partitions.computeFrames(call.frame());
+    SortedPartitions.Frames frames = computeFrames();
     if (hasExclusion) {
       TreeAggregator tree = (TreeAggregator) aggregator;
       return (row, _, _) ->

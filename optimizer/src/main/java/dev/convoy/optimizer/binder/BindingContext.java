@@ -182,10 +182,25 @@ final class BindingContext {
         : SearchPath.findStoredSchema(catalog, name);
   }
 
-  /** A table or view hides the indexes of its name in the later schemas. */
+  /** A table, view or primary key hides the indexes of its name in the later schemas. */
+  private Optional<String> findIndexSchema(QualifiedName name) {
+    return searchPath.findSchema(
+        name,
+        schema ->
+            SearchPath.containsName(catalog, schema, name.name())
+                || !catalog
+                    .listTablesWithPrimaryKey(catalog.resolveSchema(schema), name.name())
+                    .isEmpty());
+  }
+
+  boolean isPrimaryKey(QualifiedName name) {
+    return findIndexSchema(name)
+        .filter(schema -> !SearchPath.containsName(catalog, schema, name.name()))
+        .isPresent();
+  }
+
   Optional<IndexDescriptor> findIndex(QualifiedName name) {
-    return searchPath
-        .findSchema(name, schema -> SearchPath.containsName(catalog, schema, name.name()))
+    return findIndexSchema(name)
         .filter(USER_SCHEMA::equals)
         .flatMap(_ -> catalog.findIndex(name.name()));
   }

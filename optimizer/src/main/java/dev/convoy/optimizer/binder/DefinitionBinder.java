@@ -268,6 +268,9 @@ final class DefinitionBinder {
     for (QualifiedName name : drop.names()) {
       Optional<ViewDescriptor> view = context.findView(name);
       if (view.isEmpty() && context.findTable(name).isEmpty()) {
+        if (context.findIndex(name).isPresent() || context.isPrimaryKey(name)) {
+          throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a " + kind);
+        }
         String message = kind + " \"" + name + "\" does not exist";
         if (!drop.ifExists()) {
           throw new SqlException(SqlState.UNDEFINED_TABLE, message);

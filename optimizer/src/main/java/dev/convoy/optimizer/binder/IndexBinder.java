@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -175,11 +176,12 @@ public final class IndexBinder {
     int keyCount = index.keyColumnCount();
     IndexDescriptor rebound =
         describeIndex(
-            table,
-            index.storage().name(),
-            names.subList(0, keyCount),
-            names.subList(keyCount, names.size()),
-            index.predicateSql());
+                table,
+                index.storage().name(),
+                names.subList(0, keyCount),
+                names.subList(keyCount, names.size()),
+                index.predicateSql())
+            .withNonce(index.nonce());
     boolean keepsKeyType =
         rebound
             .storage()
@@ -214,7 +216,9 @@ public final class IndexBinder {
       return skipCreation("relation \"" + name + "\" already exists, skipping");
     }
     return new BoundStatement.CreateIndex(
-        table, describeIndex(table, name, keyNames, create.includedNames(), create.predicateSql()));
+        table,
+        describeIndex(table, name, keyNames, create.includedNames(), create.predicateSql())
+            .withNonce(ThreadLocalRandom.current().nextLong()));
   }
 
   BoundStatement bindDropIndex(Statement.DropIndex drop) {
@@ -225,6 +229,10 @@ public final class IndexBinder {
       String message = "index \"" + name + "\" does not exist";
       if (index.isPresent()) {
         indexes.add(index.get());
+      } else if (context.isPrimaryKey(name)) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop index " + name + " because its primary key constraint requires it");
       } else if (context.findTable(name).isPresent() || context.findView(name).isPresent()) {
         throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not an index");
       } else if (drop.ifExists()) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param isReady false while the index is being built: writes maintain it, and queries ignore it
  * @param predicateVersion the version of the functions by which the predicate has selected the
  *     rows; null without a predicate, and for version 0
+ * @param nonce a random number of CREATE INDEX that distinguishes the index from an earlier one of
+ *     its name. Unlike the index id, it survives TRUNCATE and a rewrite of the table.
  */
 public record IndexDescriptor(
     long tableId,
@@ -28,7 +30,8 @@ public record IndexDescriptor(
     @Nullable String predicateSql,
     List<@Nullable Object> spreadKeys,
     boolean isReady,
-    @Appended @Nullable Integer predicateVersion) {
+    @Appended @Nullable Integer predicateVersion,
+    @Appended @Nullable Long nonce) {
   /** The schema of all storage tables. */
   public static final String STORAGE_SCHEMA = "convoy_index";
 
@@ -51,7 +54,8 @@ public record IndexDescriptor(
         predicateSql,
         spreadKeys,
         isReady,
-        predicateSql == null ? null : PREDICATE_VERSION);
+        predicateSql == null ? null : PREDICATE_VERSION,
+        null);
   }
 
   public long getIndexId() {
@@ -72,7 +76,8 @@ public record IndexDescriptor(
         predicateSql,
         spreadKeys,
         isReady,
-        predicateVersion);
+        predicateVersion,
+        nonce);
   }
 
   public IndexDescriptor withSpreadKeys(List<@Nullable Object> newSpreadKeys) {
@@ -84,7 +89,21 @@ public record IndexDescriptor(
         predicateSql,
         newSpreadKeys,
         isReady,
-        predicateVersion);
+        predicateVersion,
+        nonce);
+  }
+
+  public IndexDescriptor withNonce(@Nullable Long newNonce) {
+    return new IndexDescriptor(
+        tableId,
+        storage,
+        tableOrdinals,
+        keyColumnCount,
+        predicateSql,
+        spreadKeys,
+        isReady,
+        predicateVersion,
+        newNonce);
   }
 
   public IndexDescriptor withReadiness(boolean isReadyNow) {
@@ -96,7 +115,8 @@ public record IndexDescriptor(
         predicateSql,
         spreadKeys,
         isReadyNow,
-        predicateVersion);
+        predicateVersion,
+        nonce);
   }
 
   public IndexDescriptor withTableOrdinals(List<Integer> ordinals) {
@@ -108,6 +128,7 @@ public record IndexDescriptor(
         predicateSql,
         spreadKeys,
         isReady,
-        predicateVersion);
+        predicateVersion,
+        nonce);
   }
 }

@@ -96,11 +96,20 @@ public final class ExpressionFactory {
       ComparisonOperator operator, Expression left, Expression right) {
     Expression first = adaptConstant(left, right);
     Expression second = adaptConstant(right, first);
-    SqlType type = TypeCoercion.getComparisonType(first.type(), second.type());
+    SqlType type = getComparisonType(operator, first.type(), second.type());
     return ConstantEvaluator.foldNode(
         new Comparison(
             operator, convertForComparison(first, type), convertForComparison(second, type)),
         context);
+  }
+
+  private static SqlType getComparisonType(
+      ComparisonOperator operator, SqlType left, SqlType right) {
+    SqlType type = TypeCoercion.getComparisonType(left, right);
+    if (operator.isLowerBound() || operator.isUpperBound()) {
+      BoxedValues.checkOrder(type, "an ordering comparison");
+    }
+    return type;
   }
 
   /** Returns {@code operand IN (values)}; false for no value. */
@@ -137,7 +146,7 @@ public final class ExpressionFactory {
           SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
     }
     SqlType type =
-        TypeCoercion.removeModifiers(TypeCoercion.getComparisonType(left.type(), elementType));
+        TypeCoercion.removeModifiers(getComparisonType(operator, left.type(), elementType));
     Expression elements = convertCompared(array, SqlType.createArray(type));
     if (operator == (isAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL)
         && elements instanceof Constant(SqlType _, List<?> values)) {

@@ -196,18 +196,25 @@ sealed interface CatalogRelation {
         Table table = new Table(oid, stored, hasKey || !indexes.isEmpty());
         relations.add(table);
         if (hasKey) {
+          // A key is dropped only with one of its columns, whose id is not reused.
+          List<Integer> keyColumnIds = table.getColumnIds(stored.descriptor().primaryKey());
           relations.add(
               new Index(
-                  fixed == null ? oid + OidAllocator.PRIMARY_INDEX_OFFSET : fixed.primaryIndexOid(),
+                  fixed != null && fixed.keyColumnIds().equals(keyColumnIds)
+                      ? fixed.primaryIndexOid()
+                      : oids.allocateHashed(oid + "." + keyColumnIds),
                   table,
                   null));
         }
         for (IndexDescriptor index : indexes) {
           String name = index.storage().name();
-          Long fixedOid = fixed == null ? null : fixed.oidsByIndexName().get(name);
+          Long fixedOid =
+              fixed == null || index.nonce() != null ? null : fixed.oidsByIndexName().get(name);
           relations.add(
               new Index(
-                  fixedOid == null ? oids.allocateHashed(oid + " " + name) : fixedOid,
+                  fixedOid == null
+                      ? oids.allocateHashed(oid + " " + name + " " + index.nonce())
+                      : fixedOid,
                   table,
                   index));
         }

@@ -23,8 +23,6 @@ final class OidAllocator {
   /** The offset of a table's primary key constraint, or of a view's rule. */
   static final int CONSTRAINT_OFFSET = 3;
 
-  static final int PRIMARY_INDEX_OFFSET = 4;
-
   private static final int BLOCK_SIZE = 8;
   private static final long FIRST_SYSTEM_OID = 11_000;
   private static final long FIRST_HASHED_OID = 1L << 30;

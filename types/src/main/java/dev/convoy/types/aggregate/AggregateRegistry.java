@@ -1,5 +1,6 @@
 package dev.convoy.types.aggregate;
 
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -174,6 +175,11 @@ public final class AggregateRegistry {
       case "min", "max" ->
           switch (type.kind()) {
             case VARCHAR, NAME, BYTE_CHAR -> SqlType.TEXT;
+            case VECTOR -> {
+              // PostgreSQL's aggregates compare an oidvector as an array, unlike its sort.
+              BoxedValues.checkOrder(type, name);
+              yield type;
+            }
             default -> type.isOid() ? SqlType.OID : type;
           };
       case "any_value" -> type;

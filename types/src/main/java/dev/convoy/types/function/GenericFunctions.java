@@ -232,6 +232,7 @@ final class GenericFunctions {
       return null;
     }
     SqlType common = TypeCoercion.getCommonType(name, types);
+    BoxedValues.checkOrder(common, name);
     return new Overload(
             common,
             Collections.nCopies(types.size(), common),

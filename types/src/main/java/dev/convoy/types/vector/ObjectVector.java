@@ -3,6 +3,8 @@ package dev.convoy.types.vector;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** UUIDs, padded texts and arrays, as boxed values. */
 public final class ObjectVector extends FlatVector {
@@ -22,7 +24,22 @@ public final class ObjectVector extends FlatVector {
 
   @Override
   public int compareRows(int row, FlatVector other, int otherRow) {
-    return BoxedValues.compare(values[row], ((ObjectVector) other).values[otherRow]);
+    return compareValues(getType(), values[row], ((ObjectVector) other).values[otherRow]);
+  }
+
+  /** Unlike an array, an oidvector sorts by its length first. */
+  private static int compareValues(SqlType type, @Nullable Object left, @Nullable Object right) {
+    if (!(left instanceof List<?> leftElements
+        && right instanceof List<?> rightElements
+        && type.containsOidVector())) {
+      return BoxedValues.compare(left, right);
+    }
+    return type.equals(SqlType.OIDVECTOR) && leftElements.size() != rightElements.size()
+        ? Integer.compare(leftElements.size(), rightElements.size())
+        : Arrays.compare(
+            leftElements.toArray(),
+            rightElements.toArray(),
+            (first, second) -> compareValues(type.getScalarType(), first, second));
   }
 
   @Override

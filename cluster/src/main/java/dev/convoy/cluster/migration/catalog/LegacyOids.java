@@ -36,7 +36,10 @@ final class LegacyOids {
       String prefix = relation.schema() + ".";
       long oid = oids.allocateOid(prefix + relation.name());
       Map<String, Long> oidsByIndexName = new TreeMap<>();
+      List<Integer> keyColumnIds = List.of();
       if (relation instanceof RelationDescriptor.Table table) {
+        keyColumnIds =
+            table.descriptor().primaryKey().stream().map(table.columnIds()::get).toList();
         contents.listIndexes(table.descriptor().tableId()).stream()
             .map(index -> index.descriptor().storage().name())
             .forEachOrdered(name -> oidsByIndexName.put(name, oids.allocateOid(prefix + name)));
@@ -48,7 +51,11 @@ final class LegacyOids {
         entries.add(
             CatalogMap.FIXED_OIDS.createEntry(
                 relation.relationId(),
-                new FixedOids(oid, oids.allocateOid(relation.name() + "_pkey"), oidsByIndexName)));
+                new FixedOids(
+                    oid,
+                    oids.allocateOid(relation.name() + "_pkey"),
+                    keyColumnIds,
+                    oidsByIndexName)));
       }
     }
     return contents.withEntries(entries);

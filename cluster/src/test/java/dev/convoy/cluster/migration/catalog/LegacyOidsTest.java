@@ -21,6 +21,6 @@ class LegacyOidsTest {
     CatalogContents contents =
         CatalogContents.EMPTY.withEntry(CatalogMap.RELATIONS.createEntry(7L, relation));
     assertThat(LegacyOids.addFixedOids(contents).find(CatalogMap.FIXED_OIDS, 7L))
-        .contains(new FixedOids(1_033_692_065, 865_715_474, Map.of()));
+        .contains(new FixedOids(1_033_692_065, 865_715_474, List.of(), Map.of()));
   }
 }
