@@ -35,7 +35,7 @@ copies all those rows to ordinary tables, and only then lets the shards delete t
 - A shard counts the dropped columns of its inserts, since a forgotten `DROP COLUMN` would otherwise show NULLs that nobody wrote (losstest-4). Old checkpoints lack that count.
 
 **Kept.** `OutcomeArchive` now only decides whether rows return to their table or go to a recovered one. Without it, an operator would have to sort out the last commits after every loss.
-`LostColumns` stays for directories that accepted a loss of metadata under format 3, and to fail transactions that span one.
+`LostColumns` only fails the transactions that span a loss of metadata. `ADD COLUMN` needs no rewrite after one, since a table with forgotten columns is damaged, also if format 3 had finished that loss (losstest-7).
 
 **Deleted.** `RewriteRepair`, `RewriteProjection`, `NullabilityRepair`, `RewriteArchive` and `LostRewrites`. A frozen archive replays old logs, in which its repairs consumed versions.
 The upgrade checks every shard that ever accepted a loss (losstest-5). At first it accepted unfinished losses again; for all of them, that would rebuild the indexes and let the gate accept a new loss.

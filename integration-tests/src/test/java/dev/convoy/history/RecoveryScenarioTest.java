@@ -294,6 +294,7 @@ class RecoveryScenarioTest {
       FaultyCluster cluster = scenario.getCluster();
       scenario.execute(2, "CREATE TABLE lanes (id int NOT NULL, miles int NOT NULL)");
       scenario.execute(2, "CREATE VIEW row_counts AS SELECT count(*) FROM t");
+      scenario.execute(2, "CREATE TABLE loads (weight int)");
       scenario.execute(2, "CREATE INDEX by_id ON lanes (id)");
       scenario.execute(2, "CREATE TABLE notes (id int, note text); CREATE TABLE unused (id int)");
       cluster.stopNodes(List.of(1));
@@ -301,6 +302,8 @@ class RecoveryScenarioTest {
       scenario.startNodes(1);
       scenario.waitUntilUp(1, 2);
       scenario.execute(2, "ALTER TABLE notes DROP note; INSERT INTO notes VALUES (1)");
+      scenario.execute(2, "INSERT INTO loads VALUES (1); ALTER TABLE loads RENAME TO cargo");
+      scenario.execute(2, "ALTER TABLE cargo ADD PRIMARY KEY (weight)");
       scenario.execute(2, "ALTER TABLE lanes DROP COLUMN miles");
       scenario.execute(2, "INSERT INTO lanes SELECT generate_series(1, 20)");
       scenario.execute(2, "ALTER TABLE t ADD COLUMN salary int");
@@ -314,7 +317,7 @@ class RecoveryScenarioTest {
       assertThat(cluster.runAdminCommand(2, "accept-data-loss").getCheckedOutput())
           .contains(
               "Table \"t\" is damaged", "keeps 100 rows of \"t\"", "keeps 20 rows of \"lanes\"")
-          .contains("Table \"notes\" is damaged")
+          .contains("Table \"notes\" is damaged", "Table \"loads\" is damaged")
           .doesNotContain("unused");
       scenario.waitUntilUp(1, 2);
       for (String sql :
@@ -338,7 +341,7 @@ class RecoveryScenarioTest {
       assertThat(scenario.queryLong(2, "SELECT count(salary) FROM " + recovered)).isEqualTo(100);
 
       scenario.execute(2, "TRUNCATE t; INSERT INTO t SELECT id FROM " + recovered);
-      scenario.execute(2, "DROP TABLE lanes, notes");
+      scenario.execute(2, "DROP TABLE lanes, notes, loads");
       scenario.execute(2, "ALTER TABLE t ADD COLUMN accident_count int");
       assertThat(scenario.queryLong(2, "TABLE row_counts")).isEqualTo(100);
       assertThat(scenario.queryLong(2, "SELECT count(accident_count) FROM t")).isZero();

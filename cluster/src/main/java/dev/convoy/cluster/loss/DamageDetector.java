@@ -136,7 +136,11 @@ final class DamageDetector {
     return parts.stream().anyMatch(part -> part.finding() == LossFinding.CANCELLED_DROP)
         || unknownTables.stream()
             .map(UnknownTable::descriptor)
-            .anyMatch(stored -> stored.tableId() > tableId && hasSameName(table, stored))
+            .anyMatch(
+                stored ->
+                    stored.tableId() > tableId
+                        && (hasSameName(table, stored)
+                            || (parts.isEmpty() && hasHalfOfColumnNames(table, stored))))
         // The row count of a table without writes is a default.
         || (parts.isEmpty()
             && snapshot.getTableVersion(tableId) > 0

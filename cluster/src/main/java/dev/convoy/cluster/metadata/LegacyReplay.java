@@ -2,10 +2,8 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.migration.catalog.LegacyCatalog;
 import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
-import dev.convoy.cluster.schema.LostColumns;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /**
  * Applies the entries below cluster version 4 whose results depend on the {@link LegacyCatalog}.
@@ -87,15 +85,11 @@ record LegacyReplay(
    * Schedules the recovery of every shard with an accepted loss. The repairs of format 3 may be
    * unfinished, and formats 1 and 2 had none. Call once the catalog is converted.
    */
-  void resumeLosses(LossState losses, boolean hasMetadataLoss, LongSupplier tableIdAllocator) {
-    boolean lacksBoundary = hasMetadataLoss && !catalog.hasLostColumnsBoundary();
-    if (lacksBoundary) {
-      commits.commitChanges(LostColumns.planBoundary(tableIdAllocator.getAsLong()));
-    }
+  void resumeLosses(LossState losses, boolean hasMetadataLoss) {
     losses.scheduleRecovery(
         commitLog.getShardMap().listGroupIds().stream()
             .filter(id -> commitLog.getLossVersion(id) > 0)
             .toList(),
-        lacksBoundary || catalog.isNullCheckPending());
+        hasMetadataLoss);
   }
 }

@@ -157,7 +157,7 @@ public final class MetadataState implements ReplicatedState {
     }
     if (legacy != null && clusterVersion.isAtLeast(ClusterVersion.V4)) {
       catalog.replaceContents(legacy.catalog().convertContents(), index);
-      legacy.resumeLosses(losses, lineage.hasAcceptedLoss(), catalog::allocateTableId);
+      legacy.resumeLosses(losses, lineage.hasAcceptedLoss());
       legacy = null;
     }
   }

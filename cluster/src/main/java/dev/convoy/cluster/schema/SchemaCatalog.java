@@ -89,11 +89,6 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
   }
 
   @Override
-  public boolean mayHaveLostColumns(long tableId) {
-    return LostColumns.mayExistIn(schema, tableId);
-  }
-
-  @Override
   public TableStatistics getStatistics(long tableId) {
     TableStatistics stored = statistics.getOrDefault(tableId, () -> TableStatistics.UNKNOWN).get();
     return schema

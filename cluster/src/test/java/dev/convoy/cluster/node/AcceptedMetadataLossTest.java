@@ -64,6 +64,15 @@ final class AcceptedMetadataLossTest {
       var _ = LossResult.awaitRecovery(cluster);
       assertFailsWith(SqlState.SNAPSHOT_TOO_OLD, () -> accounts.read(earlier));
     }
+    Snapshot released = cluster.getNode(2).acquireSnapshot();
+    released.close();
+    Accounts.create(cluster, "later").commitInsert(2, 0, 1);
+    waitUntil(
+        "the horizon has passed the loss",
+        () ->
+            catchThrowable(() -> accounts.read(released)) instanceof SqlException e
+                && e.getState() == SqlState.SNAPSHOT_TOO_OLD);
+    assertThat(accounts.read(2)).hasSize(10);
     LossResult result = LossResult.awaitRecovery(cluster);
     assertThat(result.damagedNames()).containsOnly("accounts");
     assertThat(result.keysBySourceName())

@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlState;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -105,6 +109,73 @@ final class LossRecoveryTest {
     assertThat(result.damagedNames()).containsOnly("accounts");
     assertThat(result.keysBySourceName().get("accounts"))
         .isEqualTo(LongStream.rangeClosed(0, ROW_COUNT).boxed().toList());
+  }
+
+  /** All balances are 0, so the old rows violate the new key, and the predicate fails on them. */
+  @Test
+  void recoversRowsThatANewShardKeyAndIndexRefuse() {
+    Accounts source = createTable("accounts", TableDistribution.SHARDED);
+    stopCurrentSurvivor(cluster);
+    List<ColumnDescriptor> columns = source.table().columns();
+    try (Transaction transaction = source.begin(1)) {
+      TableDescriptor table =
+          transaction.rewriteTable(
+              source.table(),
+              new TableDescriptor(
+                  0,
+                  "public",
+                  "accounts",
+                  columns,
+                  TableDistribution.SHARDED,
+                  1,
+                  List.of(1),
+                  List.of()),
+              List.of());
+      TableDescriptor storage =
+          new TableDescriptor(
+              0,
+              IndexDescriptor.STORAGE_SCHEMA,
+              "by_balance",
+              columns.reversed(),
+              TableDistribution.SHARDED,
+              0,
+              List.of(),
+              List.of(0));
+      var _ =
+          transaction.createIndex(
+              table,
+              new IndexDescriptor(
+                  table.tableId(),
+                  storage,
+                  List.of(1, 0),
+                  1,
+                  "id / balance > 5",
+                  List.of(),
+                  false));
+      transaction.commit();
+    }
+
+    LossResult result = acceptLoss();
+    assertThat(result.damagedNames()).containsOnly("accounts");
+    assertThat(result.keysBySourceName()).isEqualTo(Map.of("accounts", ALL_KEYS));
+  }
+
+  @Test
+  void recoversNoRowsThatWereDeletedAfterASurvivingRewrite() {
+    Accounts source = createTable("accounts", TableDistribution.SHARDED);
+    // This snapshot holds the horizon below the drop of the source.
+    try (Snapshot _ = cluster.getNode(1).acquireSnapshot()) {
+      Accounts rewritten = rewriteTable(source, "accounts");
+      try (Transaction transaction = rewritten.begin(1)) {
+        ALL_KEYS.forEach(key -> rewritten.delete(transaction, key));
+        transaction.commit();
+      }
+      waitUntilResolved(cluster);
+      stopCurrentSurvivor(cluster);
+
+      assertThat(acceptLoss()).isEqualTo(new LossResult(List.of(), Map.of(), List.of()));
+      assertThat(rewritten.read(1)).isEmpty();
+    }
   }
 
   private Accounts createTable(String name, TableDistribution distribution) {

@@ -232,7 +232,7 @@ final class AlterTableBinder {
           "column \"" + column.name() + "\" of relation \"" + name + "\" already exists");
     }
     columns.add(definitions.bindNewDefault(column));
-    rewritesRows |= context.catalog.mayHaveLostColumns(table.tableId());
+
     sources.add(TargetTable.bindDefault(context, column));
     if (context.factory.foldConstants(sources.getLast()) instanceof Constant initial
         && (initial.value() != null || column.isNullable())) {

@@ -64,11 +64,6 @@ public interface Catalog {
         .findFirst();
   }
 
-  /** Returns whether the table may store columns that a loss of metadata has removed from it. */
-  default boolean mayHaveLostColumns(long tableId) {
-    return false;
-  }
-
   /** Returns estimates for the whole table. They may be stale, so no answer may depend on them. */
   TableStatistics getStatistics(long tableId);
 }

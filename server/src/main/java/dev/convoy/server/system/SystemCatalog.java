@@ -143,11 +143,6 @@ public final class SystemCatalog implements Catalog {
   }
 
   @Override
-  public boolean mayHaveLostColumns(long tableId) {
-    return userCatalog.mayHaveLostColumns(tableId);
-  }
-
-  @Override
   public TableStatistics getStatistics(long tableId) {
     return tableId < 0 ? STATISTICS : userCatalog.getStatistics(tableId);
   }

@@ -227,13 +227,4 @@ public final class LegacyCatalog {
               }
             });
   }
-
-  public boolean hasLostColumnsBoundary() {
-    return schema.properties().containsKey(LegacyRepairs.LOST_COLUMNS_KEY);
-  }
-
-  /** Returns whether the repair after a loss of metadata is unfinished. */
-  public boolean isNullCheckPending() {
-    return schema.properties().containsKey(LegacyRepairs.NULL_CHECK_KEY);
-  }
 }
