@@ -54,36 +54,25 @@ public interface Transaction extends AutoCloseable {
    */
   void reinsertRows(TableDescriptor table, Batch rows);
 
-  /**
-   * Records that the current statement reads {@code tableId} to write another table. If this
-   * transaction drops or truncates the source, or gives its name to another table, the commit fails
-   * with 40001 unless its rows are unchanged since the snapshot of the first such statement.
-   */
-  void recordCopy(long tableId);
+  /** No other method takes a table lock: the caller locks what it writes or redefines. */
+  TableLocks getLocks();
 
   /**
-   * Records that the current statement returns rows of {@code table} to the client. A later
-   * {@linkplain #recordInsert insert} into another table makes that a {@linkplain #recordCopy
-   * copy}, and so does dropping {@code table} and reusing its name. A read of an empty table is
-   * always a copy.
+   * Declares that the current statement, as LOCK TABLE, does not fix the transaction's snapshot.
    */
-  void recordRead(TableDescriptor table);
+  void discardUnusedSnapshot();
 
   /**
-   * Records that the current statement writes {@code tableId}, even with 0 rows. An update or a
-   * delete counts as an insert, because each can bring a copy up to date.
+   * Records that the current statement has read the definition of a table, and perhaps its rows.
    */
-  void recordInsert(long tableId);
-
-  /** Records that the current statement updates {@code tableId}, even with 0 rows. */
-  void recordUpdate(long tableId);
+  void recordRead(long relationId, boolean includesRows);
 
   /**
-   * Records that the current statement drops a column of {@code tableId}. An earlier {@linkplain
-   * #recordUpdate update} or {@linkplain #recordCopy copy} may have moved its values, so the commit
-   * fails with 40001 unless the rows are unchanged since.
+   * Records that the current statement drops, truncates or renames a table that it has locked, or
+   * one of its columns. Throws 40001 if another transaction has changed what this one has
+   * {@linkplain #recordRead read} of it.
    */
-  void recordColumnDrop(long tableId);
+  void recordRemoval(long relationId);
 
   /** Waits until all writes are prepared. Not needed before {@link #commit}. */
   void flush();
@@ -160,6 +149,9 @@ public interface Transaction extends AutoCloseable {
   interface Savepoint {
     /** Returns the heap that this object retains. */
     long estimateBytes();
+
+    /** Returns whether the transaction has locked a row or a table in this state. */
+    boolean holdsLocks();
   }
 
   /**
@@ -168,22 +160,19 @@ public interface Transaction extends AutoCloseable {
   Savepoint createSavepoint();
 
   /**
-   * Returns whether the last 40001 broke a deadlock over locks of earlier statements. Repeating
-   * only the failed statement would then deadlock again.
-   */
-  boolean isDeadlockVictim();
-
-  /**
-   * Makes each later wait for a locked or reserved row fail with 55P03 after {@code timeout}. With
-   * zero, the default, a wait for a lock fails with 40001 after 60 s.
+   * Makes each later wait for a table, or for a locked or reserved row, fail with 55P03 after
+   * {@code timeout}. With zero, the default, a wait for a locked row fails with 40001 after 60 s.
    */
   void setLockTimeout(Duration timeout);
 
-  /** Returns the time so far during which a write has waited for a locked row. */
+  /** Returns the time so far during which this transaction has waited for a row or a table. */
   long getLockWaitNanos();
 
-  /** Discards everything after the savepoint, which stays valid. */
+  /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);
+
+  /** Releases the later table locks. What was done under them must not be committed. */
+  void releaseLocksAfter(Savepoint savepoint);
 
   /**
    * Returns the commit version, or nothing if the transaction changed nothing. Throws 08007 if the

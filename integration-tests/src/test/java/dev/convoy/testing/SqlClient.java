@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import org.postgresql.PGConnection;
 
 /** A JDBC connection with the shorthands that tests need. */
 public record SqlClient(Connection connection) implements AutoCloseable {
@@ -39,6 +40,10 @@ public record SqlClient(Connection connection) implements AutoCloseable {
         org.junit.jupiter.api.Assertions.assertThrows(SQLException.class, () -> execute(sql), sql);
     assertThat(failure.getSQLState()).as(failure.getMessage()).isEqualTo(sqlState);
     return failure.getMessage();
+  }
+
+  public String getProcessId() throws SQLException {
+    return Integer.toString(connection.unwrap(PGConnection.class).getBackendPID());
   }
 
   public static List<String> readRows(ResultSet results) throws SQLException {

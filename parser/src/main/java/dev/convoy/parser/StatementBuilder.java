@@ -14,6 +14,7 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a statement from a parse tree. */
@@ -201,6 +202,21 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
         getQualifiedNames(context.qualifiedNames().qualifiedName()),
         context.ifExists() != null,
         context.CASCADE() != null);
+  }
+
+  @Override
+  public Statement visitLockTable(PostgresParser.LockTableContext context) {
+    return new Statement.LockTable(
+        getQualifiedNames(
+            context.lockTarget().stream()
+                .map(PostgresParser.LockTargetContext::qualifiedName)
+                .toList()),
+        context.lockMode() == null
+            ? "ACCESS EXCLUSIVE"
+            : context.lockMode().children.stream()
+                .map(word -> word.getText().toUpperCase(Locale.ROOT))
+                .collect(Collectors.joining(" ")),
+        context.NOWAIT() != null);
   }
 
   @Override

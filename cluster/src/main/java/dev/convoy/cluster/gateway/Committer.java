@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Commits this node's transactions in batches. A batch is retried until it has an answer. */
 final class Committer {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration RETRY_TIMEOUT = Duration.ofDays(365);
+
   private static final int MAX_BATCH_WEIGHT = 2048;
   private static final int SCHEMA_BYTES_PER_WEIGHT = 2048;
   private static final int MAX_SCHEMA_BYTES = 64 << 20;
@@ -62,12 +62,7 @@ final class Committer {
         yield version;
       }
       case MetadataReply.Rejected rejected -> throw rejected.toException();
-      default -> {
-        lease.replaceEpoch(transaction.epoch());
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "the transaction was aborted, because its node was out of contact with the cluster");
-      }
+      default -> throw lease.handleEndedEpoch(transaction.epoch());
     };
   }
 
@@ -143,18 +138,10 @@ final class Committer {
     long epoch =
         requests.stream().mapToLong(request -> request.transaction().epoch()).max().orElseThrow();
     long era = metadata.getEra();
-    return metadata
-        .execute(
-            new MetadataCommand.CommitBatch(epoch, lastBatchNumber.incrementAndGet(), requests),
-            MetadataReply.BatchResults.class,
-            RETRY_TIMEOUT)
-        .thenApply(reply -> requireKnownOutcomes(reply.results(), era))
-        // Ending the epoch settles the batch: the shards then ask the commit log.
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                lease.replaceEpoch(epoch);
-              }
-            });
+    return lease.executeInEpoch(
+        epoch,
+        new MetadataCommand.CommitBatch(epoch, lastBatchNumber.incrementAndGet(), requests),
+        MetadataReply.BatchResults.class,
+        reply -> requireKnownOutcomes(reply.results(), era));
   }
 }

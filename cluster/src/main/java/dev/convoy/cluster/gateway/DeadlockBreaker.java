@@ -2,18 +2,21 @@ package dev.convoy.cluster.gateway;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.convoy.cluster.lock.LockRequest;
 import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.ConflictReason;
+import dev.convoy.types.SqlException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -22,8 +25,10 @@ import java.util.stream.Stream;
  * itself and for those that wait for it. A probe passes only to transactions older than its
  * initiator, so it returns only to the youngest member of a cycle, which gives up.
  *
- * <p>A wait for a reservation can end without a failure. So its probes pass to all transactions,
- * and no others pass through it.
+ * <p>Two waits are <em>soft</em>, because they can end without a failure: that for a reservation,
+ * which the waiter then ignores, and that for a logged request which is not yet granted, and which
+ * then moves to the end of its queue. No probe of the first kind passes through them. The member
+ * that could end such a wait sends soft probes, which pass to all transactions.
  */
 final class DeadlockBreaker {
   private static final Endpoint<Probes, Void> PROBES =
@@ -35,15 +40,25 @@ final class DeadlockBreaker {
   private static final Duration PROBE_LIFETIME = Duration.ofMillis(300);
 
   private final Transport transport;
-  private final Supplier<List<Integer>> nodeIds;
+  private final PeerRouter router;
 
-  /** By transaction of this node: the initiators that wait for it, and when each last said so. */
-  private final Cache<TransactionId, Map<Initiator, Long>> receivedProbes =
+  /** By transaction of this node: the probes that have reached it, and when each last did. */
+  private final Cache<TransactionId, Map<Probe, Long>> receivedProbes =
       CacheBuilder.newBuilder().expireAfterAccess(PROBE_LIFETIME).build();
 
-  private record Initiator(TransactionId transaction, boolean awaitsReservation) {}
+  /** What the waiter for a table lock does next. */
+  enum Action {
+    WAIT,
+    REQUEUE,
+    FAIL
+  }
 
-  private record Probes(TransactionId holder, List<Initiator> initiators) {
+  private record Initiator(TransactionId transaction, boolean isSoft) {}
+
+  /** {@code requestNumber} is the receiver's logged request for which the sender waits, or 0. */
+  private record Probe(Initiator initiator, long requestNumber) {}
+
+  private record Probes(TransactionId holder, List<Probe> probes) {
     int getTargetId() {
       return Epochs.getNodeId(holder.epoch());
     }
@@ -52,66 +67,114 @@ final class DeadlockBreaker {
   /** {@code nodeIds} supplies the nodes that may forward a probe around a failed link. */
   DeadlockBreaker(Transport transport, Supplier<List<Integer>> nodeIds) {
     this.transport = transport;
-    this.nodeIds = nodeIds;
+    router = new PeerRouter(transport, nodeIds);
     transport.registerReceiver(PROBES, (_, probes) -> receiveProbes(probes));
   }
 
-  private void receiveProbes(Probes probes) {
-    if (probes.getTargetId() == transport.getLocalNodeId()) {
-      Map<Initiator, Long> received = getReceivedProbes(probes.holder());
-      probes.initiators().forEach(initiator -> received.put(initiator, System.nanoTime()));
-    } else if (transport.isReachable(probes.getTargetId())) {
-      transport.send(probes.getTargetId(), PROBES, probes);
+  static SqlException createFailure(String relationName) {
+    return SqlException.createConflict(
+        ConflictReason.DEADLOCK,
+        "could not serialize access due to a deadlock on \"" + relationName + "\"",
+        null);
+  }
+
+  private void receiveProbes(Probes message) {
+    if (message.getTargetId() == transport.getLocalNodeId()) {
+      Map<Probe, Long> received = getReceivedProbes(message.holder());
+      message.probes().forEach(probe -> received.put(probe, System.nanoTime()));
+    } else if (transport.isReachable(message.getTargetId())) {
+      transport.send(message.getTargetId(), PROBES, message);
     }
   }
 
-  /** Returns whether {@code waiter}, a transaction of this node that awaits a lock, must fail. */
+  /** Returns whether {@code waiter}, a transaction of this node that awaits a row, must fail. */
   boolean reportWait(TransactionId waiter, TransactionId holder) {
-    return exchangeProbes(
-        new Initiator(waiter, false),
-        holder,
-        initiator ->
-            initiator.awaitsReservation()
-                || OLDEST_FIRST.compare(holder, initiator.transaction()) <= 0);
+    return reportRowWait(new Initiator(waiter, false), holder);
   }
 
   /** Returns whether {@code waiter} must ignore the reservation of {@code holder}. */
   boolean reportReservationWait(TransactionId waiter, TransactionId holder) {
-    return exchangeProbes(new Initiator(waiter, true), holder, Initiator::awaitsReservation);
+    return reportRowWait(new Initiator(waiter, true), holder);
   }
 
-  /** Returns whether the probe of {@code waiter} has returned. Otherwise sends probes on. */
-  private boolean exchangeProbes(
-      Initiator waiter, TransactionId holder, Predicate<Initiator> isPassed) {
-    Map<Initiator, Long> received = getReceivedProbes(waiter.transaction());
-    received.values().removeIf(nanos -> System.nanoTime() - nanos > PROBE_LIFETIME.toNanos());
-    if (received.remove(waiter) != null) {
+  private boolean reportRowWait(Initiator waiter, TransactionId holder) {
+    Set<Probe> received = getCurrentProbes(waiter.transaction());
+    if (received.removeIf(probe -> probe.initiator().equals(waiter))) {
       return true;
     }
-    List<Initiator> initiators =
-        Stream.concat(Stream.of(waiter), received.keySet().stream()).filter(isPassed).toList();
-    if (!initiators.isEmpty()) {
-      sendProbes(new Probes(holder, initiators));
-    }
+    sendProbes(
+        holder,
+        0,
+        Stream.concat(Stream.of(waiter), received.stream().map(Probe::initiator))
+            .filter(initiator -> initiator.isSoft() || !waiter.isSoft())
+            .toList());
     return false;
   }
 
-  private void sendProbes(Probes probes) {
-    // A message without a reply would not reveal a failed link.
-    transport.probeOverdue(probes.getTargetId());
-    List<Integer> receiverIds =
-        transport.isReachable(probes.getTargetId())
-            ? List.of(probes.getTargetId())
-            : nodeIds.get().stream()
-                .filter(id -> id != transport.getLocalNodeId() && transport.isReachable(id))
-                .toList();
-    if (!receiverIds.isEmpty()) {
-      transport.send(
-          receiverIds.get(ThreadLocalRandom.current().nextInt(receiverIds.size())), PROBES, probes);
+  /** The transaction's requests from {@code firstPendingNumber} on have not been granted. */
+  Action reportTableWait(LockRequest request, long firstPendingNumber, List<LockRequest> blockers) {
+    TransactionId waiter = request.transaction();
+    List<Initiator> initiators = new ArrayList<>(List.of(new Initiator(waiter, false)));
+    if (!request.lock().mode().isLocal()) {
+      initiators.add(new Initiator(waiter, true));
+    }
+    for (Probe probe : getCurrentProbes(waiter)) {
+      Initiator initiator = probe.initiator();
+      if (!initiator.isSoft() && probe.requestNumber() >= firstPendingNumber) {
+        continue;
+      }
+      if (!initiator.transaction().equals(waiter)) {
+        initiators.add(initiator);
+      } else if (!initiator.isSoft()) {
+        return Action.FAIL;
+      } else if (probe.requestNumber() == request.number()) {
+        return Action.REQUEUE;
+      }
+    }
+    for (LockRequest blocker : blockers) {
+      sendProbes(
+          blocker.transaction(), canOvertake(request, blocker) ? blocker.number() : 0, initiators);
+    }
+    return Action.WAIT;
+  }
+
+  /**
+   * Returns whether {@code blocker}, if it is not granted, would requeue behind {@code request}.
+   */
+  private static boolean canOvertake(LockRequest request, LockRequest blocker) {
+    return !blocker.lock().mode().isLocal()
+        && (request.lock().mode().isLocal() || blocker.heldModes().isEmpty());
+  }
+
+  /** Forgets the probes of a wait that has ended. Those who still wait send theirs again. */
+  void discardProbes(TransactionId transaction) {
+    receivedProbes.invalidate(transaction);
+  }
+
+  private void sendProbes(TransactionId holder, long requestNumber, List<Initiator> initiators) {
+    Probes message =
+        new Probes(
+            holder,
+            initiators.stream()
+                .distinct()
+                .filter(
+                    initiator ->
+                        initiator.isSoft()
+                            || OLDEST_FIRST.compare(holder, initiator.transaction()) <= 0)
+                .map(initiator -> new Probe(initiator, requestNumber))
+                .toList());
+    if (!message.probes().isEmpty()) {
+      transport.send(router.selectNextHop(message.getTargetId()), PROBES, message);
     }
   }
 
-  private Map<Initiator, Long> getReceivedProbes(TransactionId transaction) {
+  private Set<Probe> getCurrentProbes(TransactionId transaction) {
+    Map<Probe, Long> received = getReceivedProbes(transaction);
+    received.values().removeIf(nanos -> System.nanoTime() - nanos > PROBE_LIFETIME.toNanos());
+    return received.keySet();
+  }
+
+  private Map<Probe, Long> getReceivedProbes(TransactionId transaction) {
     return receivedProbes.asMap().computeIfAbsent(transaction, _ -> new ConcurrentHashMap<>());
   }
 }

@@ -7,6 +7,7 @@ import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.index.RemoteScanService;
+import dev.convoy.cluster.lock.NodeLockTable;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -22,7 +23,6 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.runtime.MemoryPool;
-import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Transport;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshots and transactions of one node. */
@@ -51,6 +52,7 @@ public final class Gateway {
   private final Committer committer;
   private final WriteMemory writeMemory;
   private final DeadlockBreaker deadlockBreaker;
+  private final LockClient lockClient;
   private final RowReservations reservations;
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
   private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
@@ -75,13 +77,22 @@ public final class Gateway {
     this.scans = scans;
     this.topology = topology;
     this.encodingExecutor = encodingExecutor;
-    metadataReader = new MetadataReader(metadata, topology);
+    NodeLockTable lockTable = new NodeLockTable();
+    metadataReader = new MetadataReader(metadata, topology, lockTable);
     lease = new GatewayLease(localNode, metadata, topology);
     committer = new Committer(metadata, lease);
     writeMemory = new WriteMemory(memoryPool);
-    deadlockBreaker =
-        new DeadlockBreaker(
-            transport, () -> getTopology().nodes().stream().map(NodeDescriptor::nodeId).toList());
+    Supplier<List<Integer>> nodeIds =
+        () -> getTopology().nodes().stream().map(NodeDescriptor::nodeId).toList();
+    deadlockBreaker = new DeadlockBreaker(transport, nodeIds);
+    lockClient =
+        new LockClient(
+            transport,
+            metadata,
+            metadataReader,
+            lease,
+            lockTable,
+            new PeerRouter(transport, nodeIds));
     reservations = new RowReservations(transport, this);
   }
 
@@ -194,8 +205,7 @@ public final class Gateway {
     return version;
   }
 
-  void recordAbort(TransactionId transaction) {
-    lease.finishTransaction(transaction);
+  void countAbort() {
     abortCount.increment();
   }
 
@@ -231,6 +241,10 @@ public final class Gateway {
 
   MetadataReader getMetadataReader() {
     return metadataReader;
+  }
+
+  LockClient getLockClient() {
+    return lockClient;
   }
 
   GatewayLease getLease() {

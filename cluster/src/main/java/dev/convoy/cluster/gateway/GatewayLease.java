@@ -5,17 +5,24 @@ import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.ConflictReason;
+import dev.convoy.types.SqlException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +30,14 @@ import org.slf4j.LoggerFactory;
 final class GatewayLease {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayLease.class);
   private static final int ID_COUNTER_BITS = 40;
+  private static final Duration RETRY_TIMEOUT = Duration.ofDays(365);
 
   private final NodeDescriptor localNode;
   private final MetadataClient metadata;
   private final TopologyCache topology;
-  private final Set<Long> activeSequences = new HashSet<>();
+
+  /** By sequence, a future that completes when the transaction has committed or never will. */
+  private final Map<Long, CompletableFuture<Void>> activeTransactions = new HashMap<>();
 
   /** The active transactions whose commit may still be logged until their epoch has ended. */
   private final Set<TransactionId> undecidedTransactions = new HashSet<>();
@@ -70,6 +80,32 @@ final class GatewayLease {
     }
   }
 
+  /** Replaces {@code endedEpoch}, and returns the failure of its transactions. */
+  SqlException handleEndedEpoch(long endedEpoch) {
+    replaceEpoch(endedEpoch);
+    return SqlException.createConflict(
+        ConflictReason.TRANSACTION_INVALID,
+        "the transaction was aborted, because its node was out of contact with the cluster",
+        null);
+  }
+
+  /**
+   * Sends {@code command} until it has a reply. After a failure, also of {@code replyMapper}, its
+   * effect is unknown. Ending {@code commandEpoch} then settles its commits and releases its locks.
+   */
+  <R extends MetadataReply, T> CompletableFuture<T> executeInEpoch(
+      long commandEpoch, MetadataCommand command, Class<R> replyType, Function<R, T> replyMapper) {
+    return metadata
+        .execute(command, replyType, RETRY_TIMEOUT)
+        .thenApply(replyMapper)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                replaceEpoch(commandEpoch);
+              }
+            });
+  }
+
   /** The sequence follows the clock, so that it orders transactions by age across gateways. */
   TransactionId beginTransaction() {
     long currentEpoch = Futures.await(getEpoch());
@@ -77,14 +113,20 @@ final class GatewayLease {
       long sequence =
           Math.max(nextSequence, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
       nextSequence = sequence + 1;
-      activeSequences.add(sequence);
+      activeTransactions.put(sequence, new CompletableFuture<>());
       return new TransactionId(currentEpoch, sequence);
     }
   }
 
   /** Declares that {@code transaction} has committed or never will. Shards then drop its locks. */
   synchronized void finishTransaction(TransactionId transaction) {
-    activeSequences.remove(transaction.sequence());
+    getFinishFuture(transaction).complete(null);
+    activeTransactions.remove(transaction.sequence());
+  }
+
+  /** Returns a future that {@link #finishTransaction} completes while it holds this monitor. */
+  synchronized CompletableFuture<Void> getFinishFuture(TransactionId transaction) {
+    return activeTransactions.getOrDefault(transaction.sequence(), CompletableFuture.allOf());
   }
 
   /** Finishes {@code transaction} with the first heartbeat of a later epoch. */
@@ -93,7 +135,7 @@ final class GatewayLease {
   }
 
   synchronized int getActiveTransactionCount() {
-    return activeSequences.size();
+    return activeTransactions.size();
   }
 
   /** Returns the first of {@code count} consecutive ids that no node has used or will use. */
@@ -116,7 +158,7 @@ final class GatewayLease {
         health,
         oldestVersion,
         nextSequence,
-        Set.copyOf(activeSequences),
+        Set.copyOf(activeTransactions.keySet()),
         topology.getTopology().version());
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.cluster.gateway;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.CatalogContents;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 
 /**
  * A transaction, which delegates to one class for each of its jobs. It gets an id, and becomes
- * known to the cluster, with its first write.
+ * known to the cluster, with its first lock or write.
  */
 final class GatewayTransaction implements Transaction {
   private final Gateway gateway;
@@ -34,22 +35,27 @@ final class GatewayTransaction implements Transaction {
   private final TransactionIndexes indexes;
   private final TransactionCommit commit;
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
-  private final TableOrigins tableOrigins = new TableOrigins();
-  private TableRequirements tableRequirements = new TableRequirements(tableOrigins);
+  private final TransactionLocks locks;
+  private final TransactionReads reads;
 
   private record SavedState(
       int statementNumber,
       int schemaChangeCount,
       List<CommitRequest.TableChange> tableChanges,
-      TableRequirements tableRequirements)
+      int lockCount,
+      int removalCount)
       implements Savepoint {
     private static final long FIXED_BYTES = 256;
     private static final long BYTES_PER_ENTRY = 64;
 
     @Override
     public long estimateBytes() {
-      return FIXED_BYTES
-          + BYTES_PER_ENTRY * (tableChanges.size() + tableRequirements.countEntries());
+      return FIXED_BYTES + BYTES_PER_ENTRY * tableChanges.size();
+    }
+
+    @Override
+    public boolean holdsLocks() {
+      return lockCount > 0 || !tableChanges.isEmpty();
     }
   }
 
@@ -60,16 +66,10 @@ final class GatewayTransaction implements Transaction {
       Executor encoder) {
     this.gateway = gateway;
     context = new TransactionContext(gateway, isolationLevel);
-    schema = new TransactionSchema(gateway, context, tableOrigins, this::isTableWritten);
-    writes =
-        new TransactionWrites(
-            gateway,
-            context,
-            schema,
-            maintainedIndexes,
-            memory,
-            encoder,
-            table -> tableRequirements.recordWrite(table, context.getMetadata().version()));
+    locks = new TransactionLocks(gateway, context);
+    reads = new TransactionReads(gateway, context);
+    schema = new TransactionSchema(gateway, context, this::isTableWritten);
+    writes = new TransactionWrites(gateway, context, schema, maintainedIndexes, memory, encoder);
     indexes = new TransactionIndexes(context, schema, writes, maintainedIndexes);
     commit = new TransactionCommit(gateway, context, schema, writes, indexes);
   }
@@ -85,7 +85,7 @@ final class GatewayTransaction implements Transaction {
     try {
       schema.startStatement();
       if (!context.isRepeatableRead()) {
-        tableRequirements.checkWrittenTables(context.getCommittedSchema());
+        writes.checkWrittenTables();
       }
       return new GatewaySnapshot(
           gateway, pinned, context.findParticipants().map(this::describeOwnWrites).orElse(null));
@@ -147,41 +147,23 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void recordCopy(long tableId) {
-    context
-        .getMetadata()
-        .catalog()
-        .schema()
-        .findTable(tableId)
-        .ifPresent(table -> tableRequirements.recordCopy(table, context.getMetadata()));
+  public TableLocks getLocks() {
+    return locks;
   }
 
   @Override
-  public void recordRead(TableDescriptor table) {
-    CatalogContents committedSchema = context.getCommittedSchema();
-    committedSchema
-        .findTable(table.tableId())
-        .ifPresent(committed -> tableRequirements.recordRead(committed, context.getMetadata()));
+  public void discardUnusedSnapshot() {
+    var _ = context.discardUnusedSnapshot();
   }
 
   @Override
-  public void recordInsert(long tableId) {
-    tableRequirements.recordInsert(tableId);
+  public void recordRead(long relationId, boolean includesRows) {
+    reads.recordRead(relationId, includesRows);
   }
 
   @Override
-  public void recordUpdate(long tableId) {
-    tableRequirements.recordUpdate(tableId, context.getMetadata().version());
-  }
-
-  @Override
-  public void recordColumnDrop(long tableId) {
-    context
-        .getMetadata()
-        .catalog()
-        .schema()
-        .findTable(tableOrigins.getRowOriginId(tableId))
-        .ifPresent(tableRequirements::recordColumnDrop);
+  public void recordRemoval(long relationId) {
+    reads.recordRemoval(relationId);
   }
 
   @Override
@@ -265,17 +247,12 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void setLockTimeout(Duration timeout) {
-    context.setLockTimeout(timeout);
+    context.getLockWaits().setLockTimeout(timeout);
   }
 
   @Override
   public long getLockWaitNanos() {
-    return context.findParticipants().map(Participants::getLockWaitNanos).orElse(0L);
-  }
-
-  @Override
-  public boolean isDeadlockVictim() {
-    return context.findParticipants().filter(Participants::isDeadlockVictim).isPresent();
+    return context.getLockWaits().getTotalNanos();
   }
 
   @Override
@@ -286,7 +263,8 @@ final class GatewayTransaction implements Transaction {
         context.getStatementNumber(),
         schema.getChangeCount(),
         writes.listChanges(),
-        tableRequirements.createCopy());
+        locks.getLockCount(),
+        reads.getRemovalCount());
   }
 
   @Override
@@ -296,7 +274,12 @@ final class GatewayTransaction implements Transaction {
     writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges());
     context.advanceStatementNumber();
     schema.retainSchemaChanges(savepoint.schemaChangeCount());
-    tableRequirements = savepoint.tableRequirements().createCopy();
+    reads.retainRemovals(savepoint.removalCount());
+  }
+
+  @Override
+  public void releaseLocksAfter(Savepoint savepoint) {
+    locks.retainLocks(((SavedState) savepoint).lockCount());
   }
 
   @Override
@@ -304,13 +287,13 @@ final class GatewayTransaction implements Transaction {
     try {
       flush();
       if (writes.listChanges().isEmpty() && schema.getChangeCount() == 0) {
+        locks.requireLoggedLocks();
+        commit.markEmpty();
         return OptionalLong.empty();
       }
       context.requireNoAcceptedLoss();
-      return OptionalLong.of(
-          commit.commit(
-              tableRequirements.listRequirements(
-                  context.getCommittedSchema(), schema.getSchema())));
+      reads.checkRemovals();
+      return OptionalLong.of(commit.commit());
     } finally {
       close();
     }
@@ -321,7 +304,11 @@ final class GatewayTransaction implements Transaction {
     if (!context.isClosed()) {
       context.close();
       writes.close();
-      commit.abortUnlessCommitted();
+      try {
+        commit.abortUnlessCommitted();
+      } finally {
+        locks.close();
+      }
     }
   }
 }

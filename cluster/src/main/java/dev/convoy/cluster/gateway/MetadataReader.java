@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.lock.NodeLockTable;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.metadata.MetadataUpdate;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class MetadataReader {
   private final MetadataClient client;
   private final TopologyCache topology;
+  private final NodeLockTable locks;
   private final Batcher<Boolean, MetadataSnapshot> reads = new Batcher<>(this::readFor, _ -> 0, 1);
   private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
 
@@ -44,8 +46,9 @@ final class MetadataReader {
   /** Metadata whose row versions are retained until {@code pin} is closed. */
   record PinnedMetadata(MetadataSnapshot metadata, Pin pin) {}
 
-  MetadataReader(MetadataClient client, TopologyCache topology) {
+  MetadataReader(MetadataClient client, TopologyCache topology, NodeLockTable locks) {
     this.client = client;
+    this.locks = locks;
     this.topology = topology;
   }
 
@@ -103,6 +106,8 @@ final class MetadataReader {
               topology.offer(update.topology());
               metadata = base.applyUpdate(update);
               metadataEra = era;
+              // A request that this grants must find the commits of its predecessors in metadata.
+              locks.applyUpdate(update.locks(), update.index());
               observeVersion(update.version());
               return CompletableFuture.completedFuture(
                   Collections.nCopies(readers.size(), metadata));

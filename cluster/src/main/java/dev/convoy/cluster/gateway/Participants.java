@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
@@ -23,7 +24,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +41,10 @@ final class Participants {
 
   private final Gateway gateway;
   private final TransactionId transaction;
-  private final Supplier<Duration> lockTimeout;
+  private final LockWaits waits;
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
   private final PendingRequests requests = new PendingRequests();
-
-  private volatile boolean isDeadlockVictim;
-  private long lockWaitNanos;
-  private long lockWaitEndNanos = System.nanoTime();
 
   /**
    * The channels that hold back this transaction's prepares; null outside {@link #combineWrites}.
@@ -84,10 +80,14 @@ final class Participants {
     }
   }
 
-  Participants(Gateway gateway, TransactionId transaction, Supplier<Duration> lockTimeout) {
-    this.lockTimeout = lockTimeout;
+  Participants(Gateway gateway, TransactionId transaction, LockWaits waits) {
+    this.waits = waits;
     this.gateway = gateway;
     this.transaction = transaction;
+  }
+
+  LockWaits getLockWaits() {
+    return waits;
   }
 
   TransactionId getTransaction() {
@@ -245,7 +245,7 @@ final class Participants {
     cancelWrites();
     Futures.await(drain());
     ShardCommand rollback = new ShardCommand.Rollback(transaction, firstStatement, lastStatement);
-    isDeadlockVictim = false;
+
     // Cleared first, so that a cancellation ends the wait for the shards.
     failure.set(null);
     PendingRequests.Request request = startRequest();
@@ -313,7 +313,7 @@ final class Participants {
                         .whenComplete((_, cause) -> attempts.failIfPresent(cause)))
             .toList();
     var _ = Futures.collectAll(chunks).thenRun(() -> attempts.sendUnlessFailed(null));
-    return request.getResult().thenApply(_ -> write);
+    return request.getResult().whenComplete((_, _) -> attempts.finishWait()).thenApply(_ -> write);
   }
 
   private synchronized void recordPrepare(
@@ -331,54 +331,13 @@ final class Participants {
     shard.advanceTo(entry);
   }
 
-  /**
-   * Returns whether this transaction holds locks from statements before {@code statementNumber}.
-   */
-  private synchronized boolean hasPreparedBefore(int statementNumber) {
-    return shards.values().stream()
-        .anyMatch(shard -> shard.fingerprints.lowerKey(statementNumber) != null);
-  }
-
-  /**
-   * Returns whether a deadlock has failed this transaction, which only releasing all its locks
-   * ends.
-   */
-  boolean isDeadlockVictim() {
-    return isDeadlockVictim;
-  }
-
-  /**
-   * Returns whether a wait since {@code startNanos} has exceeded {@code defaultTimeout}. If the
-   * transaction has a lock timeout, raises 55P03 after that instead.
-   */
-  boolean hasWaitExpired(long startNanos, Duration defaultTimeout) {
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-    Duration timeout = lockTimeout.get();
-    if (timeout.isPositive() && elapsed.compareTo(timeout) > 0) {
-      throw new SqlException(
-          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-    }
-    return timeout.isZero() && elapsed.compareTo(defaultTimeout) > 0;
-  }
-
-  synchronized long getLockWaitNanos() {
-    return lockWaitNanos;
-  }
-
-  /** Counts the time since {@code startNanos}, except where other waits have covered it. */
-  private synchronized void recordLockWait(long startNanos) {
-    long now = System.nanoTime();
-    lockWaitNanos += Math.min(now - startNanos, now - lockWaitEndNanos);
-    lockWaitEndNanos = now;
-  }
-
   /** Sends one prepare until it is no longer blocked. */
   private final class Attempts {
     private final ShardChannel channel;
     private final Shard shard;
     private final EncodedWrite write;
     private final PendingRequests.Request request;
-    private long firstBlockedNanos;
+    private volatile long firstBlockedNanos;
     private long backoffMillis;
 
     Attempts(
@@ -389,6 +348,10 @@ final class Participants {
       this.request = request;
     }
 
+    void finishWait() {
+      waits.finishWait(this, firstBlockedNanos);
+    }
+
     void failIfPresent(@Nullable Throwable cause) {
       if (cause != null) {
         request.fail(cause);
@@ -396,9 +359,7 @@ final class Participants {
     }
 
     void sendUnlessFailed(@Nullable Throwable cause) {
-      if (backoffMillis > 0) {
-        recordLockWait(firstBlockedNanos);
-      }
+
       failIfPresent(cause == null ? failure.get() : cause);
       if (!request.getResult().isDone()) {
         var _ =
@@ -426,13 +387,16 @@ final class Participants {
     private void retryLater(TransactionId holder) {
       if (backoffMillis == 0) {
         firstBlockedNanos = System.nanoTime();
-      } else if (hasWaitExpired(firstBlockedNanos, DEFAULT_LOCK_TIMEOUT)) {
+      } else if (waits.hasWaitExpired(firstBlockedNanos, DEFAULT_LOCK_TIMEOUT)) {
         throw createConflict(
             "a row of \"" + write.table().name() + "\" that another transaction has locked");
       }
       if (gateway.getDeadlockBreaker().reportWait(transaction, holder)) {
-        isDeadlockVictim = hasPreparedBefore(write.statementNumber());
-        throw createConflict("a deadlock on \"" + write.table().name() + "\"");
+        throw DeadlockBreaker.createFailure(write.table().name());
+      }
+      waits.setWait(this, new LockStatus.Wait(null, List.of(holder)));
+      if (request.getResult().isDone()) {
+        finishWait();
       }
       backoffMillis = Math.clamp(2 * backoffMillis, 1, MAX_BACKOFF_MILLIS);
       var _ =

@@ -4,33 +4,24 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogEntry;
 import dev.convoy.cluster.schema.CatalogKey;
 import dev.convoy.cluster.schema.CatalogLimit;
-import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
-import dev.convoy.plan.catalog.IndexDescriptor;
-import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
  * The schema changes and preconditions of one transaction, in order. Each parameter {@code
  * committed} is a catalog without them.
- *
- * <p>A <em>late index</em> is one that another transaction has created on a table that this one has
- * truncated. The empty table takes it over at the commit.
  */
 final class PendingSchemaChanges {
   private final List<SchemaChange> changes = new ArrayList<>();
   private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
   private final SchemaOverlay latestOverlay = new SchemaOverlay();
   private final List<SchemaChange.ReplaceStorage> rewrites = new ArrayList<>();
-  private final Set<Long> truncatedTableIds = new HashSet<>();
-  private final Set<Long> droppedIndexIds = new HashSet<>();
 
   /** The keys that {@link #changes} already compares. Repeating that adds nothing. */
   private final Set<CatalogKey<?, ?>> requiredKeys = new HashSet<>();
@@ -85,7 +76,7 @@ final class PendingSchemaChanges {
   }
 
   synchronized CatalogContents applyToSnapshot(CatalogContents committed) {
-    return snapshotOverlay.applyChanges(removeLateIndexes(committed), changes);
+    return snapshotOverlay.applyChanges(committed, changes);
   }
 
   /**
@@ -93,44 +84,7 @@ final class PendingSchemaChanges {
    * snapshot.
    */
   synchronized CatalogContents applyToLatest(CatalogContents committed) {
-    return latestOverlay.applyChanges(removeLateIndexes(committed), changes);
-  }
-
-  /** Throws what a commit on top of {@code committed} would throw. */
-  synchronized void checkChanges(CatalogContents committed) {
-    var _ = removeLateIndexes(committed).applyChanges(changes);
-  }
-
-  /**
-   * Adds the steps that build the late indexes on the empty tables. Returns whether there were any.
-   */
-  synchronized boolean moveLateIndexes(CatalogContents committed, LongSupplier idAllocator) {
-    if (listLateIndexDrops(committed).isEmpty()) {
-      return false;
-    }
-    List<SchemaChange> extended = new ArrayList<>();
-    CatalogContents contents = committed;
-    for (SchemaChange change : changes) {
-      List<SchemaChange> steps = new ArrayList<>(List.of(change));
-      if (change instanceof SchemaChange.ReplaceStorage truncation && truncation.isTruncation()) {
-        TableDescriptor table = truncation.table();
-        for (IndexState state : contents.listIndexes(truncation.previous().tableId())) {
-          IndexDescriptor index = state.descriptor();
-          steps.addFirst(new SchemaChange.DropIndex(index.getIndexId()));
-          steps.addLast(
-              new SchemaChange.CreateIndex(
-                  table,
-                  index
-                      .withStorage(
-                          table.tableId(), index.storage().withTableId(idAllocator.getAsLong()))
-                      .withReadiness(false)));
-        }
-      }
-      contents = contents.applyChanges(steps);
-      extended.addAll(steps);
-    }
-    replaceChanges(extended);
-    return true;
+    return latestOverlay.applyChanges(committed, changes);
   }
 
   /** Returns the changes, followed by a check of the limit if they can add definitions. */
@@ -150,8 +104,7 @@ final class PendingSchemaChanges {
   }
 
   private void replaceChanges(List<SchemaChange> newChanges) {
-    Stream.of(changes, rewrites, truncatedTableIds, droppedIndexIds, requiredKeys, countedRoleNames)
-        .forEach(Collection::clear);
+    Stream.of(changes, rewrites, requiredKeys, countedRoleNames).forEach(Collection::clear);
     size = CatalogLimit.ChangeSize.ZERO;
     snapshotOverlay.discardChanges();
     latestOverlay.discardChanges();
@@ -162,27 +115,12 @@ final class PendingSchemaChanges {
     size = size.addChange(change);
     changes.add(change);
     switch (change) {
-      case SchemaChange.ReplaceStorage replacement when replacement.isTruncation() ->
-          truncatedTableIds.add(replacement.previous().tableId());
-      case SchemaChange.ReplaceStorage rewrite -> rewrites.add(rewrite);
-      case SchemaChange.DropIndex(long indexId) -> droppedIndexIds.add(indexId);
+      case SchemaChange.ReplaceStorage rewrite when !rewrite.isTruncation() ->
+          rewrites.add(rewrite);
       case SchemaChange.CountRoleReference(String roleName) -> countedRoleNames.add(roleName);
       case SchemaChange.Put(CatalogEntry.RoleReferences entry) ->
           countedRoleNames.remove(entry.key());
       default -> {}
     }
-  }
-
-  private CatalogContents removeLateIndexes(CatalogContents committed) {
-    return committed.applyChanges(listLateIndexDrops(committed));
-  }
-
-  private List<SchemaChange> listLateIndexDrops(CatalogContents committed) {
-    return truncatedTableIds.stream()
-        .flatMap(tableId -> committed.listIndexes(tableId).stream())
-        .map(index -> index.descriptor().getIndexId())
-        .filter(indexId -> !droppedIndexIds.contains(indexId))
-        .<SchemaChange>map(SchemaChange.DropIndex::new)
-        .toList();
   }
 }

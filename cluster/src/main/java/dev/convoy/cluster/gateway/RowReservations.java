@@ -2,6 +2,7 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -80,19 +81,29 @@ final class RowReservations {
     if (nodeId != null) {
       Check check = new Check(tableId, hashKeys(shardKeys.get()));
       long startNanos = System.nanoTime();
-      while (mustWait(nodeId, check, writer.getTransaction())
-          && !writer.hasWaitExpired(startNanos, MAX_WAIT)) {
-        writer.await(Futures.delay(CHECK_INTERVAL.toMillis()));
+      try {
+        while (mustWait(nodeId, check, writer)
+            && !writer.getLockWaits().hasWaitExpired(startNanos, MAX_WAIT)) {
+          writer.await(Futures.delay(CHECK_INTERVAL.toMillis()));
+        }
+      } finally {
+        writer.getLockWaits().finishWait(check, startNanos);
       }
     }
   }
 
-  private boolean mustWait(int nodeId, Check check, TransactionId waiter) {
+  private boolean mustWait(int nodeId, Check check, Participants writer) {
     List<TransactionId> holders = listHolders(nodeId, check);
-    return !holders.isEmpty()
-        && holders.stream()
-            .noneMatch(
-                holder -> gateway.getDeadlockBreaker().reportReservationWait(waiter, holder));
+    if (holders.isEmpty()) {
+      return false;
+    }
+    writer.getLockWaits().setWait(check, new LockStatus.Wait(null, holders));
+    return holders.stream()
+        .noneMatch(
+            holder ->
+                gateway
+                    .getDeadlockBreaker()
+                    .reportReservationWait(writer.getTransaction(), holder));
   }
 
   private List<TransactionId> listHolders(int nodeId, Check check) {

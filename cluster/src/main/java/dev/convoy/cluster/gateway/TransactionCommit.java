@@ -3,7 +3,6 @@ package dev.convoy.cluster.gateway;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -18,6 +17,7 @@ final class TransactionCommit {
   private final TransactionWrites writes;
   private final TransactionIndexes indexes;
   private boolean isCommitSent;
+  private boolean isEmpty;
 
   TransactionCommit(
       Gateway gateway,
@@ -33,11 +33,11 @@ final class TransactionCommit {
   }
 
   /** Returns the commit version. A commit that a changed index has failed is sent again. */
-  long commit(List<CommitRequest.RequiredTable> requiredTables) {
+  long commit() {
     var _ = indexes.reconcileIndexes(gateway.getLatestSchema());
     while (true) {
       try {
-        return sendCommit(context.getParticipants(), requiredTables);
+        return sendCommit(context.getParticipants());
       } catch (SqlException e) {
         if (e.getState() != SqlState.SERIALIZATION_FAILURE
             || !indexes.reconcileIndexes(gateway.readSchema())) {
@@ -47,8 +47,7 @@ final class TransactionCommit {
     }
   }
 
-  private long sendCommit(
-      Participants participants, List<CommitRequest.RequiredTable> requiredTables) {
+  private long sendCommit(Participants participants) {
     CommitRequest request =
         new CommitRequest(
             participants.getTransaction(),
@@ -58,7 +57,6 @@ final class TransactionCommit {
                     indexes.maintainedIndexes().listPreconditions().stream(),
                     schema.listCommitChanges().stream())
                 .toList(),
-            requiredTables,
             writes.getShardMapVersion());
     isCommitSent = true;
     try {
@@ -69,11 +67,19 @@ final class TransactionCommit {
     }
   }
 
+  /** Declares a commit without changes. It ends as an abort does, but is not counted as one. */
+  void markEmpty() {
+    isEmpty = true;
+  }
+
   /** Does nothing if the transaction has committed, or may have. */
   void abortUnlessCommitted() {
     Participants participants = context.findParticipants().orElse(null);
     if (participants != null && !isCommitSent) {
-      gateway.recordAbort(participants.getTransaction());
+      gateway.getLease().finishTransaction(participants.getTransaction());
+      if (!isEmpty) {
+        gateway.countAbort();
+      }
       participants
           .abort()
           .orTimeout(ABORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)

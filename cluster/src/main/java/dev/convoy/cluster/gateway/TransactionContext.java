@@ -7,7 +7,6 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,11 @@ final class TransactionContext {
 
   private MetadataReader.@Nullable PinnedMetadata repeatableMetadata;
   private volatile @Nullable Participants participants;
-  private volatile Duration lockTimeout = Duration.ZERO;
+  private final LockWaits lockWaits = new LockWaits();
+
+  /** Whether a statement before the current one has used {@link #repeatableMetadata}. */
+  private boolean isSnapshotFixed;
+
   private int statementNumber = 1;
   private boolean isClosed;
 
@@ -39,6 +42,7 @@ final class TransactionContext {
       return startStatementAtLatestVersion();
     }
     MetadataReader reader = gateway.getMetadataReader();
+    isSnapshotFixed = repeatableMetadata != null;
     if (repeatableMetadata == null) {
       repeatableMetadata = reader.readPinned();
     }
@@ -54,6 +58,22 @@ final class TransactionContext {
     advanceStatementNumber();
     metadata = pinned.metadata();
     return pinned;
+  }
+
+  /**
+   * Declares that the current statement makes no use of its snapshot. Returns whether the next
+   * statement gets a new one.
+   */
+  boolean discardUnusedSnapshot() {
+    if (repeatableMetadata != null && !isSnapshotFixed) {
+      repeatableMetadata.pin().close();
+      repeatableMetadata = null;
+    }
+    return !isSnapshotFixed;
+  }
+
+  LockWaits getLockWaits() {
+    return lockWaits;
   }
 
   int getStatementNumber() {
@@ -88,8 +108,7 @@ final class TransactionContext {
     if (participants == null) {
       // Prepares carry the gateway's metadata, which must have the commits that precede this one.
       lossBoundary = LostColumns.getBoundary(getCommittedSchema());
-      participants =
-          new Participants(gateway, gateway.getLease().beginTransaction(), () -> lockTimeout);
+      participants = new Participants(gateway, gateway.getLease().beginTransaction(), lockWaits);
     }
     return participants;
   }
@@ -97,10 +116,6 @@ final class TransactionContext {
   /** Returns nothing until the transaction has an id. */
   Optional<Participants> findParticipants() {
     return Optional.ofNullable(participants);
-  }
-
-  void setLockTimeout(Duration timeout) {
-    lockTimeout = timeout;
   }
 
   /** A loss ends all epochs, but a write on an earlier snapshot can get the next one. */

@@ -39,7 +39,7 @@ record TransactionIndexes(
    * Returns whether there were any.
    */
   boolean reconcileIndexes(CatalogContents committedSchema) {
-    boolean hasLateIndexes = schema.moveLateIndexes(committedSchema);
+
     CatalogContents contents = schema.applyChanges(committedSchema);
     List<Long> droppedIds = maintainedIndexes.removeDroppedIndexes(contents);
     droppedIds.forEach(writes::removeChanges);
@@ -51,6 +51,6 @@ record TransactionIndexes(
           writer -> writer.copyOwnWrites(writes.listPreparedShardIds(), lacksInserts));
       maintainedIndexes.addIndex(index);
     }
-    return hasLateIndexes || !droppedIds.isEmpty() || !staleIndexes.isEmpty();
+    return !droppedIds.isEmpty() || !staleIndexes.isEmpty();
   }
 }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class TransactionSchema {
   private final Gateway gateway;
   private final TransactionContext context;
-  private final TableOrigins tableOrigins;
   private final LongPredicate isTableWritten;
   private final PendingSchemaChanges schemaChanges = new PendingSchemaChanges();
 
@@ -29,14 +28,9 @@ final class TransactionSchema {
   /** The last committed schema that passed {@link #checkPreconditions}. */
   private @Nullable CatalogContents checkedSchema;
 
-  TransactionSchema(
-      Gateway gateway,
-      TransactionContext context,
-      TableOrigins tableOrigins,
-      LongPredicate isTableWritten) {
+  TransactionSchema(Gateway gateway, TransactionContext context, LongPredicate isTableWritten) {
     this.gateway = gateway;
     this.context = context;
-    this.tableOrigins = tableOrigins;
     this.isTableWritten = isTableWritten;
   }
 
@@ -63,11 +57,6 @@ final class TransactionSchema {
     return committedSchema.applyChanges(schemaChanges.getChanges());
   }
 
-  /** See {@link Truncations}. Returns whether {@code committedSchema} has a late index. */
-  boolean moveLateIndexes(CatalogContents committedSchema) {
-    return schemaChanges.moveLateIndexes(committedSchema, gateway::allocateTableId);
-  }
-
   TableDescriptor createTable(TableDescriptor table) {
     TableDescriptor created = table.withTableId(gateway.allocateTableId());
     changeSchema(new SchemaChange.CreateTable(created));
@@ -86,7 +75,6 @@ final class TransactionSchema {
     changeSchema(
         new SchemaChange.ReplaceStorage(
             previous, created, context.getMetadata().version(), droppedOrdinals));
-    tableOrigins.recordRewrite(previous.tableId(), created.tableId());
     return created;
   }
 
@@ -99,7 +87,6 @@ final class TransactionSchema {
     TableDescriptor created = table.withTableId(gateway.allocateTableId());
     dropIndexes(table);
     changeSchema(new SchemaChange.ReplaceStorage(table, created, Long.MAX_VALUE, null));
-    tableOrigins.recordTruncation(table.tableId(), created.tableId());
     indexes.forEach(index -> createIndex(created, index.descriptor()));
     return created;
   }
@@ -184,13 +171,10 @@ final class TransactionSchema {
     schemaChanges.retainChanges(count);
   }
 
-  /**
-   * Throws 40001 if {@code committedSchema} contradicts what the schema changes have read, or if a
-   * READ COMMITTED statement would read it without the earlier writes, because their table is gone.
-   */
+  /** Throws 40001 if {@code committedSchema} contradicts what the schema changes have read. */
   private void checkPreconditions(CatalogContents committedSchema) {
     if (!committedSchema.equals(checkedSchema)) {
-      schemaChanges.checkChanges(committedSchema);
+      var _ = applyChanges(committedSchema);
 
       checkedSchema = committedSchema;
     }

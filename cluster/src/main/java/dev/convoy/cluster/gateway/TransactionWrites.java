@@ -1,6 +1,7 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -15,7 +16,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one transaction inserts and deletes. */
@@ -26,7 +26,7 @@ final class TransactionWrites {
   private final MaintainedIndexes maintainedIndexes;
   private final WriteMemory.Account memory;
   private final Executor encoder;
-  private final Consumer<TableDescriptor> writeListener;
+
   private final AtomicInteger lastWriteNumber = new AtomicInteger();
 
   /** The writers of the current statement, by table id. */
@@ -37,22 +37,22 @@ final class TransactionWrites {
   private final Set<Long> reservedTableIds = new HashSet<>();
   private volatile @Nullable Long shardMapVersion;
 
-  /** {@code writeListener} gets each committed table that a statement writes. */
+  /** The names of the written tables that other transactions can drop, by table id. */
+  private final Map<Long, String> committedTableNames = new ConcurrentHashMap<>();
+
   TransactionWrites(
       Gateway gateway,
       TransactionContext context,
       TransactionSchema schema,
       MaintainedIndexes maintainedIndexes,
       WriteMemory.Account memory,
-      Executor encoder,
-      Consumer<TableDescriptor> writeListener) {
+      Executor encoder) {
     this.gateway = gateway;
     this.context = context;
     this.schema = schema;
     this.maintainedIndexes = maintainedIndexes;
     this.memory = memory;
     this.encoder = encoder;
-    this.writeListener = writeListener;
   }
 
   void insertRows(TableDescriptor table, Batch rows) {
@@ -141,7 +141,10 @@ final class TransactionWrites {
         tableId -> {
           List<IndexState> indexes = schema.getSchema().listIndexes(tableId);
           maintainedIndexes.recordWrite(tableId, indexes);
-          context.getCommittedSchema().findTable(tableId).ifPresent(writeListener);
+          context
+              .getCommittedSchema()
+              .findTable(tableId)
+              .ifPresent(committed -> committedTableNames.put(tableId, committed.name()));
           return new IndexedTableWriter(
               createWriteContext(), table, indexes, maintainedIndexes::containsIndex);
         });
@@ -170,6 +173,19 @@ final class TransactionWrites {
       participants.await(participants.drain());
       memory.releaseShare();
     }
+  }
+
+  /**
+   * Throws 40001 if the current statement would not see earlier writes, because their table has
+   * been dropped or truncated. Their lock prevents that until the epoch ends.
+   */
+  void checkWrittenTables() {
+    committedTableNames.forEach(
+        (tableId, name) -> {
+          if (hasChanges(tableId) && context.getCommittedSchema().findTable(tableId).isEmpty()) {
+            throw CatalogContents.createConcurrentChangeFailure(name);
+          }
+        });
   }
 
   /** Returns whether a flushed write has changed {@code tableId}. */

@@ -108,9 +108,6 @@ final class CatalogState {
       }
     }
     requireWrittenTables(request, Set.copyOf(editor.getCreatedTableIds()));
-    List<CommitRequest.RequiredTable> requiredTables =
-        Objects.requireNonNullElse(request.requiredTables(), List.of());
-    requiredTables.forEach(this::requireTable);
     List<Long> droppedIds = List.copyOf(editor.getDroppedTableIds());
     request
         .tableChanges()
@@ -128,9 +125,6 @@ final class CatalogState {
           change.tableId(), change.insertedRowCount(), change.deletedRowCount(), version, index);
     }
     droppedIds.forEach(tableId -> tables.removeTable(tableId, index));
-    requiredTables.stream()
-        .filter(CommitRequest.RequiredTable::isCopySource)
-        .forEach(source -> tables.recordReplacement(source.tableId(), version));
     return droppedIds;
   }
 
@@ -142,15 +136,6 @@ final class CatalogState {
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access due to a concurrent DROP TABLE or TRUNCATE");
     }
-  }
-
-  private void requireTable(CommitRequest.RequiredTable table) {
-    Long writeVersion = table.writeVersion();
-    if (table.isReplacedIn(contents)
-        || (writeVersion != null && tables.isReplacedAfter(table.tableId(), writeVersion))) {
-      throw CatalogContents.createConcurrentChangeFailure(table.name().name());
-    }
-    requireUnchangedRows(table.tableId(), table.name().name(), table.maxVersion());
   }
 
   private void requireUnchangedRows(long tableId, String tableName, long maxVersion) {

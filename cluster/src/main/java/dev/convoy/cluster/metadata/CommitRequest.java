@@ -1,20 +1,16 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.raft.LogPosition;
-import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaChange;
-import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Appended;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction whose writes are all prepared.
  *
- * @param requiredTables null if the commit requires no table
  * @param shardMapVersion the version of the shard map that routed the writes; null without writes
  */
 public record CommitRequest(
@@ -22,53 +18,13 @@ public record CommitRequest(
     List<Participant> participants,
     List<TableChange> tableChanges,
     List<SchemaChange> schemaChanges,
-    @Appended @Nullable List<RequiredTable> requiredTables,
-    @Appended @Nullable Long shardMapVersion) {
+    @Nullable Long shardMapVersion) {
   public CommitRequest(
       TransactionId transaction,
       List<Participant> participants,
       List<TableChange> tableChanges,
       List<SchemaChange> schemaChanges) {
-    this(transaction, participants, tableChanges, schemaChanges, null, null);
-  }
-
-  /**
-   * Fails the commit if another table or a view has taken {@code name}, or if a commit above {@code
-   * maxVersion} has changed the table's rows.
-   *
-   * @param writeVersion the snapshot of the first write to the table; a later replacement of the
-   *     table by a copy fails the commit. Null for the source of a copy that this commit drops or
-   *     replaces.
-   */
-  public record RequiredTable(
-      long tableId,
-      CatalogContents.Name name,
-      long maxVersion,
-      @Appended @Nullable Long writeVersion) {
-    public static RequiredTable of(TableDescriptor table, long maxVersion) {
-      return new RequiredTable(
-          table.tableId(),
-          new CatalogContents.Name(table.schema(), table.name()),
-          maxVersion,
-          null);
-    }
-
-    public static RequiredTable ofWrite(TableDescriptor table, long writeVersion) {
-      return new RequiredTable(
-          table.tableId(),
-          new CatalogContents.Name(table.schema(), table.name()),
-          Long.MAX_VALUE,
-          writeVersion);
-    }
-
-    boolean isCopySource() {
-      return maxVersion != Long.MAX_VALUE;
-    }
-
-    public boolean isReplacedIn(CatalogContents schema) {
-      TableDescriptor current = schema.findTable(name).orElse(null);
-      return current != null ? current.tableId() != tableId : schema.containsRelation(name);
-    }
+    this(transaction, participants, tableChanges, schemaChanges, null);
   }
 
   /** A shard whose log has, at {@code position}, all the writes and {@code resolvedVersion}. */

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.lock.LockQueues;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.migration.catalog.TableRewrite;
 import dev.convoy.cluster.placement.Topology;
@@ -33,7 +34,8 @@ record MetadataCheckpoint(Image image, Lineage.Image lineage, HistoryMark mark)
       CatalogState.Image catalog,
       @Appended OutcomeArchive.@Nullable Image archive,
       @Appended @Nullable Map<Long, List<TableRewrite>> rewrites,
-      @Appended @Nullable ClusterVersion clusterVersion) {}
+      @Appended @Nullable ClusterVersion clusterVersion,
+      @Appended LockQueues.@Nullable Image locks) {}
 
   @Override
   public Map<String, String> writeTo(Path directory) throws IOException {

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.lock.LockRequest;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
 import dev.convoy.cluster.placement.Topology;
@@ -46,6 +47,11 @@ public sealed interface MetadataCommand {
 
   /** The shard's entry at {@code position} has resolved {@code version} and set {@code horizon}. */
   record ShardProgress(int shardId, LogPosition position, long version, long horizon) {}
+
+  /** Queues and then releases requests. An epoch sends one batch at a time. */
+  record ChangeLocks(
+      long epoch, long batchNumber, List<LockRequest> added, List<LockRequest> released)
+      implements MetadataCommand {}
 
   record AllocateTableId() implements MetadataCommand {}
 

@@ -29,5 +29,7 @@ public sealed interface MetadataReply {
   /** The transaction has aborted, because its gateway's lease expired. */
   record EpochEnded() implements MetadataReply {}
 
+  record LiveEpochs(List<Long> epochs) implements MetadataReply {}
+
   record AllocatedId(long id) implements MetadataReply {}
 }

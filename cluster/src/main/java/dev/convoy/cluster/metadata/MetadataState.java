@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.ShardMap;
+import dev.convoy.cluster.lock.LockQueues;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.migration.catalog.LegacyCatalog;
 import dev.convoy.cluster.migration.catalog.StoredSchema;
@@ -49,7 +50,7 @@ public final class MetadataState implements ReplicatedState {
   private final CommitLog commitLog = new CommitLog();
   private final CatalogState catalog = new CatalogState();
   private final OutcomeArchive archive = new OutcomeArchive(commitLog);
-
+  private final LockQueues locks = new LockQueues();
   private final Lineage lineage = new Lineage();
   private final TopologyState topology = new TopologyState(epochs);
   private final TermState terms = new TermState(lineage, epochs, commitLog, catalog, topology);
@@ -70,11 +71,14 @@ public final class MetadataState implements ReplicatedState {
   synchronized MetadataReply apply(MetadataCommand command, LogPosition position) {
     index = position.index();
     lineage.advanceTo(position);
-    return rejectOnFailure(
-        () ->
-            legacy == null
-                ? execute(command)
-                : legacy.executeCommand(command, index, this::execute));
+    MetadataReply reply =
+        rejectOnFailure(
+            () ->
+                legacy == null
+                    ? execute(command)
+                    : legacy.executeCommand(command, index, this::execute));
+    locks.removeEndedEpochs(epochs::hasEnded, index);
+    return reply;
   }
 
   private MetadataReply execute(MetadataCommand command) {
@@ -104,6 +108,13 @@ public final class MetadataState implements ReplicatedState {
       case MetadataCommand.LegacyCommitBatch _, MetadataCommand.LegacyCommitGroup _ ->
           throw new IllegalStateException(
               "entry " + index + " has the format of an earlier cluster version");
+      case MetadataCommand.ChangeLocks(long epoch, long batchNumber, var added, var released) -> {
+        List<Long> liveEpochs = epochs.listLiveEpochs();
+        if (liveEpochs.contains(epoch)) {
+          locks.applyBatch(epoch, batchNumber, added, released, index);
+        }
+        return new MetadataReply.LiveEpochs(liveEpochs);
+      }
       case MetadataCommand.AllocateTableId _ -> {
         return new MetadataReply.AllocatedId(catalog.allocateTableId());
       }
@@ -139,7 +150,14 @@ public final class MetadataState implements ReplicatedState {
     if (minVersion != null) {
       raiseClusterVersion(minVersion);
     }
-    if (!terms.beginTerm(command)) {
+    long previousEra = Eras.getEra(lineage.getTerm());
+    boolean isLossAccepted = terms.beginTerm(command);
+    if (clusterVersion.isAtLeast(ClusterVersion.V4)
+        && Eras.getEra(lineage.getTerm()) > previousEra) {
+      // The entries that a new era may lack can have queued or released table locks.
+      epochs.listLiveEpochs().forEach(epochs::expire);
+    }
+    if (!isLossAccepted) {
       return;
     }
     if (command.registrationNumber() != null) {
@@ -247,7 +265,8 @@ public final class MetadataState implements ReplicatedState {
         getShardMap(),
         findNewerTopology(request.knownTopologyVersion()),
         catalog.createUpdate(request.knownIndex(), Eras.getEra(lineage.getTerm())),
-        commitLog.listUpdates(request.knownIndex(), request.knownVersion()));
+        commitLog.listUpdates(request.knownIndex(), request.knownVersion()),
+        locks.createUpdate(request.knownIndex()));
   }
 
   synchronized @Nullable Topology findNewerTopology(long knownVersion) {
@@ -306,7 +325,8 @@ public final class MetadataState implements ReplicatedState {
             catalog.captureImage(legacy == null ? null : legacy.catalog().captureSchema()),
             archive.capture(),
             legacy == null ? null : legacy.catalog().captureRewrites(),
-            clusterVersion),
+            clusterVersion,
+            locks.capture()),
         lineage.capture(),
         lineage.getMark());
   }
@@ -320,6 +340,7 @@ public final class MetadataState implements ReplicatedState {
     index = image.index();
     topology.setTopology(image.topology());
     epochs.restore(image.epochs());
+    locks.restore(requireNonNullElse(image.locks(), LockQueues.Image.EMPTY), index);
     commitLog.restore(image.commitLog());
     catalog.restoreImage(image.catalog(), index);
     StoredSchema legacySchema = image.catalog().legacySchema();

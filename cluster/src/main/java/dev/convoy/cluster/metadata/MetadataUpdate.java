@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.ShardMap;
+import dev.convoy.cluster.lock.LockUpdate;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.CatalogEntry;
@@ -23,7 +24,8 @@ public record MetadataUpdate(
     ShardMap shardMap,
     @Nullable Topology topology,
     CatalogUpdate catalog,
-    List<ShardUpdate> shards) {
+    List<ShardUpdate> shards,
+    LockUpdate locks) {
   /** What the gateway already has. */
   public record Request(long knownIndex, long knownVersion, long knownTopologyVersion) {}
 

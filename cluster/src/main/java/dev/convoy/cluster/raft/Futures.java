@@ -30,6 +30,15 @@ public final class Futures {
     }
   }
 
+  /** Returns whether {@code future} completes, normally or not, within {@code timeout}. */
+  public static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    return future.isDone()
+        || future
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+            .join();
+  }
+
   /** Returns the values of {@code futures} once all are done; fails if any has failed. */
   public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))

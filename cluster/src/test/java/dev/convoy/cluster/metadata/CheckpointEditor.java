@@ -23,6 +23,7 @@ public final class CheckpointEditor {
                 image.catalog(),
                 image.archive(),
                 image.rewrites(),
-                version)));
+                version,
+                image.locks())));
   }
 }

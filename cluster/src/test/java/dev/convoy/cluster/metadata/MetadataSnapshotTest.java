@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.lock.LockUpdate;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -150,7 +151,8 @@ final class MetadataSnapshotTest {
             ShardMap.createInitial(1),
             null,
             state.createUpdate(snapshot.index(), 0),
-            List.of());
+            List.of(),
+            new LockUpdate(false, Map.of()));
     return snapshot.applyUpdate(
         RecordCodec.decode(RecordCodec.encode(update), MetadataUpdate.class));
   }

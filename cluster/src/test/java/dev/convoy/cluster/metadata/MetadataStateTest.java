@@ -110,7 +110,6 @@ final class MetadataStateTest {
                         List.of(new CommitRequest.Participant(0, new LogPosition(1, 1), 0)),
                         List.of(),
                         List.of(),
-                        List.of(),
                         mapVersion))
             .toList();
 

@@ -13,6 +13,7 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
@@ -150,7 +151,8 @@ final class TransactionTest {
         olderCommit = CompletableFuture.runAsync(older::commit);
         accounts.insert(younger, 0, 1, _ -> 2);
         assertFailsWith(SqlState.SERIALIZATION_FAILURE, younger::flush);
-        assertThat(younger.isDeadlockVictim()).isTrue();
+        assertThatThrownBy(younger::flush)
+            .hasFieldOrPropertyWithValue("conflictReason", ConflictReason.DEADLOCK);
       }
       olderCommit.join();
     }

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
@@ -162,6 +163,14 @@ public final class Binder {
       case Statement.CreateIndex create -> new IndexBinder(context).bindCreateIndex(create);
       case Statement.DropIndex drop -> new IndexBinder(context).bindDropIndex(drop);
       case Statement.Drop drop -> new DefinitionBinder(context).bindDrop(drop);
+      case Statement.LockTable lock -> {
+        lock.names()
+            .forEach(
+                name ->
+                    new FromBinder(Scope.createRoot(context))
+                        .bindItems(null, List.of(new FromItem.Table(name, null))));
+        yield new BoundStatement.LockTable();
+      }
       case Statement.Truncate truncate ->
           new BoundStatement.Truncate(
               truncate.names().stream().map(context::getUserTable).distinct().toList());

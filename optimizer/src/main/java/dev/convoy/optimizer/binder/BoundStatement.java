@@ -27,6 +27,7 @@ public sealed interface BoundStatement
         BoundStatement.DropIndex,
         BoundStatement.Drop,
         BoundStatement.Truncate,
+        BoundStatement.LockTable,
         BoundStatement.Analyze,
         BoundStatement.AlterTable,
         BoundStatement.Skipped {
@@ -123,6 +124,9 @@ public sealed interface BoundStatement
       String commandTag,
       List<String> notices)
       implements BoundStatement {}
+
+  /** LOCK TABLE. Its relations, and those that their views read, go to the {@link ReadListener}. */
+  record LockTable() implements BoundStatement {}
 
   /** TRUNCATE. */
   record Truncate(List<TableDescriptor> tables) implements BoundStatement {}

@@ -24,6 +24,7 @@ statement
     | DROP INDEX CONCURRENTLY? ifExists? qualifiedNames (CASCADE | RESTRICT)? # dropIndex
     | DROP (TABLE | VIEW) ifExists? qualifiedNames (CASCADE | RESTRICT)? # drop
     | TRUNCATE TABLE? ONLY? qualifiedNames ((RESTART | CONTINUE) IDENTITY)? (CASCADE | RESTRICT)? # truncate
+    | LOCK TABLE? lockTarget (COMMA lockTarget)* (IN lockMode MODE)? NOWAIT? # lockTable
     | ALTER TABLE ifExists? ONLY? qualifiedName tableChange (COMMA tableChange)* # alterTable
     | (ANALYZE | VACUUM) (optionList | (FULL | FREEZE | VERBOSE | ANALYZE)*)
       (qualifiedName identifierList? (COMMA qualifiedName identifierList?)*)? # analyze
@@ -311,6 +312,8 @@ string: STRING | ESCAPE_STRING | DOLLAR_STRING;
 
 qualifiedNames: qualifiedName (COMMA qualifiedName)*;
 qualifiedName: identifier (DOT label (DOT label)?)?;
+lockTarget: ONLY qualifiedName | qualifiedName STAR?;
+lockMode: (ACCESS | ROW)? (SHARE | EXCLUSIVE) | SHARE (UPDATE | ROW) EXCLUSIVE;
 identifierList: OPEN identifiers CLOSE_PAREN;
 identifiers: identifier (COMMA identifier)*;
 label: identifier | reservedWord;
@@ -345,7 +348,7 @@ unreservedWord
     | UNKNOWN | UNLOGGED | UPDATE | VACUUM | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
     | CONNECTION | DATABASE | GLOBAL | OWNED | OWNER | PRESERVE | PRIVILEGES | REASSIGN | SCHEMA | SYSTEM | TABLES
     | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID
-    | EXCLUDING | INCLUDING | MATCHED | MERGE
+    | ACCESS | EXCLUSIVE | LOCK | MODE | NOWAIT | SHARE | EXCLUDING | INCLUDING | MATCHED | MERGE
     ;
 
 // Tokens
@@ -392,6 +395,7 @@ WITHIN: 'WITHIN'; WITHOUT: 'WITHOUT'; WORK: 'WORK'; WRITE: 'WRITE'; YEAR: 'YEAR'
 CONNECTION: 'CONNECTION'; DATABASE: 'DATABASE'; GLOBAL: 'GLOBAL'; OWNED: 'OWNED'; OWNER: 'OWNER';
 PRESERVE: 'PRESERVE'; PRIVILEGES: 'PRIVILEGES'; REASSIGN: 'REASSIGN'; SCHEMA: 'SCHEMA'; SYSTEM: 'SYSTEM';
 TABLES: 'TABLES'; TEMP: 'TEMP'; TEMPORARY: 'TEMPORARY'; UNLISTEN: 'UNLISTEN'; UNTIL: 'UNTIL'; VALID: 'VALID';
+ACCESS: 'ACCESS'; EXCLUSIVE: 'EXCLUSIVE'; LOCK: 'LOCK'; MODE: 'MODE'; NOWAIT: 'NOWAIT'; SHARE: 'SHARE';
 EXCLUDING: 'EXCLUDING'; INCLUDING: 'INCLUDING'; MATCHED: 'MATCHED'; MERGE: 'MERGE';
 
 OPEN: '(';

@@ -117,6 +117,9 @@ public sealed interface Statement {
   record Drop(boolean isView, List<QualifiedName> names, boolean ifExists, boolean isCascade)
       implements Bindable {}
 
+  /** LOCK TABLE. {@code mode} has its words in upper case, such as {@code ROW SHARE}. */
+  record LockTable(List<QualifiedName> names, String mode, boolean isNoWait) implements Bindable {}
+
   /** TRUNCATE. */
   record Truncate(List<QualifiedName> names) implements Bindable {}
 

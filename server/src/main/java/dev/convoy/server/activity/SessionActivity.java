@@ -2,12 +2,14 @@ package dev.convoy.server.activity;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +35,7 @@ public final class SessionActivity {
   private volatile String idleState = "idle";
   // The trace of an open cursor keeps running while its session is idle.
   private volatile boolean isIdle;
+  private volatile @Nullable TableLocks locks;
   private volatile @Nullable StatementTrace currentTrace;
   private volatile @Nullable StatementTrace previousTrace;
   private volatile @Nullable StatementTrace unsummarizedTrace;
@@ -177,6 +180,11 @@ public final class SessionActivity {
     applicationName = currentApplicationName;
   }
 
+  /** Publishes the locks of the session's transaction; null if it has none. */
+  public void setLocks(@Nullable TableLocks locks) {
+    this.locks = locks;
+  }
+
   void cancelStatement() {
     canceller.cancel(
         new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
@@ -207,7 +215,8 @@ public final class SessionActivity {
         toMicroseconds(startTime),
         trace == null ? null : toMicroseconds(trace.getStartTime()),
         isActive(trace) ? "active" : idleState,
-        trace == null ? "" : trace.getSql());
+        trace == null ? "" : trace.getSql(),
+        Optional.ofNullable(locks).flatMap(TableLocks::getStatus).orElse(null));
   }
 
   /** Returns the boxed timestamp of {@code time}. */

@@ -1,5 +1,6 @@
 package dev.convoy.server.activity;
 
+import dev.convoy.cluster.lock.LockStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +19,5 @@ public record SessionStatus(
     long sessionStartMicroseconds,
     @Nullable Long statementStartMicroseconds,
     String state,
-    String sql) {}
+    String sql,
+    @Nullable LockStatus locks) {}

@@ -39,6 +39,7 @@ public final class StatementTrace {
   private final Instant startTime = Instant.now();
   private final long startNanos = System.nanoTime();
   private final AtomicLongArray phaseNanos = new AtomicLongArray(Phase.values().length);
+  private long tableWaitNanos;
   private volatile long durationNanos = -1;
   private volatile long rowCount;
   private volatile int retryCount;
@@ -128,6 +129,15 @@ public final class StatementTrace {
 
   public int getRetryCount() {
     return retryCount;
+  }
+
+  public void addTableWaitNanos(long nanos) {
+    tableWaitNanos += nanos;
+  }
+
+  /** Returns the part of {@link Phase#LOCK_WAIT} after which a table lock was granted. */
+  public long getTableWaitNanos() {
+    return tableWaitNanos;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.convoy.server.protocol;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.session.PreparedQuery;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Map;
@@ -55,6 +56,10 @@ final class ErrorFields {
     }
     if (error.getMessage().equals(PreparedQuery.RESULT_TYPE_CHANGED)) {
       fields.put("R", "RevalidateCachedQuery");
+    }
+    if (error.getConflictReason() == ConflictReason.STALE_READ) {
+      fields.put(
+          "H", "Repeat the transaction, with LOCK TABLE before its first read of the table.");
     }
     return fields;
   }

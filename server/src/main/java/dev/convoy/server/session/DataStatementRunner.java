@@ -103,6 +103,11 @@ final class DataStatementRunner {
         return result;
       }
     }
+    if (statement instanceof Statement.LockTable
+        && successor != Successor.STATEMENT
+        && transactions.isImplicitAndUnused()) {
+      transactions.checkInBlock("LOCK TABLE");
+    }
     createdIndex = null;
     StatementResult result;
     try (RetryReservation reservation = new RetryReservation()) {
@@ -155,19 +160,28 @@ final class DataStatementRunner {
   private StatementResult runChange(
       Statement.Bindable statement,
       List<Constant> parameters,
-      StatementContext context,
+      StatementContext firstContext,
       Consumer<ResultColumns> resultCheck) {
-    BoundStatement bound =
-        context.bindStatement(
-            transactions.getTemporaryTables().removeTemporaryIndexes(statement, context),
-            parameters);
-    if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
-      resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
+    try (LockedStatement locked =
+        LockedStatement.bindAndLock(
+            transactions.getTemporaryTables().removeTemporaryIndexes(statement, firstContext),
+            parameters,
+            firstContext,
+            () -> contexts.openContext(firstContext.trace()))) {
+      BoundStatement bound = locked.bound();
+      StatementContext context = locked.context();
+      if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
+        resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
+      }
+      return runBound(bound, context)
+          .closeOnFailure(
+              () -> {
+                transactions.getTemporaryTables().recordChange(statement, bound, context);
+                activity.getCanceller().checkCancellation();
+                context.transaction().flush();
+                locked.recordReads();
+              });
     }
-    StatementResult result = runBound(bound, context);
-    transactions.getTemporaryTables().recordChange(statement, bound, context);
-
-    return result;
   }
 
   private StatementResult runBound(BoundStatement bound, StatementContext context) {
@@ -186,6 +200,10 @@ final class DataStatementRunner {
       case BoundStatement.Drop drop -> new SchemaWriter(context).dropRelations(drop);
       case BoundStatement.Truncate truncate -> new SchemaWriter(context).truncateTables(truncate);
       case BoundStatement.AlterTable alter -> new SchemaWriter(context).alterTable(alter);
+      case BoundStatement.LockTable _ -> {
+        context.transaction().discardUnusedSnapshot();
+        yield new StatementResult.Command("LOCK TABLE");
+      }
       case BoundStatement.Skipped skipped -> new SchemaWriter(context).skipStatement(skipped);
       case BoundStatement.Analyze analyze -> analyzeTables(analyze);
     };

@@ -57,20 +57,21 @@ final class InsertBatch {
     contexts.checkNotReadOnly();
     StatementContext context;
     if (batchContext == null || (isBatchCatalogExpired && !isCatalogCurrent(batchContext, trace))) {
-      flushBatch(trace);
-      context = contexts.openContext(trace);
-      context.snapshot().close();
+      context = openContext(trace);
     } else {
       context = contexts.createContext(batchContext.snapshot(), batchContext.authorizer(), trace);
     }
     isBatchCatalogExpired = false;
-    if (!(context.bindStatement(insert, parameters) instanceof BoundStatement.Write write)
+    LockedStatement locked =
+        LockedStatement.bindAndLock(insert, parameters, context, () -> openContext(trace));
+    trace.addNanos(Phase.LOCK_WAIT, trace.getTableWaitNanos());
+    if (!(locked.bound() instanceof BoundStatement.Write write)
         || !LiteralPlans.isLiteral(write.query().plan())) {
       return null;
     }
     transactions.markWrites();
-    batchContext = context;
-    StatementResult result = new RowWriter(context).runWrite(write);
+    batchContext = locked.context();
+    StatementResult result = new RowWriter(locked.context()).runWrite(write);
     if (successor != Successor.STATEMENT) {
       return result.closeOnFailure(() -> flushBatch(trace));
     }
@@ -103,6 +104,14 @@ final class InsertBatch {
     }
     activity.getCanceller().finishWrites();
     batchTraces.clear();
+  }
+
+  /** The rows of a batch need only the snapshot's catalog, which outlasts its closing. */
+  private StatementContext openContext(StatementTrace trace) {
+    flushBatch(trace);
+    StatementContext context = contexts.openContext(trace);
+    context.snapshot().close();
+    return context;
   }
 
   void discardBatch(SqlException failure) {

@@ -72,6 +72,7 @@ public final class Session implements AutoCloseable {
     transactions =
         new TransactionState(
             node.cluster(),
+            activity,
             settings,
             objects,
             memory,

@@ -4,6 +4,7 @@ import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.GrantScopes;
@@ -29,6 +30,7 @@ final class TransactionState {
   private static final int ENTRY_BYTES = 96;
 
   private final Cluster cluster;
+  private final SessionActivity activity;
   private final SessionObjects objects;
   private final SessionMemory memory;
   private final TemporaryTables temporaryTables;
@@ -49,6 +51,7 @@ final class TransactionState {
   /** The portals of {@code objects} are closed with their transaction. */
   TransactionState(
       Cluster cluster,
+      SessionActivity activity,
       Settings initialSettings,
       SessionObjects objects,
       SessionMemory memory,
@@ -56,6 +59,7 @@ final class TransactionState {
     this.memory = memory;
     this.temporaryTables = temporaryTables;
     this.cluster = cluster;
+    this.activity = activity;
     this.objects = objects;
     committedSettings = initialSettings;
     sessionSettings = initialSettings;
@@ -135,6 +139,7 @@ final class TransactionState {
       transaction =
           cluster.beginTransaction(
               isRepeatableRead() ? IsolationLevel.REPEATABLE_READ : IsolationLevel.READ_COMMITTED);
+      activity.setLocks(transaction.getLocks());
       if (settings.isEnabled(Setting.ALLOW_LARGE_CATALOG)) {
         transaction.raiseCatalogLimit();
       }
@@ -231,6 +236,7 @@ final class TransactionState {
       transaction.close();
     }
     transaction = null;
+    activity.setLocks(null);
     hasWrites = false;
     grantScopes = new GrantScopes();
     temporaryTables.discardChanges();
@@ -251,6 +257,8 @@ final class TransactionState {
     if (savepoints.isEmpty()) {
       objects.closeAllPortals();
       discardWrites();
+    } else {
+      getTransaction().releaseLocksAfter(savepoints.getLast().writes());
     }
   }
 
@@ -317,6 +325,7 @@ final class TransactionState {
     Savepoint savepoint = savepoints.getLast();
     objects.closePortalsAfter(savepoint.lastPortalNumber());
     getTransaction().rollbackToSavepoint(savepoint.writes());
+    getTransaction().releaseLocksAfter(savepoint.writes());
     temporaryTables.setState(savepoint.temporaryState());
     settings = savepoint.settings();
     sessionSettings = savepoint.sessionSettings();

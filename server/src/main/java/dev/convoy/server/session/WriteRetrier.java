@@ -1,5 +1,7 @@
 package dev.convoy.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.cluster.Transaction;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.activity.Phase;
@@ -39,23 +41,27 @@ record WriteRetrier(
     boolean canRetry =
         !(statement instanceof Statement.CopyFrom)
             && (isAutocommit || !transactions.isRepeatableRead());
-    if (!(statement instanceof Statement.Analyze)) {
+    if (!(statement instanceof Statement.Analyze || statement instanceof Statement.LockTable)) {
       contexts.checkNotReadOnly();
     }
     batch.flushBatch(trace);
     Transaction.Savepoint savepoint =
-        canRetry && !isAutocommit ? transactions.getTransaction().createSavepoint() : null;
+        canRetry && !transactions.isRepeatableRead()
+            ? transactions.getTransaction().createSavepoint()
+            : null;
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
+      ConflictReason reason;
       long previousLockWaitNanos = context.transaction().getLockWaitNanos();
       try (var _ = context.snapshot()) {
         StatementResult result = write.apply(context);
         return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
       } catch (SqlException failure) {
+        reason = failure.getConflictReason();
         if (!canRetry
             || failure.getState() != SqlState.SERIALIZATION_FAILURE
-            || (!isAutocommit && context.transaction().isDeadlockVictim())
+            || (!isAutocommit && needsNewTransaction(failure, requireNonNull(savepoint)))
             || hasRetryTimeExpired(trace, failure, retryCount)) {
           throw failure;
         }
@@ -63,10 +69,17 @@ record WriteRetrier(
         trace.addNanos(
             Phase.LOCK_WAIT, context.transaction().getLockWaitNanos() - previousLockWaitNanos);
       }
-      if (savepoint == null) {
+      // After a row conflict the statement keeps its table locks, so no schema change overtakes it.
+      if (savepoint == null
+          || (isAutocommit
+              && (reason != ConflictReason.CONCURRENT_UPDATE
+                  || transactions.isImplicitAndUnused()))) {
         transactions.discardWrites();
       } else {
         context.transaction().rollbackToSavepoint(savepoint);
+        if (reason == ConflictReason.DEADLOCK) {
+          context.transaction().releaseLocksAfter(savepoint);
+        }
         transactions.getTemporaryTables().setState(temporaryState);
       }
       long backoffLimit = Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10));
@@ -75,6 +88,17 @@ record WriteRetrier(
       trace.startRetry(retryCount + 1);
       activity.getCanceller().checkCancellation();
     }
+  }
+
+  /** Returns whether the statement would fail again if it were repeated from {@code savepoint}. */
+  private static boolean needsNewTransaction(
+      SqlException failure, Transaction.Savepoint savepoint) {
+    return switch (failure.getConflictReason()) {
+      case null -> false;
+      case CONCURRENT_UPDATE, NODE_LOSS -> false;
+      case DEADLOCK -> savepoint.holdsLocks();
+      case STALE_READ, TRANSACTION_INVALID -> true;
+    };
   }
 
   private void finishWrite(StatementContext context, StatementResult result, boolean isAutocommit) {
@@ -101,11 +125,12 @@ record WriteRetrier(
     if (failure.getConflictReason() == ConflictReason.NODE_LOSS) {
       return retryCount >= MIN_CONFLICT_RETRY_COUNT;
     }
+    long elapsedNanos = trace.getDurationNanos() - trace.getTableWaitNanos();
     long milliseconds = transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT);
     if (milliseconds > 0) {
-      return trace.getDurationNanos() > TimeUnit.MILLISECONDS.toNanos(milliseconds);
+      return elapsedNanos > TimeUnit.MILLISECONDS.toNanos(milliseconds);
     }
-    return trace.getDurationNanos() > DEFAULT_RETRY_TIMEOUT.toNanos()
+    return elapsedNanos > DEFAULT_RETRY_TIMEOUT.toNanos()
         && (retryCount >= MIN_CONFLICT_RETRY_COUNT
             || failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE);
   }

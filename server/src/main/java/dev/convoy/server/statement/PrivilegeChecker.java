@@ -1,6 +1,7 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.ReadListener;
@@ -16,6 +17,7 @@ import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.SqlException;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,17 @@ record PrivilegeChecker(
         throw SqlException.createUnsupported("a view of the temporary table \"" + name + "\"");
       }
     } else if (schema.equals(Securable.SCHEMA.name())) {
-      if (enclosingView == null) {
+      if (statement instanceof Statement.LockTable lock) {
+        if (enclosingView == null) {
+          authorizer.checkPrivilege(Securable.SCHEMA, Privilege.USAGE);
+        }
+        for (Authorizer role :
+            enclosingView == null
+                ? List.of(authorizer)
+                : authorizer.forViewOwners(enclosingView.name())) {
+          checkLock(role, Securable.ofRelation(name), RequiredLocks.getMode(lock));
+        }
+      } else if (enclosingView == null) {
         checkRelation(name, Privilege.SELECT);
       } else {
         authorizer
@@ -55,7 +67,10 @@ record PrivilegeChecker(
   /** Checks what {@code bound} changes. */
   void checkChanges(BoundStatement bound) {
     switch (bound) {
-      case BoundQuery _, BoundStatement.CopyTo _, BoundStatement.Skipped _ -> {}
+      case BoundQuery _,
+          BoundStatement.CopyTo _,
+          BoundStatement.LockTable _,
+          BoundStatement.Skipped _ -> {}
       case BoundStatement.Write write -> {
         listWritePrivileges().forEach(privilege -> checkTable(write.table(), privilege));
         hideValuesUnlessSelectable(write.table());
@@ -82,6 +97,20 @@ record PrivilegeChecker(
               .flatMap(index -> catalog.findTableById(index.tableId()).stream())
               .forEach(this::checkOwner);
       case BoundStatement.Drop drop -> checkDrop(drop);
+    }
+  }
+
+  /** One of the privileges for {@code mode} suffices. */
+  private static void checkLock(Authorizer role, Securable relation, LockMode mode) {
+    List<Privilege> privileges =
+        switch (mode) {
+          case ACCESS_SHARE -> List.of(Privilege.SELECT);
+          case ROW_EXCLUSIVE ->
+              List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
+          default -> List.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
+        };
+    if (privileges.stream().noneMatch(privilege -> role.hasPrivilege(relation, privilege))) {
+      role.checkPrivilege(relation, privileges.getFirst());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.GrantTarget;
 import dev.convoy.parser.syntax.QualifiedName;
@@ -107,6 +108,10 @@ record PrivilegeWriter(
     // The drop also applies to the snapshot, so that must have the same relations.
     owned.forEach(relation -> store.requireSameRelation(relation, context.snapshot()));
     BoundStatement.Drop bound = bindDrop(owned, drop.isCascade());
+    // The commit fails if the previous holder of a lock has changed what was bound.
+    for (RelationLock lock : RequiredLocks.createDropLocks(context, bound).toList()) {
+      var _ = context.acquireLock(lock, false);
+    }
     var _ = new SchemaWriter(context).dropRelations(bound);
   }
 

@@ -1,13 +1,10 @@
 package dev.convoy.server.statement;
 
-import com.google.common.collect.Sets;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Scan;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.copy.CopyLoader;
@@ -58,11 +55,6 @@ public record RowWriter(StatementContext context) {
     MemoryReservation reservation = resources.createReservation();
     DeferredRows updatedRows = new DeferredRows(resources);
     TableDescriptor table = write.table();
-    context.transaction().recordInsert(table.tableId());
-    recordCopies(table, write.query());
-    if (write.deletesRows() && write.kind() != BoundStatement.WriteKind.DELETE) {
-      context.transaction().recordUpdate(table.tableId());
-    }
     int keyCount = write.getAddressColumnCount();
     int[] keyColumns = IntStream.range(0, keyCount).toArray();
     int rowEnd =
@@ -139,7 +131,6 @@ public record RowWriter(StatementContext context) {
   }
 
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
-    context.transaction().recordInsert(copy.table().tableId());
     CopyLoader loader =
         new CopyLoader(
             copy,
@@ -165,23 +156,7 @@ public record RowWriter(StatementContext context) {
 
   /** Inserts the rows of {@code query}, and returns their count. */
   long insertQuery(TableDescriptor table, BoundQuery query) {
-    recordCopies(table, query);
     return consumeRows(query, batch -> insertRows(table, batch));
-  }
-
-  private void recordCopies(TableDescriptor target, BoundQuery query) {
-    recordCopies(target, query.plan(), Sets.newIdentityHashSet());
-  }
-
-  private void recordCopies(TableDescriptor target, PlanNode node, Set<PlanNode> visitedNodes) {
-    if (node instanceof Scan scan && scan.table().tableId() != target.tableId()) {
-      context.transaction().recordCopy(scan.table().tableId());
-    }
-    for (PlanNode input : node.getInputs()) {
-      if (visitedNodes.add(input)) {
-        recordCopies(target, input, visitedNodes);
-      }
-    }
   }
 
   private long consumeWrittenRows(BoundStatement.Write write, Consumer<Batch> consumer) {

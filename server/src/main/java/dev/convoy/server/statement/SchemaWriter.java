@@ -7,6 +7,7 @@ import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -16,6 +17,7 @@ import dev.convoy.server.security.AccessStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs the statements that change tables and views. */
@@ -32,9 +34,6 @@ public record SchemaWriter(StatementContext context) {
       assignOwner(created.tableId());
     }
     BoundQuery rows = create.rows();
-    if (rows != null) {
-      context.transaction().recordInsert(created.tableId());
-    }
     return new StatementResult.Command(
         rows == null
             ? "CREATE TABLE"
@@ -85,12 +84,14 @@ public record SchemaWriter(StatementContext context) {
                     drop.tables().stream().map(CatalogContents.Name::of),
                     drop.views().stream().map(CatalogContents.Name::of))
                 .toList());
+    drop.tables().forEach(this::recordRemoval);
     drop.views().forEach(context.transaction()::dropView);
     drop.tables().forEach(context.transaction()::dropTable);
     return new StatementResult.Command(drop.commandTag());
   }
 
   public StatementResult truncateTables(BoundStatement.Truncate truncate) {
+    truncate.tables().forEach(this::recordRemoval);
     truncate.tables().forEach(context.transaction()::truncateTable);
     return new StatementResult.Command("TRUNCATE TABLE");
   }
@@ -99,8 +100,8 @@ public record SchemaWriter(StatementContext context) {
     Transaction transaction = context.transaction();
     new SchemaPreconditions(context)
         .prepareChange(List.of(CatalogContents.Name.of(alter.oldTable())));
-    if (!alter.droppedOrdinals().isEmpty()) {
-      transaction.recordColumnDrop(alter.oldTable().tableId());
+    if (dropsOrRenames(alter)) {
+      recordRemoval(alter.oldTable());
     }
     BoundQuery rows = alter.rows();
     // Binding the predicates fails if a stored one is invalid.
@@ -111,8 +112,7 @@ public record SchemaWriter(StatementContext context) {
     if (rows == null) {
       transaction.alterTable(alter.newTable());
     } else {
-      // The snapshot still holds the old table. A concurrent write to it fails one of the two
-      // transactions.
+      // The snapshot still holds the old table.
       TableDescriptor table =
           transaction.rewriteTable(
               alter.oldTable(), alter.newTable(), List.copyOf(alter.droppedOrdinals()));
@@ -122,6 +122,22 @@ public record SchemaWriter(StatementContext context) {
       var _ = new RowWriter(context).insertQuery(table, rows);
     }
     return new StatementResult.Command("ALTER TABLE");
+  }
+
+  private static boolean dropsOrRenames(BoundStatement.AlterTable alter) {
+    List<ColumnDescriptor> oldColumns = alter.oldTable().columns();
+    List<ColumnDescriptor> newColumns = alter.newTable().columns();
+    return !alter.droppedOrdinals().isEmpty()
+        || !alter.oldTable().name().equals(alter.newTable().name())
+        || IntStream.range(0, oldColumns.size())
+            .anyMatch(
+                ordinal -> !oldColumns.get(ordinal).name().equals(newColumns.get(ordinal).name()));
+  }
+
+  private void recordRemoval(TableDescriptor table) {
+    context
+        .findRelationId(CatalogContents.Name.of(table))
+        .ifPresent(context.transaction()::recordRemoval);
   }
 
   /** Returns the other indexes of the table. */

@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
@@ -64,7 +65,9 @@ public final class SelectRunner {
         .reportReads(
             new PrivilegeChecker(
                 context.authorizer(), context.getCatalog(), statement, context.trace()));
-    plan.get().reportReads((schema, name, _) -> context.recordRead(schema, name));
+    plan.get()
+        .reportReads(
+            (schema, name, _) -> context.recordRead(new CatalogContents.Name(schema, name), true));
     plan.get().reportReads(new DamageChecker(context.snapshot().getContents()));
     return runner.runSelect(plan.get(), query);
   }

@@ -1,7 +1,9 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
@@ -9,10 +11,12 @@ import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemCatalog;
@@ -23,6 +27,7 @@ import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -64,11 +69,26 @@ public record StatementContext(
         () -> PlanningBasis.of(snapshot, node).createEnvironment(settings).settings());
   }
 
+  /** Binds a statement that takes no locks. */
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
+    Set<CatalogContents.Name> names = new HashSet<>();
+    BoundStatement bound = bindStatement(statement, parameters, names);
+    if (bound instanceof BoundQuery || bound instanceof BoundStatement.CopyTo) {
+      names.forEach(name -> recordRead(name, true));
+    }
+    return bound;
+  }
+
+  /**
+   * Adds the relations that the statement reads to {@code readNames}, also if binding then fails.
+   */
+  public BoundStatement bindStatement(
+      Statement.Bindable statement,
+      List<Constant> parameters,
+      Set<CatalogContents.Name> readNames) {
     long startNanos = System.nanoTime();
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
     DamageChecker damageChecker = new DamageChecker(snapshot.getContents());
-    Set<CatalogContents.Name> readNames = new HashSet<>();
     ReadListener listener =
         (schema, name, enclosingView) -> {
           checker.handleRead(schema, name, enclosingView);
@@ -82,25 +102,42 @@ public record StatementContext(
                     .bind(statement, parameters, listener));
     checker.checkChanges(bound);
     damageChecker.checkChanges(bound);
-    boolean returnsRows = bound instanceof BoundQuery || bound instanceof BoundStatement.CopyTo;
-    if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
-      returnsRows = true;
-      if (write.deletesRows()) {
-        transaction.recordRead(write.table());
-      }
-    }
-    if (returnsRows) {
-      readNames.forEach(name -> recordRead(name.schema(), name.name()));
-    }
-
     trace.setParameters(parameters);
     trace.addNanos(Phase.PLANNING, System.nanoTime() - startNanos);
     return bound;
   }
 
-  /** Tells the transaction that the client gets rows of a relation, if that is a stored table. */
-  void recordRead(String schema, String name) {
-    snapshot.getCatalog().findTable(schema, name).ifPresent(transaction::recordRead);
+  /** See {@link TableLocks#acquireLock}. A cancellation of the statement ends the wait. */
+  public TableLocks.Outcome acquireLock(RelationLock lock, boolean isNoWait) {
+    return transaction
+        .getLocks()
+        .acquireLock(lock, isNoWait, session.getCanceller()::checkCancellation);
+  }
+
+  /** See {@link Transaction#recordRead}. */
+  public void recordRead(CatalogContents.Name name, boolean includesRows) {
+    findRelationId(name).ifPresent(relationId -> transaction.recordRead(relationId, includesRows));
+  }
+
+  /**
+   * Returns nothing for a relation that no other session can change: a system or temporary one. The
+   * storage of an index stands for its table.
+   */
+  Optional<Long> findRelationId(CatalogContents.Name name) {
+    if (TemporarySchema.isTemporary(name.schema())) {
+      return Optional.empty();
+    }
+    CatalogContents contents = snapshot.getContents();
+    return contents
+        .findRelation(name)
+        .or(
+            () ->
+                snapshot
+                    .getCatalog()
+                    .findTable(name.schema(), name.name())
+                    .flatMap(storage -> contents.findIndex(storage.tableId()))
+                    .flatMap(index -> contents.findRelationOfTable(index.descriptor().tableId())))
+        .map(RelationDescriptor::relationId);
   }
 
   /**

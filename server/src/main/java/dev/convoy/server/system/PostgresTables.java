@@ -18,7 +18,11 @@ final class PostgresTables {
   private PostgresTables() {}
 
   static List<VirtualTable<?>> createTables() {
-    return List.of(createActivityTable(), createSettingsTable(), createCursorTable());
+    return List.of(
+        createActivityTable(),
+        createSettingsTable(),
+        createCursorTable(),
+        LockTables.createTable());
   }
 
   private static VirtualTable<SessionStatus> createActivityTable() {
@@ -32,7 +36,11 @@ final class PostgresTables {
         .addColumn("client_addr", TEXT, SessionStatus::clientAddress)
         .addColumn("backend_start", TIMESTAMPTZ, SessionStatus::sessionStartMicroseconds)
         .addColumn("query_start", TIMESTAMPTZ, SessionStatus::statementStartMicroseconds)
-        .addConstants("wait_event_type wait_event", TEXT, null)
+        .addColumn(
+            "wait_event_type",
+            TEXT,
+            session -> LockTables.getWaitEvent(session) == null ? null : "Lock")
+        .addColumn("wait_event", TEXT, LockTables::getWaitEvent)
         .addColumn("state", TEXT, SessionStatus::state)
         .addColumn("query", TEXT, SessionStatus::sql)
         .addConstants("backend_type", TEXT, "client backend");

@@ -143,5 +143,8 @@ CREATE FUNCTION pg_has_role(text, text, text) RETURN convoy_has_role(convoy_reso
   convoy_check_privileges($3, 'member|usage|member with admin option|usage with admin option'));
 CREATE FUNCTION pg_has_role(text, text) RETURN pg_has_role(current_user, $1, $2);
 
+CREATE FUNCTION pg_blocking_pids(integer) RETURN CASE WHEN $1 IS NOT NULL THEN coalesce(
+  (SELECT array_agg(DISTINCT blocker) FROM convoy.locks l, unnest(l.blocking_pids) AS blocker WHERE l.pid = $1), '{}') END;
+
 -- Connection pools call this. No session has an advisory lock.
 CREATE FUNCTION pg_advisory_unlock_all() RETURN ''::text;

@@ -177,3 +177,9 @@ CREATE TABLE pg_catalog.pg_matviews (schemaname name, matviewname name, matviewo
   hasindexes boolean, ispopulated boolean, definition text);
 
 CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
+
+CREATE VIEW pg_catalog.pg_locks AS
+SELECT locktype, CASE WHEN locktype = 'relation' THEN 1::oid END AS database, relation, NULL::integer AS page,
+  NULL::smallint AS tuple, NULL::text AS virtualxid, transactionid, NULL::oid AS classid, NULL::oid AS objid,
+  NULL::smallint AS objsubid, virtualtransaction, pid, mode, granted, fastpath, waitstart
+FROM convoy.locks;

@@ -12,6 +12,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.activity.Canceller;
+import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionMemoryPool;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ClientChannel;
@@ -58,7 +59,14 @@ final class IndexBuildWaiterTest implements ClientChannel {
             });
     new IndexBuildWaiter(cluster, canceller, INDEX)
         .awaitAfterCommit(
-            new TransactionState(cluster, Settings.DEFAULTS, null, createMemory(), null), this);
+            new TransactionState(
+                cluster,
+                SessionActivity.createForWarmUp(1),
+                Settings.DEFAULTS,
+                null,
+                createMemory(),
+                null),
+            this);
     assertThat(notices).singleElement().asString().contains("\"by_lane\" is created");
   }
 
@@ -135,7 +143,14 @@ final class IndexBuildWaiterTest implements ClientChannel {
             });
     new IndexBuildWaiter(cluster, new Canceller(), INDEX)
         .awaitAfterCommit(
-            new TransactionState(cluster, Settings.DEFAULTS, null, createMemory(), null), this);
+            new TransactionState(
+                cluster,
+                SessionActivity.createForWarmUp(1),
+                Settings.DEFAULTS,
+                null,
+                createMemory(),
+                null),
+            this);
   }
 
   @Override

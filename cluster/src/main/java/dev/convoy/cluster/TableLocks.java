@@ -1,0 +1,32 @@
+package dev.convoy.cluster;
+
+import dev.convoy.cluster.lock.LockStatus;
+import dev.convoy.cluster.lock.RelationLock;
+import java.util.Optional;
+
+/** The locks of one transaction on tables and views. They last until it ends. */
+public interface TableLocks {
+  /** The result of {@link #acquireLock}. */
+  enum Outcome {
+    /** The transaction already has the lock, or has created the relation. */
+    NOT_NEEDED,
+    ACQUIRED,
+    /** The snapshot may lack a commit of an earlier holder, so the statement needs a new one. */
+    ACQUIRED_AFTER_SNAPSHOT
+  }
+
+  /**
+   * Locks a relation of the current statement's snapshot. Throws 55P03 after the lock timeout or,
+   * with {@code isNoWait}, in place of a wait for another transaction. Throws 40001 to break a
+   * deadlock, or if the relation has been redefined since a snapshot that cannot be replaced.
+   *
+   * @param cancellationCheck ends the wait by throwing
+   */
+  Outcome acquireLock(RelationLock lock, boolean isNoWait, Runnable cancellationCheck);
+
+  /** Releases a lock that the current statement has acquired and has not used. */
+  void releaseLock(RelationLock lock);
+
+  /** Returns nothing before the first lock or write. May be called from any thread. */
+  Optional<LockStatus> getStatus();
+}

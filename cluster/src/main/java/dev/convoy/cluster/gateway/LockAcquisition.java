@@ -1,0 +1,178 @@
+package dev.convoy.cluster.gateway;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.convoy.cluster.lock.LockMode;
+import dev.convoy.cluster.lock.LockRequest;
+import dev.convoy.cluster.lock.LockStatus;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The wait of a transaction for one table lock. */
+final class LockAcquisition {
+  private static final long MAX_BACKOFF_MILLIS = 32;
+
+  /** Until then, a request that has met no other transaction does not count as waiting. */
+  private static final Duration PROTOCOL_ALLOWANCE = Duration.ofMillis(500);
+
+  private static final double SILENCE_CHECKS_PER_SECOND = 8;
+
+  private final Gateway gateway;
+  private final LockClient client;
+  private final LockWaits waits;
+  private final String relationName;
+  private final boolean isNoWait;
+  private final Runnable cancellationCheck;
+  private final long firstRequestNumber;
+  private final long startNanos = System.nanoTime();
+  private final Set<Long> unconfirmedEpochs = new HashSet<>();
+  private LockRequest request;
+  private boolean hasBeenBlocked;
+
+  LockAcquisition(
+      Gateway gateway,
+      LockWaits waits,
+      LockRequest request,
+      String relationName,
+      boolean isNoWait,
+      Runnable cancellationCheck) {
+    this.gateway = gateway;
+    this.waits = waits;
+    this.request = request;
+    this.relationName = relationName;
+    this.isNoWait = isNoWait;
+    this.cancellationCheck = cancellationCheck;
+    client = gateway.getLockClient();
+    firstRequestNumber = request.number();
+  }
+
+  /** Returns the current request, which the caller releases even if {@link #acquireLock} throws. */
+  LockRequest getRequest() {
+    return request;
+  }
+
+  void acquireLock() {
+    if (request.lock().mode().isLocal() && client.addLocalRequest(request)) {
+      return;
+    }
+    try {
+      if (!request.lock().mode().isLocal()) {
+        logRequest();
+      }
+      awaitGrant();
+    } finally {
+      if (hasBeenBlocked) {
+        waits.finishWait(this, startNanos);
+        gateway.getDeadlockBreaker().discardProbes(request.transaction());
+      }
+    }
+  }
+
+  private void logRequest() {
+    List<Long> liveEpochs = awaitReply(client.logRequest(request));
+    unconfirmedEpochs.clear();
+    if (request.lock().mode().conflictsWith(LockMode.ROW_EXCLUSIVE)) {
+      unconfirmedEpochs.addAll(liveEpochs);
+    }
+  }
+
+  private void awaitGrant() {
+    RateLimiter silenceChecks = RateLimiter.create(SILENCE_CHECKS_PER_SECOND);
+    for (long backoffMillis = 1;
+        ;
+        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+      List<LockRequest> blockers = readBlockers();
+      if (blockers.isEmpty() && unconfirmedEpochs.isEmpty()) {
+        return;
+      }
+      if (silenceChecks.tryAcquire()) {
+        Set<Long> epochs = new HashSet<>(unconfirmedEpochs);
+        blockers.forEach(blocker -> epochs.add(blocker.transaction().epoch()));
+        List<Long> endedEpochs = awaitReply(client.endSilentEpochs(epochs));
+        if (!endedEpochs.isEmpty()) {
+          endedEpochs.forEach(unconfirmedEpochs::remove);
+          continue;
+        }
+      }
+      if (!blockers.isEmpty()) {
+        reportBlockers(blockers);
+      }
+      awaitReply(Futures.delay(backoffMillis));
+    }
+  }
+
+  /**
+   * Returns the predecessors in the queue or, once there are none, the conflicting local requests.
+   */
+  private List<LockRequest> readBlockers() {
+    awaitReply(gateway.readMetadata());
+    List<LockRequest> predecessors =
+        client
+            .getTable()
+            .findPredecessors(request)
+            .orElseThrow(() -> gateway.getLease().handleEndedEpoch(request.transaction().epoch()));
+    if (!predecessors.isEmpty()) {
+      return predecessors;
+    }
+    List<LockRequest> blockers = new ArrayList<>();
+    Maps.toMap(unconfirmedEpochs, epoch -> client.requestConfirmation(epoch, request))
+        .forEach(
+            (epoch, reply) -> {
+              Optional<List<LockRequest>> localBlockers = awaitReply(reply);
+              localBlockers.ifPresent(blockers::addAll);
+              if (localBlockers.filter(List::isEmpty).isPresent()) {
+                unconfirmedEpochs.remove(epoch);
+              }
+            });
+    return blockers;
+  }
+
+  private void reportBlockers(List<LockRequest> blockers) {
+    if (isNoWait) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "could not obtain lock on relation \"" + relationName + "\"");
+    }
+    hasBeenBlocked = true;
+    waits.setWait(
+        this,
+        new LockStatus.Wait(
+            request.lock(), blockers.stream().map(LockRequest::transaction).distinct().toList()));
+    switch (gateway.getDeadlockBreaker().reportTableWait(request, firstRequestNumber, blockers)) {
+      case WAIT -> {}
+      case REQUEUE -> {
+        awaitReply(client.releaseRequests(List.of(request)));
+        request = client.createRequest(request.transaction(), request.lock(), request.heldModes());
+        logRequest();
+      }
+      case FAIL -> throw DeadlockBreaker.createFailure(relationName);
+    }
+  }
+
+  private <T extends @Nullable Object> T awaitReply(CompletableFuture<T> reply) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    do {
+      cancellationCheck.run();
+      if (hasBeenBlocked || System.nanoTime() - startNanos > PROTOCOL_ALLOWANCE.toNanos()) {
+        waits.checkLockTimeout(startNanos);
+      }
+      if (stopwatch.elapsed().compareTo(MetadataClient.TIMEOUT) > 0) {
+        throw Futures.createUnavailable(
+            "could not lock relation \"%s\": the metadata group did not answer within %d s"
+                .formatted(relationName, MetadataClient.TIMEOUT.toSeconds()));
+      }
+    } while (!Futures.awaitCompletion(reply, Duration.ofMillis(MAX_BACKOFF_MILLIS)));
+    return Futures.await(reply);
+  }
+}

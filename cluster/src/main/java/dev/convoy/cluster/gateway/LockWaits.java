@@ -1,0 +1,70 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.lock.LockStatus;
+import dev.convoy.cluster.lock.RelationLock;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The waits of one transaction for rows and tables, and their timeout. Thread-safe. */
+final class LockWaits {
+  /** The current waits, by the object that waits. */
+  private final Map<Object, LockStatus.Wait> waits = new HashMap<>();
+
+  private volatile Duration lockTimeout = Duration.ZERO;
+  private long totalNanos;
+  private long firstWaitNanos;
+  private long lastEndNanos = System.nanoTime();
+
+  /** Zero means that there is none. */
+  void setLockTimeout(Duration timeout) {
+    lockTimeout = timeout;
+  }
+
+  /** Throws 55P03 if a wait since {@code startNanos} has exceeded the lock timeout. */
+  void checkLockTimeout(long startNanos) {
+    Duration timeout = lockTimeout;
+    if (timeout.isPositive() && System.nanoTime() - startNanos > timeout.toNanos()) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+    }
+  }
+
+  /** As {@link #checkLockTimeout}. Without a lock timeout, compares with {@code defaultTimeout}. */
+  boolean hasWaitExpired(long startNanos, Duration defaultTimeout) {
+    checkLockTimeout(startNanos);
+    return lockTimeout.isZero() && System.nanoTime() - startNanos > defaultTimeout.toNanos();
+  }
+
+  synchronized void setWait(Object waiter, LockStatus.Wait wait) {
+    if (waits.isEmpty()) {
+      firstWaitNanos = System.nanoTime();
+    }
+    waits.put(waiter, wait);
+  }
+
+  /** Counts the time since {@code startNanos}, except where other waits have covered it. */
+  synchronized void finishWait(Object waiter, long startNanos) {
+    if (waits.remove(waiter) != null) {
+      long now = System.nanoTime();
+      totalNanos += Math.min(now - startNanos, now - lastEndNanos);
+      lastEndNanos = now;
+    }
+  }
+
+  synchronized LockStatus createStatus(TransactionId transaction, List<RelationLock> heldLocks) {
+    return new LockStatus(
+        transaction,
+        heldLocks,
+        waits.values().stream().distinct().toList(),
+        System.nanoTime() - firstWaitNanos);
+  }
+
+  synchronized long getTotalNanos() {
+    return totalNanos;
+  }
+}

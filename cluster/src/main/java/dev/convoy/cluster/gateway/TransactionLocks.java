@@ -1,0 +1,156 @@
+package dev.convoy.cluster.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cluster.TableLocks;
+import dev.convoy.cluster.lock.LockMode;
+import dev.convoy.cluster.lock.LockRequest;
+import dev.convoy.cluster.lock.LockStatus;
+import dev.convoy.cluster.lock.RelationLock;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.storage.Outcome;
+import dev.convoy.types.ConflictReason;
+import dev.convoy.types.SqlException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The table locks that one transaction holds. */
+final class TransactionLocks implements TableLocks {
+  /** How long a client waits for the release of logged requests, which then goes on without it. */
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Gateway gateway;
+  private final TransactionContext context;
+
+  /** In the order of acquisition. Only the transaction's thread changes it, under its monitor. */
+  private final SequencedMap<RelationLock, LockRequest> heldLocks = new LinkedHashMap<>();
+
+  TransactionLocks(Gateway gateway, TransactionContext context) {
+    this.gateway = gateway;
+    this.context = context;
+  }
+
+  @Override
+  public Outcome acquireLock(RelationLock lock, boolean isNoWait, Runnable cancellationCheck) {
+    RelationDescriptor relation =
+        heldLocks.containsKey(lock)
+            ? null
+            : context.getCommittedSchema().findRelation(lock.relationId()).orElse(null);
+    if (relation == null) {
+      return Outcome.NOT_NEEDED;
+    }
+    LockClient client = gateway.getLockClient();
+    List<LockMode> heldModes =
+        Arrays.stream(LockMode.values())
+            .filter(mode -> heldLocks.containsKey(new RelationLock(lock.relationId(), mode)))
+            .toList();
+    LockAcquisition acquisition =
+        new LockAcquisition(
+            gateway,
+            context.getLockWaits(),
+            client.createRequest(context.getParticipants().getTransaction(), lock, heldModes),
+            relation.name(),
+            isNoWait,
+            cancellationCheck);
+    try {
+      acquisition.acquireLock();
+      boolean isSnapshotOld =
+          !lock.mode().isLocal()
+              || context.getMetadata().index() < client.getTable().getChangeIndex();
+      boolean needsSnapshot = isSnapshotOld && context.discardUnusedSnapshot();
+      // The snapshot still has the rows of a source that has been redefined.
+      if (context.isRepeatableRead() && lock.mode() != LockMode.ACCESS_SHARE) {
+        requireUnchangedDefinition(
+            relation, lock.mode().isLocal() ? gateway.getLatestSchema() : gateway.readSchema());
+      }
+      synchronized (this) {
+        heldLocks.put(lock, acquisition.getRequest());
+      }
+      return needsSnapshot ? Outcome.ACQUIRED_AFTER_SNAPSHOT : Outcome.ACQUIRED;
+    } catch (RuntimeException | Error failure) {
+      releaseRequests(List.of(acquisition.getRequest()));
+      throw failure;
+    }
+  }
+
+  private static void requireUnchangedDefinition(
+      RelationDescriptor relation, CatalogContents latestSchema) {
+    if (!latestSchema.findRelation(relation.relationId()).equals(Optional.of(relation))) {
+      throw SqlException.createConflict(
+          ConflictReason.TRANSACTION_INVALID,
+          CatalogContents.createConcurrentChangeFailure(relation.name()).getMessage(),
+          null);
+    }
+  }
+
+  @Override
+  public void releaseLock(RelationLock lock) {
+    releaseRequests(List.of(requireNonNull(heldLocks.get(lock))));
+  }
+
+  @Override
+  public synchronized Optional<LockStatus> getStatus() {
+    return context
+        .findParticipants()
+        .map(
+            participants ->
+                context
+                    .getLockWaits()
+                    .createStatus(participants.getTransaction(), List.copyOf(heldLocks.keySet())));
+  }
+
+  int getLockCount() {
+    return heldLocks.size();
+  }
+
+  /** Releases all but the first {@code lockCount} locks. */
+  void retainLocks(int lockCount) {
+    releaseRequests(heldLocks.values().stream().skip(lockCount).toList());
+  }
+
+  /**
+   * Throws 40001 if the end of the epoch has released a logged request. A commit checks that too.
+   */
+  void requireLoggedLocks() {
+    LockRequest logged =
+        heldLocks.values().stream()
+            .filter(request -> !request.lock().mode().isLocal())
+            .findFirst()
+            .orElse(null);
+    if (logged != null) {
+      Futures.await(gateway.readMetadata());
+      if (gateway.getLockClient().getTable().findPredecessors(logged).isEmpty()) {
+        throw gateway.getLease().handleEndedEpoch(logged.transaction().epoch());
+      }
+    }
+  }
+
+  /** Releases all locks. After a commit with an unknown outcome, they stay until it is settled. */
+  void close() {
+    if (heldLocks.isEmpty()) {
+      return;
+    }
+    CompletableFuture<Void> finish =
+        gateway.getLease().getFinishFuture(heldLocks.firstEntry().getValue().transaction());
+    if (finish.isDone()) {
+      retainLocks(0);
+    } else {
+      var _ = finish.thenRunAsync(() -> retainLocks(0), Thread::startVirtualThread);
+    }
+  }
+
+  private void releaseRequests(List<LockRequest> requests) {
+    synchronized (this) {
+      requests.forEach(request -> heldLocks.remove(request.lock()));
+    }
+    var _ =
+        Futures.awaitCompletion(gateway.getLockClient().releaseRequests(requests), RELEASE_TIMEOUT);
+  }
+}

@@ -1,0 +1,11 @@
+package dev.convoy.cluster.lock;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The queues that have changed since a node's last read of the metadata, by relation id.
+ *
+ * @param isComplete whether the queues of all other relations are empty
+ */
+public record LockUpdate(boolean isComplete, Map<Long, List<LockRequest>> queues) {}

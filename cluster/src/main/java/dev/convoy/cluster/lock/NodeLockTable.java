@@ -1,0 +1,118 @@
+package dev.convoy.cluster.lock;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One node's copy of the queues, and its local requests. A local request waits for the conflicting
+ * requests that were queued before it, its <em>predecessors</em>, and later ones wait for it. So
+ * neither kind starves. Thread-safe; no method blocks.
+ */
+public final class NodeLockTable {
+  private final Map<Long, List<LockRequest>> queues = new HashMap<>();
+
+  /** The predecessors by relation id and local request. A request without any is granted. */
+  private final Table<Long, LockRequest, Set<LockRequest>> localRequests = HashBasedTable.create();
+
+  private final SetMultimap<Long, LockRequest> confirmedRequests = HashMultimap.create();
+  private long index;
+  private long changeIndex;
+
+  /** {@code update} leads to the state after the metadata entry {@code updateIndex}. */
+  public synchronized void applyUpdate(LockUpdate update, long updateIndex) {
+    index = updateIndex;
+    Set<Long> relationIds = new HashSet<>(update.queues().keySet());
+    if (update.isComplete()) {
+      relationIds.addAll(queues.keySet());
+    }
+    if (update.isComplete() || !relationIds.isEmpty()) {
+      changeIndex = updateIndex;
+    }
+    for (long relationId : relationIds) {
+      List<LockRequest> queue = update.queues().getOrDefault(relationId, List.of());
+      queues.compute(relationId, (_, _) -> queue.isEmpty() ? null : queue);
+      confirmedRequests.get(relationId).retainAll(queue);
+      localRequests.row(relationId).values().forEach(predecessors -> predecessors.retainAll(queue));
+    }
+  }
+
+  /** Returns the last metadata entry that this copy has. */
+  public synchronized long getIndex() {
+    return index;
+  }
+
+  /** Returns an index from which on snapshots have the commits of all released logged requests. */
+  public synchronized long getChangeIndex() {
+    return changeIndex;
+  }
+
+  /** Returns whether {@code request} is granted at once. */
+  public synchronized boolean addLocalRequest(LockRequest request) {
+    List<LockRequest> queue = getQueue(request);
+    Set<LockRequest> predecessors = new HashSet<>(confirmedRequests.get(request.getRelationId()));
+    predecessors.addAll(queue.subList(0, request.findInsertionIndex(queue)));
+    predecessors.removeIf(other -> !request.conflictsWith(other));
+    localRequests.put(request.getRelationId(), request, predecessors);
+    return predecessors.isEmpty();
+  }
+
+  public synchronized void removeLocalRequest(LockRequest request) {
+    localRequests.remove(request.getRelationId(), request);
+  }
+
+  /** Returns the logged requests for which {@code request} waits, or nothing if it is unknown. */
+  public synchronized Optional<List<LockRequest>> findPredecessors(LockRequest request) {
+    if (request.lock().mode().isLocal()) {
+      return Optional.ofNullable(localRequests.get(request.getRelationId(), request))
+          .map(List::copyOf);
+    }
+    List<LockRequest> queue = getQueue(request);
+    int position = queue.indexOf(request);
+    return position < 0
+        ? Optional.empty()
+        : Optional.of(queue.subList(0, position).stream().filter(request::conflictsWith).toList());
+  }
+
+  /**
+   * Returns the local requests for which the logged {@code request} must wait, and confirms it if
+   * there are none. Returns nothing if it is not in this copy of its queue.
+   */
+  public synchronized Optional<List<LockRequest>> confirmRequest(LockRequest request) {
+    if (!getQueue(request).contains(request)) {
+      return Optional.empty();
+    }
+    List<LockRequest> blockers = new ArrayList<>();
+    localRequests
+        .row(request.getRelationId())
+        .forEach(
+            (local, predecessors) -> {
+              if (!local.conflictsWith(request)) {
+                return;
+              }
+              // A waiter may wait for a lock that the requester holds, so the requester goes first.
+              if (!predecessors.isEmpty() && !request.heldModes().isEmpty()) {
+                predecessors.add(request);
+              }
+              if (!predecessors.contains(request)) {
+                blockers.add(local);
+              }
+            });
+    if (blockers.isEmpty()) {
+      confirmedRequests.put(request.getRelationId(), request);
+    }
+    return Optional.of(blockers);
+  }
+
+  private List<LockRequest> getQueue(LockRequest request) {
+    return queues.getOrDefault(request.getRelationId(), List.of());
+  }
+}
