@@ -3,6 +3,9 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.sql.PreparedStatement;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -231,6 +234,24 @@ class BackupFidelityTest {
             .formatted(name));
     assertThat(client.queryRows("TABLE names")).containsExactly(name);
     assertRestoredEqual("TABLE names");
+  }
+
+  @Test
+  void keepsAStoredNameAbove63BytesInParametersAndBinaryCopy() throws Exception {
+    String name = "n".repeat(70);
+    client.execute("SET convoy.allow_long_names = on");
+    client.execute("CREATE TABLE " + name + " (id integer); CREATE TABLE names (relname name)");
+    client.execute("RESET convoy.allow_long_names");
+    try (PreparedStatement insert = client.connection().prepareStatement(
+        "INSERT INTO names SELECT relname FROM pg_class WHERE relname IN (?, 'other')")) {
+      insert.setString(1, name);
+      insert.execute();
+    }
+    CopyManager copy = client.connection().unwrap(PGConnection.class).getCopyAPI();
+    ByteArrayOutputStream rows = new ByteArrayOutputStream();
+    copy.copyOut("COPY names TO STDOUT (FORMAT binary)", rows);
+    copy.copyIn("COPY names FROM STDIN (FORMAT binary)", new ByteArrayInputStream(rows.toByteArray()));
+    assertThat(client.queryRows("TABLE names")).containsExactly(name, name);
   }
 
   @Test

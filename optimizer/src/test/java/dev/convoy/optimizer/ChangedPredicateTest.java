@@ -46,6 +46,7 @@ final class ChangedPredicateTest {
           width_bucket(cost::float8, 0, 0.9, 3) = 2 | true
           cost::text = 'name' | true
           cost::integer::oid > 0 | false
+          cost::integer:: /* unsigned */ oid > 0 | false
           CAST(cost::integer AS pg_catalog."oid") > 0 | false
           length(coalesce(cost::text::name, repeat('x', 70))) > 63 | false
           """)

@@ -46,6 +46,9 @@ public final class ChangedPredicates {
           (?:::\\w+)?
           """);
 
+  /** A comment can separate the tokens that the other patterns match. */
+  private static final Pattern COMMENT_START = Pattern.compile("--|/\\*");
+
   private static final Pattern STRING = Pattern.compile("'[^']*+'");
   private static final Pattern TIME_TEXT = Pattern.compile("\\d[-:. ]\\d|\\.\\d");
 
@@ -56,7 +59,7 @@ public final class ChangedPredicates {
         || Objects.equals(index.predicateVersion(), IndexDescriptor.PREDICATE_VERSION)) {
       return false;
     }
-    if (CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
+    if (COMMENT_START.matcher(index.predicateSql()).find() || CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
       return true;
     }
     if (index.predicateVersion() != null) {

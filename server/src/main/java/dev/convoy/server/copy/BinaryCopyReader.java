@@ -1,5 +1,6 @@
 package dev.convoy.server.copy;
 
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
@@ -35,6 +36,7 @@ final class BinaryCopyReader {
 
   BinaryCopyReader(
       BoundStatement.CopyFrom copy,
+      ObjectNames objectNames,
       EvaluationContext context,
       InputStream source,
       TaskContext task,
@@ -58,7 +60,7 @@ final class BinaryCopyReader {
     parsers =
         copy.ordinals().stream()
             .map(copy.table().getColumnTypes()::get)
-            .map(BinaryFormat::createParser)
+            .map(type -> BinaryFormat.createParser(type, objectNames))
             .toArray(ValueParser[]::new);
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.types.format.TextFormat;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -480,6 +481,10 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private Constant decodeParameter(SqlType type, byte @Nullable [] bytes, boolean isBinary) {
     if (bytes == null) {
       return new Constant(type, null);
+    }
+    if (isBinary && type.getScalarType().equals(SqlType.NAME)) {
+      return session.parseValue(type,
+          TextFormat.format(type, BinaryFormat.parseUntruncated(type, bytes), session.getFormatContext()));
     }
     return isBinary
         ? new Constant(type, BinaryFormat.parse(type, bytes))

@@ -42,6 +42,16 @@ public final class BinaryFormat {
 
   /** Returns the boxed value of {@code bytes}. Raises 22P03. */
   public static Object parse(SqlType type, byte[] bytes) {
+    return parse(type, bytes, ObjectNames.NONE);
+  }
+
+  private static Object parse(SqlType type, byte[] bytes, ObjectNames names) {
+    Object value = parseUntruncated(type, bytes);
+    return type.getScalarType().kind() == TypeKind.NAME ? names.truncateNames(value) : value;
+  }
+
+  /** As {@link #parse(SqlType, byte[])}, but a {@code name} may exceed 63 bytes. */
+  public static Object parseUntruncated(SqlType type, byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     try {
       Object value = readValue(type, input);
@@ -56,9 +66,9 @@ public final class BinaryFormat {
         SqlState.INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type " + type);
   }
 
-  public static ValueParser createParser(SqlType type) {
+  public static ValueParser createParser(SqlType type, ObjectNames names) {
     return (bytes, offset, length, target) ->
-        target.appendValue(parse(type, Arrays.copyOfRange(bytes, offset, offset + length)));
+        target.appendValue(parse(type, Arrays.copyOfRange(bytes, offset, offset + length), names));
   }
 
   public static ValueWriter createWriter(SqlType type) {
@@ -130,7 +140,8 @@ public final class BinaryFormat {
       case NUMERIC -> Decimals.constrain(readDecimal(input), type);
       case REAL -> (double) input.getFloat();
       case DOUBLE -> input.getDouble();
-      case TEXT, VARCHAR, CHAR, NAME, UNKNOWN ->
+      case NAME -> readValue(SqlType.TEXT, input);
+      case TEXT, VARCHAR, CHAR, UNKNOWN ->
           Strings.constrain(
               Strings.decode(readBytes(input, input.remaining()), 0, input.limit()), type, false);
       case DATE ->
@@ -253,7 +264,7 @@ public final class BinaryFormat {
     for (int i = 0; i < elementCount; i++) {
       int length = input.getInt();
       checkField(length >= -1, "element length", length, "array");
-      elements.add(length < 0 ? null : parse(elementType, readBytes(input, length)));
+      elements.add(length < 0 ? null : parseUntruncated(elementType, readBytes(input, length)));
     }
     return elements.toList();
   }
