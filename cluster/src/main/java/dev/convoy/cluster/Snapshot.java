@@ -14,6 +14,8 @@ public interface Snapshot extends AutoCloseable {
   /** Changes whenever the schema or the statistics change: the key for cached plans. */
   long getCatalogVersion();
 
+  long getClusterId();
+
   ClusterVersion getClusterVersion();
 
   ShardMap getShardMap();

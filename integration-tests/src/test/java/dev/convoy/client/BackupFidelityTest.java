@@ -3,17 +3,17 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.sql.PreparedStatement;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -224,6 +224,27 @@ class BackupFidelityTest {
   }
 
   @Test
+  void restoresTheOidOfADroppedTableAsAnUnassignedOid() throws Exception {
+    String query =
+        "SELECT relation, relation::oid IN (SELECT oid FROM pg_class) FROM audit ORDER BY 1";
+    List<String> expectedRows;
+    try (TestCluster source = new TestCluster(1, 1);
+        SqlClient sourceClient = new SqlClient(source.connect(1))) {
+      sourceClient.execute("CREATE TABLE audit (relation regclass)");
+      sourceClient.execute(
+          "CREATE TABLE dropped (id integer); INSERT INTO audit VALUES ('dropped'); DROP TABLE dropped;"
+              .repeat(20));
+      expectedRows = sourceClient.queryRows(query);
+      runCommand(source, "backup", "--directory", directory).getCheckedOutput();
+    }
+    try (TestCluster target = new TestCluster(1, 1);
+        SqlClient targetClient = new SqlClient(target.connect(1))) {
+      runCommand(target, "restore", "--directory", directory).getCheckedOutput();
+      assertThat(targetClient.queryRows(query)).isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
   void findsAndRestoresAStoredNameAbove63Bytes() throws Exception {
     String name = "n".repeat(70);
     client.execute("SET convoy.allow_long_names = on");
@@ -242,15 +263,19 @@ class BackupFidelityTest {
     client.execute("SET convoy.allow_long_names = on");
     client.execute("CREATE TABLE " + name + " (id integer); CREATE TABLE names (relname name)");
     client.execute("RESET convoy.allow_long_names");
-    try (PreparedStatement insert = client.connection().prepareStatement(
-        "INSERT INTO names SELECT relname FROM pg_class WHERE relname IN (?, 'other')")) {
+    try (PreparedStatement insert =
+        client
+            .connection()
+            .prepareStatement(
+                "INSERT INTO names SELECT relname FROM pg_class WHERE relname IN (?, 'other')")) {
       insert.setString(1, name);
       insert.execute();
     }
     CopyManager copy = client.connection().unwrap(PGConnection.class).getCopyAPI();
     ByteArrayOutputStream rows = new ByteArrayOutputStream();
     copy.copyOut("COPY names TO STDOUT (FORMAT binary)", rows);
-    copy.copyIn("COPY names FROM STDIN (FORMAT binary)", new ByteArrayInputStream(rows.toByteArray()));
+    copy.copyIn(
+        "COPY names FROM STDIN (FORMAT binary)", new ByteArrayInputStream(rows.toByteArray()));
     assertThat(client.queryRows("TABLE names")).containsExactly(name, name);
   }
 

@@ -227,6 +227,10 @@ public final class Gateway {
         shardId, _ -> new ShardChannel(shardId, shards, metadataReader));
   }
 
+  long getClusterId() {
+    return metadata.getClusterId();
+  }
+
   long getMetadataEra() {
     return metadata.getEra();
   }

@@ -79,6 +79,11 @@ final class GatewaySnapshot implements Snapshot {
   }
 
   @Override
+  public long getClusterId() {
+    return gateway.getClusterId();
+  }
+
+  @Override
   public ShardMap getShardMap() {
     return metadata.shardMap();
   }

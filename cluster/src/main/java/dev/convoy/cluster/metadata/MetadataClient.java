@@ -54,6 +54,11 @@ public final class MetadataClient {
     return history.getMark().position().getEra();
   }
 
+  /** Returns 0 until this node has heard of its cluster, at the latest in the first reply. */
+  public long getClusterId() {
+    return history.getKnowledge().clusterId();
+  }
+
   public CompletableFuture<MetadataReply.Registered> registerGateway(
       MetadataCommand.RegisterGateway registration) {
     return execute(registration, MetadataReply.Registered.class, TIMEOUT);

@@ -59,7 +59,8 @@ public final class ChangedPredicates {
         || Objects.equals(index.predicateVersion(), IndexDescriptor.PREDICATE_VERSION)) {
       return false;
     }
-    if (COMMENT_START.matcher(index.predicateSql()).find() || CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
+    if (COMMENT_START.matcher(index.predicateSql()).find()
+        || CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
       return true;
     }
     if (index.predicateVersion() != null) {

@@ -35,8 +35,10 @@ record ObjectNameCasts(ExpressionFactory factory, ObjectNames names) {
     }
     // An untyped placeholder keeps its cast, from which its type is inferred.
     boolean isLiteral = source.kind() == TypeKind.UNKNOWN && operand instanceof Constant;
-    if ((isLiteral || (operand instanceof Constant && TypeCoercion.isString(source.getScalarType())
-        && (source.elementType() == null) == (target.elementType() == null)))
+    if ((isLiteral
+            || (operand instanceof Constant
+                && TypeCoercion.isString(source.getScalarType())
+                && (source.elementType() == null) == (target.elementType() == null)))
         && target.getScalarType().kind() == TypeKind.NAME
         && factory.coerce(operand, target.withScalarType(SqlType.TEXT), CoercionContext.EXPLICIT)
             instanceof Constant(_, Object texts)

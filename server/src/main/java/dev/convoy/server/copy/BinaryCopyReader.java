@@ -1,11 +1,11 @@
 package dev.convoy.server.copy;
 
-import dev.convoy.types.format.ObjectNames;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.BinaryFormat;
+import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.format.ValueParser;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.time.EvaluationContext;

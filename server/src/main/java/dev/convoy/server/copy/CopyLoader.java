@@ -66,7 +66,8 @@ public final class CopyLoader {
     try (QueryResources query = openQuery(resources)) {
       CopyMemory memory = new CopyMemory(query.createReservation(), maxStoredRowBytes);
       return isBinary()
-          ? new BinaryCopyReader(copy, objectNames, context, input, query.createTask(), memory).readRows(sink)
+          ? new BinaryCopyReader(copy, objectNames, context, input, query.createTask(), memory)
+              .readRows(sink)
           : loadText(new ChunkReader(input, options, memory), query);
     }
   }

@@ -1,6 +1,5 @@
 package dev.convoy.server.protocol;
 
-import dev.convoy.types.format.TextFormat;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -24,6 +23,7 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.format.Strings;
+import dev.convoy.types.format.TextFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
@@ -483,8 +483,10 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       return new Constant(type, null);
     }
     if (isBinary && type.getScalarType().equals(SqlType.NAME)) {
-      return session.parseValue(type,
-          TextFormat.format(type, BinaryFormat.parseUntruncated(type, bytes), session.getFormatContext()));
+      return session.parseValue(
+          type,
+          TextFormat.format(
+              type, BinaryFormat.parseUntruncated(type, bytes), session.getFormatContext()));
     }
     return isBinary
         ? new Constant(type, BinaryFormat.parse(type, bytes))

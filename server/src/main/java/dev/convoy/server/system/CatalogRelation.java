@@ -12,7 +12,6 @@ import dev.convoy.server.security.Securable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -155,8 +154,7 @@ sealed interface CatalogRelation {
       addSystemRelation(view.schema(), view.name(), view.querySql(), relations);
     }
     OidAllocator oids = new OidAllocator();
-    Map<Long, FixedOids> fixedOids = snapshot.getContents().getMap(CatalogMap.FIXED_OIDS);
-    fixedOids.values().forEach(oids::reserveOids);
+    snapshot.getContents().getMap(CatalogMap.FIXED_OIDS).values().forEach(oids::reserveOids);
     Stream.concat(
             catalog.getTables().stream()
                 .map(table -> catalog.findRelation(table.schema(), table.name())),
@@ -164,10 +162,7 @@ sealed interface CatalogRelation {
                 .map(view -> catalog.findRelation(view.schema(), view.name())))
         .flatMap(Optional::stream)
         .sorted(Comparator.comparingLong(RelationDescriptor::relationId))
-        .forEachOrdered(
-            relation ->
-                addUserRelation(
-                    catalog, relation, fixedOids.get(relation.relationId()), oids, relations));
+        .forEachOrdered(relation -> addUserRelation(catalog, snapshot, relation, oids, relations));
     return relations;
   }
 
@@ -183,11 +178,16 @@ sealed interface CatalogRelation {
 
   private static void addUserRelation(
       Catalog catalog,
+      Snapshot snapshot,
       RelationDescriptor relation,
-      @Nullable FixedOids fixed,
       OidAllocator oids,
       List<CatalogRelation> relations) {
-    long oid = fixed == null ? oids.allocateBlock(relation.relationId()) : fixed.relationOid();
+    FixedOids fixed =
+        snapshot.getContents().getMap(CatalogMap.FIXED_OIDS).get(relation.relationId());
+    long oid =
+        fixed == null
+            ? oids.allocateBlock(snapshot.getClusterId(), relation.relationId())
+            : fixed.relationOid();
     switch (relation) {
       case RelationDescriptor.View view -> relations.add(new View(oid, view));
       case RelationDescriptor.Table stored -> {

@@ -67,11 +67,17 @@ final class OidAllocator {
         .forEach(oid -> Collections.addAll(usedOids, oid, oid - oid % BLOCK_SIZE));
   }
 
-  /** Call it in the order of the ids, so that a new relation does not displace an older one. */
-  long allocateBlock(long relationId) {
+  /**
+   * Call it in the order of the ids, so that a new relation does not displace an older one. The
+   * first block depends on {@code clusterId}, so that an OID in the restored rows of another
+   * cluster denotes no relation of this one.
+   */
+  long allocateBlock(long clusterId, long relationId) {
     long blockCount = (FIRST_HASHED_OID - FIRST_USER_OID) / BLOCK_SIZE;
     long number =
-        (relationId >>> Integer.SIZE) * BLOCKS_PER_ERA + Integer.toUnsignedLong((int) relationId);
+        Math.floorMod(clusterId, blockCount / 2)
+            + (relationId >>> Integer.SIZE) * BLOCKS_PER_ERA
+            + Integer.toUnsignedLong((int) relationId);
     return allocateFrom(FIRST_USER_OID + BLOCK_SIZE * (number % blockCount));
   }
 

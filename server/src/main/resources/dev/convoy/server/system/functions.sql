@@ -93,7 +93,8 @@ CREATE FUNCTION pg_size_pretty(bigint) RETURN CASE
 
 -- Privileges. A role and an object may be given by name or by OID. An unknown OID of a role has the privileges of PUBLIC.
 CREATE FUNCTION convoy_resolve_role(text) RETURN convoy_require(
-  coalesce((SELECT max(rolname) FROM pg_catalog.pg_roles WHERE rolname = $1), (SELECT max(rolname) FROM pg_catalog.pg_roles WHERE oid::text = $1),
+  coalesce((SELECT max(rolname) FROM pg_catalog.pg_roles WHERE rolname = $1),
+    (SELECT max(rolname) FROM pg_catalog.pg_roles WHERE rolname = $1::name OR oid::text = $1),
     CASE WHEN $1 ~ '^(public|[0-9]+)$' THEN 'public' END),
   'UNDEFINED_OBJECT', 'role "' || $1 || '" does not exist');
 -- The arguments are a list of privileges, and the pattern of a valid one.
