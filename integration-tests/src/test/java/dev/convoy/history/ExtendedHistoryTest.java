@@ -23,7 +23,7 @@ class ExtendedHistoryTest {
     kinds.removeAll(FaultKind.listAvailable(Suite.BASIC));
     // PowerLossTest runs it, and reports if it cannot.
     kinds.remove(FaultKind.POWER_LOSS);
-    History history = checkHistory(directory, kinds);
+    History history = checkHistory(directory, Suite.EXTENDED, kinds);
     assertThat(history.schemaChangeCount).hasPositiveValue();
     assertThat(
             history.writes.stream()
@@ -39,7 +39,7 @@ class ExtendedHistoryTest {
   /**
    * Injects one fault of each of {@code kinds} into three nodes, and requires a correct history.
    */
-  static History checkHistory(Path directory, List<FaultKind> kinds) throws Exception {
+  static History checkHistory(Path directory, Suite suite, List<FaultKind> kinds) throws Exception {
     History history;
     try (PortRange ports = PortRange.reserve()) {
       history =
@@ -49,7 +49,7 @@ class ExtendedHistoryTest {
               ports.getFirstPort(),
               false,
               SEED,
-              Suite.EXTENDED,
+              suite,
               kinds,
               kinds.size(),
               "--warm-up-rounds",

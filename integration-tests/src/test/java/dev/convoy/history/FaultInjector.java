@@ -44,12 +44,15 @@ final class FaultInjector {
    * Injects {@code faultCount} faults, in shuffled rounds of {@code kinds}. Returns false if the
    * cluster did not recover from one.
    */
-  boolean injectFaults(List<FaultKind> kinds, int faultCount)
+  boolean injectFaults(Suite suite, List<FaultKind> kinds, int faultCount)
       throws IOException, InterruptedException {
     List<FaultKind> order = new ArrayList<>(kinds);
     for (int index = 0; index < faultCount; index++) {
       if (index % order.size() == 0) {
         Collections.shuffle(order, random);
+      }
+      if (suite == Suite.KEYED) {
+        waitForChangedRows((index + 1) * KeyedSql.GROUP_COUNT * KeyedSql.GROUP_ROW_COUNT);
       }
       Thread.sleep(random.nextInt(MAX_GAP_MILLISECONDS));
       // Each fault has its own generator, so that the schedule does not depend on what earlier
@@ -59,6 +62,14 @@ final class FaultInjector {
       }
     }
     return true;
+  }
+
+  /** Ensures, also on a slow machine, that the shards flush and merge between faults. */
+  private void waitForChangedRows(int rowCount) throws InterruptedException {
+    long deadline = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (history.countKeyedChanges() < rowCount && System.nanoTime() - deadline < 0) {
+      Thread.sleep(Duration.ofMillis(100));
+    }
   }
 
   private boolean injectFault(FaultKind kind, Random faultRandom)

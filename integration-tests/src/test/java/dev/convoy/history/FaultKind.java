@@ -81,7 +81,7 @@ enum FaultKind {
     return Arrays.stream(values())
         .filter(kind -> kind != CLOCK_JUMP || FaultyCluster.findClockLibrary().isPresent())
         .filter(kind -> kind != POWER_LOSS || LoopVolume.findUnavailabilityReason().isEmpty())
-        .filter(kind -> suite == Suite.EXTENDED || kind.compareTo(ONE_WAY_LINK) < 0)
+        .filter(kind -> suite != Suite.BASIC || kind.compareTo(ONE_WAY_LINK) < 0)
         .toList();
   }
 }

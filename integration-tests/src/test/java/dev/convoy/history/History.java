@@ -74,6 +74,16 @@ final class History {
   private final Instant originInstant = Instant.now();
   private final long originTime = System.nanoTime();
 
+  /** Returns the number of rows that the commits of {@link Suite#KEYED} have changed. */
+  int countKeyedChanges() {
+    return writes.stream()
+        .filter(write -> write.outcome() == Outcome.COMMITTED)
+        .map(write -> WriteKind.fromWriteId(write.writeId()))
+        .filter(kind -> kind.getSuite() == Suite.KEYED)
+        .mapToInt(kind -> kind.getTraceCount() * KeyedSql.GROUP_ROW_COUNT)
+        .sum();
+  }
+
   /** Formats a time so that it can be found in the nodes' logs. */
   String formatTime(long time) {
     return originInstant

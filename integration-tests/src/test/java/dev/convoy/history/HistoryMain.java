@@ -68,7 +68,7 @@ public final class HistoryMain implements Callable<Integer> {
   private @Nullable List<FaultKind> selectedKinds;
 
   @Option(names = "--suite", description = "The clients and faults: ${COMPLETION-CANDIDATES}.")
-  private Suite suite = Suite.EXTENDED;
+  private Suite suite = Suite.KEYED;
 
   @Option(names = "--nodes", description = "The node count of a local cluster, at least 3.")
   private int nodeCount = 3;
@@ -251,7 +251,7 @@ public final class HistoryMain implements Callable<Integer> {
           .isEmpty();
       try (Workload workload =
           new Workload(cluster.createConnectionOptions(), suite, history, seed)) {
-        if (new FaultInjector(cluster, history, seed).injectFaults(kinds, faultCount)) {
+        if (new FaultInjector(cluster, history, seed).injectFaults(suite, kinds, faultCount)) {
           workload.finishRun(Duration.ZERO);
           checkRelease(cluster, history);
           checkBuildLogs(cluster, history);

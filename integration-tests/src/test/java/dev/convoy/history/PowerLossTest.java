@@ -14,7 +14,8 @@ class PowerLossTest {
   void losesNoAcknowledgedCommit(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
     LoopVolume.findUnavailabilityReason().ifPresent(Assumptions::abort);
-    History history = ExtendedHistoryTest.checkHistory(directory, List.of(FaultKind.POWER_LOSS));
+    History history =
+        ExtendedHistoryTest.checkHistory(directory, Suite.EXTENDED, List.of(FaultKind.POWER_LOSS));
     assertThat(history.writes).anyMatch(History.Write::isMultiShardCommit);
   }
 }

@@ -26,12 +26,20 @@ record RandomIndex(String name, String table, List<String> columnNames, String p
           List.of("history_batches", "row_key", "write_id"),
           List.of("history_upserts", "register_id", "write_ids"));
 
+  private static final List<List<String>> KEYED_TABLES =
+      List.of(List.of("history_stream", "revision", "row_key", "group_id"));
+
   private static final List<String> PREDICATES =
       List.of(
           "abs(%s) %% 2 = 0", "abs(%s) %% 2 = 1", "%s %% 2 = 0", "%s >= 0", "%s > 0", "%s <> 1");
 
   static RandomIndex drawIndex(String name, Suite suite, RandomGenerator random) {
-    List<List<String>> tables = suite == Suite.BASIC ? TABLES : EXTENDED_TABLES;
+    List<List<String>> tables =
+        switch (suite) {
+          case BASIC -> TABLES;
+          case EXTENDED -> EXTENDED_TABLES;
+          case KEYED -> KEYED_TABLES;
+        };
     List<String> table = tables.get(random.nextInt(tables.size()));
     List<String> columnNames = new ArrayList<>(table.subList(1, table.size()));
     if (random.nextInt(3) == 0) {

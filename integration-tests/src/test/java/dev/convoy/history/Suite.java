@@ -1,5 +1,6 @@
 package dev.convoy.history;
 
+import java.util.EnumSet;
 import java.util.List;
 
 /**
@@ -9,7 +10,9 @@ import java.util.List;
 enum Suite {
   BASIC(10, 5, 2),
   /** Runs in addition to {@link #BASIC}. Its clients use the extended query protocol. */
-  EXTENDED(3, 2, 1);
+  EXTENDED(3, 2, 1),
+  /** Runs in addition to both. Its batches of changes by key keep compaction running. */
+  KEYED(3, 1, 1);
 
   private final int writerCount;
   private final int readerCount;
@@ -34,11 +37,11 @@ enum Suite {
   }
 
   int getFirstWriteId() {
-    return this == BASIC ? 0 : WorkloadSql.MAX_WRITE_COUNT;
+    return (listIncluded().size() - 1) * WorkloadSql.MAX_WRITE_COUNT;
   }
 
   /** Returns the suites that run if this one is selected. */
   List<Suite> listIncluded() {
-    return this == BASIC ? List.of(BASIC) : List.of(BASIC, EXTENDED);
+    return List.copyOf(EnumSet.range(BASIC, this));
   }
 }

@@ -68,7 +68,7 @@ final class Workload implements AutoCloseable {
       String oldTables =
           Sql.queryText(
               connection,
-              "SELECT tablename FROM pg_tables WHERE tablename ~ '^history_(accounts|entries|markers|counters|tokens|registers|batches|rewritten|upserts|created_\\d+)$'");
+              "SELECT tablename FROM pg_tables WHERE tablename ~ '^history_(accounts|entries|markers|counters|tokens|registers|batches|rewritten|upserts|stream|created_\\d+)$'");
       if (!oldTables.isEmpty()) {
         Sql.executeStatement(
             connection,
@@ -76,8 +76,12 @@ final class Workload implements AutoCloseable {
       }
       List<String> statements = new ArrayList<>(WorkloadSql.createSetup());
       permanentIndexes.forEach(index -> statements.addAll(index.formatCreate()));
-      if (suite == Suite.EXTENDED) {
+      if (writeCounts.containsKey(Suite.EXTENDED)) {
         statements.addAll(ExtendedSql.createSetup());
+      }
+      if (writeCounts.containsKey(Suite.KEYED)) {
+        statements.addAll(KeyedSql.createSetup());
+        KeyedSql.INDEXES.forEach(index -> statements.addAll(index.formatCreate()));
       }
       for (String sql : statements) {
         Sql.executeStatement(connection, sql);
@@ -148,7 +152,8 @@ final class Workload implements AutoCloseable {
         while (isRunning && !indexes.dropIndex(index)) {
           Thread.sleep(RECONNECT_DELAY);
         }
-        indexes.compareRows(permanentIndexes.get(clientRandom.nextInt(PERMANENT_INDEX_COUNT)));
+        List<RandomIndex> permanent = suite == Suite.KEYED ? KeyedSql.INDEXES : permanentIndexes;
+        indexes.compareRows(permanent.get(clientRandom.nextInt(permanent.size())));
       }
     }
     return true;
@@ -219,10 +224,16 @@ final class Workload implements AutoCloseable {
     try (WorkloadClient client =
         new WorkloadClient(cluster, Suite.BASIC, nodeId, history, random)) {
       IndexClient indexes = new IndexClient(client, history);
+      List<RandomIndex> comparedIndexes = new ArrayList<>(permanentIndexes);
+      List<String> lockProbes = new ArrayList<>(WorkloadSql.createLockProbes());
+      if (writeCounts.containsKey(Suite.KEYED)) {
+        comparedIndexes.addAll(KeyedSql.INDEXES);
+        lockProbes.add("UPDATE history_stream SET revision = revision + 1");
+      }
       return client.ensureConnected()
-          && permanentIndexes.stream()
+          && comparedIndexes.stream()
               .allMatch(index -> indexes.compareRows(index) && indexes.compareAnswers(index))
-          && (nodeId != 1 || client.executeAll("lock probe", WorkloadSql.createLockProbes()))
+          && (nodeId != 1 || client.executeAll("lock probe", lockProbes))
           && writeCounts.keySet().stream().allMatch(suite -> readAllWrites(suite, nodeId));
     }
   }

@@ -2,6 +2,9 @@ package dev.convoy.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.primitives.Ints;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
 import java.io.IOException;
@@ -33,6 +36,9 @@ final class WorkloadClient implements AutoCloseable {
   /** The errors of a write that a change of an index or a column would cause. */
   private static final Pattern SCHEMA_CONFLICT =
       Pattern.compile("concurrent (CREATE|DROP|change of)|lacks rows of its table");
+
+  /** The history keeps every read, and most append orders equal those of the previous read. */
+  private static final Interner<List<Integer>> APPEND_ORDERS = Interners.newWeakInterner();
 
   private record Counters(long snapshotVersion, long commitVersion) {}
 
@@ -190,17 +196,35 @@ final class WorkloadClient implements AutoCloseable {
         isCommitSent = true;
         executeStatement("COMMIT");
       }
+      case UPSERT_BATCH,
+          UPSERT_VALUES,
+          UPDATE_BATCH,
+          UPDATE_FROM,
+          KEY_CHANGE_BATCH,
+          MERGE,
+          REINSERT_BATCH -> {
+        isCommitSent = false;
+        KeyedWrite keyed = KeyedWrite.drawWrite(write.connection(), writeId, random);
+        checkReportedCount(writeId, keyed.rowKeys().size(), keyed.changeRows(), startTime);
+        isCommitSent = true;
+        executeStatement("COMMIT");
+      }
     }
   }
 
   private void checkReportedCount(int writeId, long reportedCount, long startTime) {
-    WriteKind kind = WriteKind.fromWriteId(writeId);
-    if (reportedCount != kind.getTraceCount()) {
+    checkReportedCount(
+        writeId, WriteKind.fromWriteId(writeId).getTraceCount(), reportedCount, startTime);
+  }
+
+  private void checkReportedCount(
+      int writeId, int expectedCount, long reportedCount, long startTime) {
+    if (reportedCount != expectedCount) {
       reportViolation(
           Promise.TRANSACTION_ISOLATION,
           startTime,
           "%s %d expected its %d rows, got %d"
-              .formatted(kind, writeId, kind.getTraceCount(), reportedCount));
+              .formatted(WriteKind.fromWriteId(writeId), writeId, expectedCount, reportedCount));
     }
   }
 
@@ -313,18 +337,22 @@ final class WorkloadClient implements AutoCloseable {
     try (Statement statement = requireNonNull(connection).createStatement();
         ResultSet rows =
             statement.executeQuery(
-                suite == Suite.BASIC
-                    ? WorkloadSql.createRead(firstId, lastId, streamsRows)
-                    : ExtendedSql.createRead(firstId, lastId))) {
+                switch (suite) {
+                  case BASIC -> WorkloadSql.createRead(firstId, lastId, streamsRows);
+                  case EXTENDED -> ExtendedSql.createRead(firstId, lastId);
+                  case KEYED -> KeyedSql.createRead();
+                })) {
       while (rows.next()) {
         switch (rows.getInt(1)) {
           case WorkloadSql.APPEND_ROW ->
               appendOrders.add(
-                  Pattern.compile(" ")
-                      .splitAsStream(rows.getString(3))
-                      .filter(id -> !id.isEmpty())
-                      .map(Integer::valueOf)
-                      .toList());
+                  APPEND_ORDERS.intern(
+                      Ints.asList(
+                          Pattern.compile(" ")
+                              .splitAsStream(rows.getString(3))
+                              .filter(id -> !id.isEmpty())
+                              .mapToInt(Integer::parseInt)
+                              .toArray())));
           case WorkloadSql.INVARIANT_ROW -> {
             invariantCount++;
             if (!"0".equals(rows.getString(2))) {
@@ -339,7 +367,7 @@ final class WorkloadClient implements AutoCloseable {
       }
     }
     History.Span span = createSpan(startTime);
-    if (suite == Suite.BASIC && invariantCount != INVARIANT_COUNT) {
+    if (suite != Suite.EXTENDED && invariantCount != INVARIANT_COUNT) {
       reportViolation(
           Promise.CORRECT_ANSWER,
           startTime,

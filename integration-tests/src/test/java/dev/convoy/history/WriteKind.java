@@ -31,7 +31,16 @@ enum WriteKind {
   /** A transaction of two COPY statements, with a rolled-back DELETE and COPY between them. */
   SAVEPOINT_COPY(16),
   /** A transaction of two inserts into a table that another client keeps rewriting. */
-  INSERT_BESIDE_REWRITE(8);
+  INSERT_BESIDE_REWRITE(8),
+  /** This and all later kinds are a {@link KeyedWrite}. */
+  UPSERT_BATCH(1),
+  UPSERT_VALUES(64),
+  UPDATE_BATCH(1),
+  UPDATE_FROM(64),
+  /** Negates primary keys, which moves rows to other shards. */
+  KEY_CHANGE_BATCH(1),
+  MERGE(64),
+  REINSERT_BATCH(1);
 
   static final List<WriteKind> CYCLE =
       List.of(
@@ -57,6 +66,16 @@ enum WriteKind {
           SAVEPOINT_COPY,
           INSERT_BESIDE_REWRITE);
 
+  private static final List<WriteKind> KEYED_CYCLE =
+      List.of(
+          UPSERT_BATCH,
+          UPSERT_VALUES,
+          UPDATE_BATCH,
+          UPDATE_FROM,
+          KEY_CHANGE_BATCH,
+          MERGE,
+          REINSERT_BATCH);
+
   /** Once in this many writes, a COPY and a CREATE TABLE take the place of an insert. */
   private static final int RARE_PERIOD = 200;
 
@@ -71,10 +90,16 @@ enum WriteKind {
   }
 
   Suite getSuite() {
+    if (KEYED_CYCLE.contains(this)) {
+      return Suite.KEYED;
+    }
     return EXTENDED_CYCLE.contains(this) ? Suite.EXTENDED : Suite.BASIC;
   }
 
   static WriteKind fromWriteId(int writeId) {
+    if (writeId >= Suite.KEYED.getFirstWriteId()) {
+      return KEYED_CYCLE.get(writeId % KEYED_CYCLE.size());
+    }
     if (writeId >= Suite.EXTENDED.getFirstWriteId()) {
       return EXTENDED_CYCLE.get(writeId % EXTENDED_CYCLE.size());
     }

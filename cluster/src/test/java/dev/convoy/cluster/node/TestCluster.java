@@ -20,8 +20,10 @@ import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.testsupport.PortRange;
@@ -53,6 +55,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.assertj.core.extractor.Extractors;
 
 /** Nodes in one process, with real sockets and disks. Node ids start at 1. */
 final class TestCluster implements AutoCloseable {
@@ -125,6 +128,11 @@ final class TestCluster implements AutoCloseable {
 
   ClusterNode getNode(int nodeId) {
     return members.get(nodeId).node();
+  }
+
+  ReplicaStore getStore(int nodeId, int shardIndex) {
+    var shards = (ShardService) Extractors.byName("shardService").apply(getNode(nodeId));
+    return shards.getRunningReplicas().get(shardIndex).getState().getStore();
   }
 
   NodeResources getResources(int nodeId) {

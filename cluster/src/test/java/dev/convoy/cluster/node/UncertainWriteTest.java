@@ -4,7 +4,6 @@ import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.Transaction;
-import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.migration.LegacyCommand;
@@ -12,7 +11,6 @@ import dev.convoy.storage.replica.ReplicaStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.assertj.core.extractor.Extractors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +22,7 @@ final class UncertainWriteTest {
   void abortsFinishedTransactionThatOnlyOneReplicaHolds() {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
-      List<ReplicaStore> stores = Stream.of(1, 2, 3).map(id -> getStore(cluster, id)).toList();
+      List<ReplicaStore> stores = Stream.of(1, 2, 3).map(id -> cluster.getStore(id, 0)).toList();
       TransactionId finished;
       try (Transaction transaction = accounts.begin(1)) {
         accounts.insert(transaction, 0, 1, _ -> 0);
@@ -48,10 +46,5 @@ final class UncertainWriteTest {
 
   private static int countPending(List<ReplicaStore> stores) {
     return stores.stream().mapToInt(store -> store.getPendingTransactions().size()).sum();
-  }
-
-  private static ReplicaStore getStore(TestCluster cluster, int nodeId) {
-    var shards = (ShardService) Extractors.byName("shardService").apply(cluster.getNode(nodeId));
-    return shards.getRunningReplicas().get(0).getState().getStore();
   }
 }

@@ -1,0 +1,45 @@
+package dev.convoy.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Batches of changes by key, with their index entries and compactions, under faults. */
+class KeyedHistoryTest {
+  private static final int FLUSH_ROW_COUNT = 2048;
+
+  @Test
+  void staysCorrectThroughKillsPausesPartitionsAndPowerLoss(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    List<FaultKind> kinds =
+        new ArrayList<>(
+            List.of(
+                FaultKind.KILL,
+                FaultKind.PAUSE,
+                FaultKind.ISOLATE,
+                FaultKind.FLAPPING_LINKS,
+                FaultKind.KILL_DURING_RECOVERY,
+                FaultKind.RESTART_CLUSTER,
+                FaultKind.POWER_LOSS));
+    kinds.retainAll(FaultKind.listAvailable(Suite.KEYED));
+    History history = ExtendedHistoryTest.checkHistory(directory, Suite.KEYED, kinds);
+    List<WriteKind> commits =
+        history.writes.stream()
+            .filter(write -> write.outcome() == History.Outcome.COMMITTED)
+            .map(write -> WriteKind.fromWriteId(write.writeId()))
+            .filter(kind -> kind.getSuite() == Suite.KEYED)
+            .toList();
+    assertThat(commits)
+        .containsAll(
+            Stream.of(WriteKind.values()).filter(kind -> kind.getSuite() == Suite.KEYED).toList());
+    assertThat(history.countKeyedChanges())
+        .as("changed rows, which must suffice for six flushes on each shard")
+        .isGreaterThan(6 * FLUSH_ROW_COUNT * FaultyCluster.Layout.create(3, 0).shardCount());
+  }
+}
