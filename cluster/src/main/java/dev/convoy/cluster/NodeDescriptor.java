@@ -1,8 +1,10 @@
 package dev.convoy.cluster;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /** A node and the advertised address of its cluster port. {@code nodeId} is positive. */
+@Tag("NodeDescriptor")
 public record NodeDescriptor(int nodeId, String host, int port, List<NodeRole> roles) {
   public boolean hasRole(NodeRole role) {
     return roles.contains(role);

@@ -1,6 +1,9 @@
 package dev.convoy.cluster;
 
+import dev.convoy.types.io.Tag;
+
 /** What a node stores. Every node is a gateway, so a node without roles only serves SQL. */
+@Tag("NodeRole")
 public enum NodeRole {
   /** Holds shard replicas. */
   DATA,

@@ -1,6 +1,9 @@
 package dev.convoy.cluster;
 
+import dev.convoy.types.io.Tag;
+
 /** Whether a node serves queries. */
+@Tag("NodeState")
 public enum NodeState {
   /** The metadata group answers, every local replica has caught up, and no shard lacks data. */
   UP,

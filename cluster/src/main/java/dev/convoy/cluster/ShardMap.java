@@ -2,6 +2,7 @@ package dev.convoy.cluster;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
  *
  * @param version identifies the map within its cluster
  */
+@Tag("ShardMap")
 public record ShardMap(long version, int firstGroupId, int shardCount) {
   /** Returns the map with which a cluster is founded. */
   public static ShardMap createInitial(int shardCount) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster;
 
+import dev.convoy.types.io.Tag;
 import java.util.Map;
 
 /**
@@ -7,4 +8,5 @@ import java.util.Map;
  *
  * @param byteCounts the size of the segments of each table and index, by its id
  */
+@Tag("ShardSize")
 public record ShardSize(int shardId, Map<Long, Long> byteCounts) {}

@@ -2,42 +2,103 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.convoy.testing.Resources;
+import dev.convoy.transport.Endpoint;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.io.Tags;
+import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 
 /**
- * {@link dev.convoy.types.io.RecordCodec} stores tags and positions, so a changed tag or component
- * makes data directories unreadable. {@code stored-layouts.txt} has the layouts of all releases.
- * Never change or remove one of its lines.
+ * {@link dev.convoy.types.io.RecordCodec} encodes tags and positions, so a changed tag or component
+ * makes files and messages unreadable. This covers what a tagged type or an {@link Endpoint}
+ * reaches, except for plans, which only nodes of one build exchange.
  */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class StoredLayoutTest {
+  private static final Path UNRELEASED_FILE = Path.of("src/test/resources/unreleased-layouts.txt");
+  private static final Set<String> PLAN_PACKAGES =
+      Set.of("dev.convoy.plan.node", "dev.convoy.plan.expression");
+
+  /** Never change or remove one of these. A release moves the unreleased layouts here. */
+  private final List<String> releasedLayouts =
+      Resources.readText("/stored-layouts.txt").lines().toList();
+
   private final Set<Class<?>> visitedTypes = new HashSet<>();
   private final Set<String> layouts = new TreeSet<>();
 
+  @BeforeAll
+  void collectLayouts() {
+    for (JavaClass imported :
+        new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.convoy")) {
+      if (imported.isAnnotatedWith(Tag.class)) {
+        var _ = visitType(imported.reflect());
+      }
+      for (Field field : imported.reflect().getDeclaredFields()) {
+        if (isEndpoint(field.getType())) {
+          var _ = visitType(field.getGenericType());
+        }
+      }
+    }
+  }
+
   @Test
   void decodesEveryReleasedLayout() {
-    new ClassFileImporter()
-        .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-        .importPackages("dev.convoy")
-        .forEach(type -> visitType(type.reflect()));
-    assertThat(
-            Resources.readText("/stored-layouts.txt")
-                .lines()
-                .filter(line -> !layouts.contains(line)))
+    assertThat(releasedLayouts.stream().filter(line -> !layouts.contains(line)))
         .as("released layouts that no type has")
         .isEmpty();
+  }
+
+  @Test
+  void listsEveryUnreleasedLayout() throws IOException {
+    List<String> unreleased =
+        layouts.stream().filter(line -> !releasedLayouts.contains(line)).toList();
+    if (System.getProperty("golden.update") != null) {
+      Files.write(UNRELEASED_FILE, unreleased);
+    }
+    assertThat(unreleased)
+        .as("run with -Dgolden.update, and review the diff")
+        .containsExactlyElementsOf(Files.readAllLines(UNRELEASED_FILE));
+  }
+
+  @Test
+  void findsAnExplicitTagOnEveryEncodedType() {
+    List<String> untaggedNames =
+        visitedTypes.stream()
+            .filter(
+                type ->
+                    (type.isRecord() || type.isEnum() || type.isInterface())
+                        && !type.isAnnotationPresent(Tag.class))
+            .map(Class::getName)
+            .toList();
+    assertThat(untaggedNames).withFailMessage("types without @Tag: %s", untaggedNames).isEmpty();
+  }
+
+  /** A record that wraps an endpoint has the types of its messages as its own type arguments. */
+  private static boolean isEndpoint(Class<?> type) {
+    return type == Endpoint.class
+        || (type.isRecord()
+            && Stream.of(type.getRecordComponents())
+                .anyMatch(component -> component.getType() == Endpoint.class));
   }
 
   /** Records the layouts that {@code type} reaches, and returns its name. */
@@ -50,7 +111,7 @@ class StoredLayoutTest {
       return type.getTypeName();
     }
     String name = Tags.getTag(rawType);
-    if (!visitedTypes.add(rawType)) {
+    if (PLAN_PACKAGES.contains(rawType.getPackageName()) || !visitedTypes.add(rawType)) {
       return name;
     }
     if (rawType.isEnum()) {

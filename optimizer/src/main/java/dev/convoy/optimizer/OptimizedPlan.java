@@ -1,6 +1,7 @@
 package dev.convoy.optimizer;
 
 import dev.convoy.plan.node.PhysicalPlan;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**
@@ -23,12 +24,15 @@ public record OptimizedPlan(
   public record NodeEstimate(double rowCount, double pairCount, double maxKeyFrequency) {}
 
   /** The forms that were costed for one subquery of the plan. */
+  @Tag("SubqueryAlternatives")
   public record SubqueryAlternatives(String description, List<CostedForm> forms) {}
 
   /** One form of a subquery. {@code cost} is in milliseconds and includes the outer side. */
+  @Tag("CostedForm")
   public record CostedForm(String name, double cost, boolean isChosen) {}
 
   /** The effort of one search. */
+  @Tag("SearchCounters")
   public record SearchCounters(
       int groupCount, int expressionCount, int taskCount, boolean isBudgetExhausted) {}
 }

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer;
 
+import dev.convoy.types.io.Tag;
+
 /**
  * The settings and the cluster shape for which a query is planned.
  *
@@ -10,6 +12,7 @@ package dev.convoy.optimizer;
  * @param costNoiseSeed if not 0, makes the choice of plan random, so that tests on small tables
  *     reach all kinds of plans
  */
+@Tag("OptimizerSettings")
 public record OptimizerSettings(
     SubqueryStrategy strategy,
     int shardCount,

@@ -1,8 +1,10 @@
 package dev.convoy.optimizer;
 
+import dev.convoy.types.io.Tag;
 import java.util.Locale;
 
 /** The values of the setting {@code convoy.subquery_strategy}. */
+@Tag("SubqueryStrategy")
 public enum SubqueryStrategy {
   AUTO,
   UNNEST,

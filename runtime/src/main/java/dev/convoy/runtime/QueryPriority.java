@@ -1,5 +1,7 @@
 package dev.convoy.runtime;
 
+import dev.convoy.types.io.Tag;
+
 /**
  * Orders the tasks of a query against those of others. All nodes of a query get the same values, so
  * they run concurrent queries in the same order.
@@ -11,6 +13,7 @@ package dev.convoy.runtime;
  * @param maxExpectedCpuNanos past this CPU time per core, the query loses its boost and falls
  *     behind later ones
  */
+@Tag("QueryPriority")
 public record QueryPriority(
     long arrivalNanos, long boostNanos, long foregroundCpuNanos, long maxExpectedCpuNanos) {
   private static final long DEFAULT_FOREGROUND_CPU_NANOS = 100_000_000;

@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import dev.convoy.types.io.Tag;
 import java.util.Set;
 
 /**
@@ -8,4 +9,5 @@ import java.util.Set;
  * @param version the commit version at which the loss was accepted
  * @param tableIds the tables and indexes of the catalog
  */
+@Tag("AcceptedLoss")
 public record AcceptedLoss(long version, Set<Long> tableIds) {}

@@ -1,23 +1,29 @@
 package dev.convoy.storage;
 
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 
 /** The reply to a command. Only a prepare is ever rejected, and then it stores nothing. */
+@Tag("CommandResult")
 public sealed interface CommandResult {
   CommandResult ACCEPTED = new Accepted();
 
   /** The command took effect, now or earlier. */
+  @Tag("Accepted")
   record Accepted() implements CommandResult {}
 
   /**
    * An undecided transaction holds a row or key. The same prepare may be sent again after its
    * outcome.
    */
+  @Tag("Blocked")
   record Blocked(TransactionId holder) implements CommandResult {}
 
   /** A committed transaction has deleted or updated a row. The statement needs a new snapshot. */
+  @Tag("Conflict")
   record Conflict() implements CommandResult {}
 
   /** The statement fails, for example with a duplicate key. */
+  @Tag("Failed")
   record Failed(SqlState state, String message) implements CommandResult {}
 }

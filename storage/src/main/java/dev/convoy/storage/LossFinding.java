@@ -1,6 +1,9 @@
 package dev.convoy.storage;
 
+import dev.convoy.types.io.Tag;
+
 /** How a stored table contradicted the catalog or the commit log at an {@link AcceptedLoss}. */
+@Tag("LossFinding")
 public enum LossFinding {
   /** It has committed rows, but the catalog lacks it, and the shard has logged no drop of it. */
   UNKNOWN_TABLE,

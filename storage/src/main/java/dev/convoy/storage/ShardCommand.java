@@ -2,9 +2,11 @@ package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.write.PayloadEncoder;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /** An entry of a shard's log. Applying a command again has no further effect. */
+@Tag("ShardCommand")
 public sealed interface ShardCommand {
   /**
    * The most payload bytes in one command. A node holds many copies of each, and the collector
@@ -23,6 +25,7 @@ public sealed interface ShardCommand {
    * @param checkedRowIds distinct rows that stay unchanged and unlocked, but conflict like deleted
    *     ones if another transaction has deleted them
    */
+  @Tag("Prepare")
   record Prepare(
       TransactionId transaction,
       int statementNumber,
@@ -57,6 +60,7 @@ public sealed interface ShardCommand {
    * A leading part of a large payload. It is kept until its prepare is accepted, its statement is
    * rolled back or its transaction ends. A rejected prepare may be sent again without its chunks.
    */
+  @Tag("PayloadChunk")
   record PayloadChunk(
       TransactionId transaction, int writeNumber, int chunkIndex, byte[] bytes, int statementNumber)
       implements ShardCommand {}
@@ -65,6 +69,7 @@ public sealed interface ShardCommand {
    * Discards the prepares of the statements in the inclusive range, and rejects those that arrive
    * later.
    */
+  @Tag("Rollback")
   record Rollback(TransactionId transaction, int firstStatementNumber, int lastStatementNumber)
       implements ShardCommand {}
 
@@ -72,6 +77,7 @@ public sealed interface ShardCommand {
    * Applies {@code outcomes}, then raises the resolved version and the horizon. Lower values change
    * nothing, and the horizon is capped at the resolved version.
    */
+  @Tag("Resolve")
   record Resolve(List<Outcome> outcomes, long resolvedVersion, long horizon)
       implements ShardCommand {}
 
@@ -79,18 +85,21 @@ public sealed interface ShardCommand {
    * Deletes the rows of a table, dropped at {@code version}, once the horizon reaches that version.
    * It has no effect on a table that an {@link AcceptedLoss} has preserved.
    */
+  @Tag("DropTable")
   record DropTable(long tableId, long version) implements ShardCommand {}
 
   /**
    * Deletes the rows that the losses through {@code lossVersion} have preserved, unless the shard
    * has accepted a later one.
    */
+  @Tag("ReleasePreservedRows")
   record ReleasePreservedRows(long lossVersion) implements ShardCommand {}
 
   /**
    * Forgets a table in which the leader found no row at {@code resolvedVersion}, unless it has a
    * later commit or a pending row. No drop is logged for a table whose creation was rolled back.
    */
+  @Tag("RemoveEmptyTable")
   record RemoveEmptyTable(long tableId, long resolvedVersion) implements ShardCommand {}
 
   /**
@@ -100,6 +109,7 @@ public sealed interface ShardCommand {
    * @param compactionNumber how many compactions precede this one; any other value makes it a no-op
    * @param clusteringOrdinal the column to cluster by, or -1 to choose it from the data
    */
+  @Tag("Compact")
   record Compact(
       long compactionNumber,
       long tableId,

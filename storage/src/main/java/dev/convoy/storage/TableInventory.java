@@ -1,6 +1,7 @@
 package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.io.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param originId the table that the rows were written to; it differs from the id in {@code
  *     descriptor} only for {@link LossFinding#UNKNOWN_OUTCOME}
  */
+@Tag("TableInventory")
 public record TableInventory(
     TableDescriptor descriptor,
     long lastCommitVersion,

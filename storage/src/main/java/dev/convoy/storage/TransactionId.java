@@ -1,4 +1,7 @@
 package dev.convoy.storage;
 
+import dev.convoy.types.io.Tag;
+
 /** Identifies a transaction. {@code epoch} is unique in the cluster for each start of a gateway. */
+@Tag("TransactionId")
 public record TransactionId(long epoch, long sequence) {}

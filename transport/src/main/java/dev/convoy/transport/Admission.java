@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class Admission {
   private record Challenge(long newInstanceId, long startNanos, AtomicBoolean isAnswered) {}
 
   /** The result of a greeting. */
+  @Tag("HandshakeResult")
   enum HandshakeResult {
     ADMITTED,
     /** The peer may try again. */

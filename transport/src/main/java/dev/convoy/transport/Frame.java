@@ -7,6 +7,7 @@ import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
    * @param maxVersion with {@code minVersion}, the cluster versions at which the sender serves
    * @param origin the sender's cluster and process
    */
+  @Tag("Hello")
   record Hello(
       int maxVersion,
       String clusterName,
@@ -64,9 +66,11 @@ record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
   }
 
   /** The payload of a REFUSAL. */
+  @Tag("Refusal")
   record Refusal(Admission.HandshakeResult handshakeResult, ProcessTable evidence) {}
 
   /** The payload of a FAILURE. */
+  @Tag("Failure")
   record Failure(SqlState state, String message, int leaderId, boolean isRecovering) {
     static Failure describe(SqlException failure) {
       RetryHint hint = RetryHint.readFrom(failure);

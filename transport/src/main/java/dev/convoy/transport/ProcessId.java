@@ -1,5 +1,6 @@
 package dev.convoy.transport;
 
+import dev.convoy.types.io.Tag;
 import java.util.Comparator;
 
 /**
@@ -8,6 +9,7 @@ import java.util.Comparator;
  * @param generation above that of every earlier process that this one knows of
  * @param instanceId random, and constant for the life of the process
  */
+@Tag("ProcessId")
 public record ProcessId(long generation, long instanceId) {
   private static final Comparator<ProcessId> ORDER =
       Comparator.comparingLong(ProcessId::generation).thenComparingLong(ProcessId::instanceId);

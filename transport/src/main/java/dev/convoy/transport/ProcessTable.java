@@ -1,5 +1,6 @@
 package dev.convoy.transport;
 
+import dev.convoy.types.io.Tag;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,6 +10,7 @@ import java.util.Map;
  * @param clusterId 0 while it is unknown
  * @param processes by node id
  */
+@Tag("ProcessTable")
 public record ProcessTable(long clusterId, Map<Integer, ProcessId> processes) {
   public static final ProcessTable EMPTY = new ProcessTable(0, Map.of());
 

@@ -1,6 +1,9 @@
 package dev.convoy.types;
 
+import dev.convoy.types.io.Tag;
+
 /** The PostgreSQL error codes in use, ordered by code. */
+@Tag("SqlState")
 public enum SqlState {
   SUCCESSFUL_COMPLETION("00000"),
   CONNECTION_FAILURE("08006"),

@@ -2,6 +2,7 @@ package dev.convoy.types;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.io.Tag;
 import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR}; else 0
  * @param elementType the element type of an array, else null
  */
+@Tag("SqlType")
 public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
   /** The largest precision of a numeric that is held as a scaled long. */
   public static final int MAX_LONG_PRECISION = 18;

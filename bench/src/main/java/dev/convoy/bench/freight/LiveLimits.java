@@ -1,6 +1,5 @@
 package dev.convoy.bench.freight;
 
-
 /** The highest p99 latencies at which a change rate counts as sustained. */
 enum LiveLimits {
   MACHINE(500, 200, 2000),

@@ -2,6 +2,7 @@ package dev.convoy.cluster.access;
 
 import com.google.common.collect.Sets;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param scopedGrants the scopes of the default privileges of other grantees; null if there are
  *     none. A REVOKE in either scope removes a privilege that it lacks.
  */
+@Tag("AccessControlList")
 public record AccessControlList(
     String ownerName,
     Map<String, Set<Privilege>> grants,

@@ -2,11 +2,13 @@ package dev.convoy.cluster.access;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 
 /** A privilege, with its letter in PostgreSQL's access control lists. Stored by name. */
+@Tag("Privilege")
 public enum Privilege {
   INSERT('a'),
   SELECT('r'),

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.access;
 
+import dev.convoy.types.io.Tag;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the parameter values that a superuser has given its sessions
  * @param ownSettings those that it has chosen itself
  */
+@Tag("Role")
 public record Role(
     String name,
     long id,

@@ -1,9 +1,11 @@
 package dev.convoy.cluster.access;
 
 import com.google.common.collect.Sets;
+import dev.convoy.types.io.Tag;
 import java.util.Set;
 
 /** The default privileges of one grantee, without and with IN SCHEMA. Stored. */
+@Tag("ScopedPrivileges")
 public record ScopedPrivileges(Set<Privilege> global, Set<Privilege> inSchema) {
   static final ScopedPrivileges NONE = new ScopedPrivileges(Set.of(), Set.of());
 

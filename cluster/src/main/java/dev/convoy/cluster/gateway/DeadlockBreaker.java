@@ -10,6 +10,7 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,11 +54,14 @@ final class DeadlockBreaker {
     FAIL
   }
 
+  @Tag("Initiator")
   private record Initiator(TransactionId transaction, boolean isSoft) {}
 
   /** {@code requestNumber} is the receiver's logged request for which the sender waits, or 0. */
+  @Tag("Probe")
   private record Probe(Initiator initiator, long requestNumber) {}
 
+  @Tag("Probes")
   private record Probes(TransactionId holder, List<Probe> probes) {
     int getTargetId() {
       return Epochs.getNodeId(holder.epoch());

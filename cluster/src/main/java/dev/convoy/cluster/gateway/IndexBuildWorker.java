@@ -30,6 +30,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,7 @@ public final class IndexBuildWorker {
   private final NodeResources resources;
 
   /** A part of a build; see {@link IndexBuild}. */
+  @Tag("Step")
   public sealed interface Step {
     long indexId();
   }
@@ -63,12 +65,15 @@ public final class IndexBuildWorker {
    * Spreads the frequent keys of a partial index, of which the table's statistics sample too few
    * rows.
    */
+  @Tag("SampleKeys")
   public record SampleKeys(long indexId) implements Step {}
 
   /** Copies the rows of one unit, unless they are copied. */
+  @Tag("CopyUnit")
   public record CopyUnit(long indexId, int unit) implements Step {}
 
   /** Removes the copies of the rows that one shard has deleted since the start of the build. */
+  @Tag("RemoveDeletedRows")
   public record RemoveDeletedRows(long indexId, int groupId) implements Step {}
 
   public IndexBuildWorker(

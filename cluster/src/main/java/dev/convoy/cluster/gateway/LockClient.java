@@ -13,6 +13,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,8 +53,10 @@ final class LockClient {
    * Asks the process of {@code epoch} about {@code request}, which leads its queue at {@code
    * index}.
    */
+  @Tag("Confirmation")
   record Confirmation(long epoch, long index, LockRequest request) {}
 
+  @Tag("Blockers")
   record Blockers(List<LockRequest> requests) {}
 
   LockClient(

@@ -13,6 +13,7 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 import java.time.Duration;
@@ -54,8 +55,10 @@ final class RowReservations {
 
   private final AtomicLong availableBytes = new AtomicLong(MAX_BYTES);
 
+  @Tag("Check")
   record Check(long tableId, int[] keyHashes) {}
 
+  @Tag("CheckReply")
   record CheckReply(List<TransactionId> holders) {}
 
   RowReservations(Transport transport, Gateway gateway) {

@@ -11,6 +11,7 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param filter a predicate over the results of {@link #createColumn}
  * @param rowIds the only rows to return, or null
  */
+@Tag("RemoteScan")
 public record RemoteScan(
     int groupId,
     ReadToken token,

@@ -23,6 +23,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.security.SecureRandom;
@@ -72,6 +73,7 @@ public final class RemoteScanService {
    * The replica that opens a cursor chooses its id. A repeated request for the first page thus gets
    * another cursor, whose pages can end at other rows and never follow those of the first.
    */
+  @Tag("PageId")
   record PageId(long cursorId, int pageNumber) {
     PageId getNext() {
       return new PageId(cursorId, pageNumber + 1);
@@ -79,12 +81,14 @@ public final class RemoteScanService {
   }
 
   /** {@code pageId} is null for the first page. */
+  @Tag("PageRequest")
   record PageRequest(RemoteScan scan, @Nullable PageId pageId) {}
 
   /**
    * {@code batches} holds {@code batchCount} encoded batches. {@code nextId} is null in the last
    * page.
    */
+  @Tag("Page")
   record Page(byte[] batches, int batchCount, int nodeId, @Nullable PageId nextId) {}
 
   public RemoteScanService(

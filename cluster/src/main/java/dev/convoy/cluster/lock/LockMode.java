@@ -1,6 +1,9 @@
 package dev.convoy.cluster.lock;
 
+import dev.convoy.types.io.Tag;
+
 /** PostgreSQL's modes of a table lock. */
+@Tag("LockMode")
 public enum LockMode {
   ACCESS_SHARE,
   ROW_SHARE,

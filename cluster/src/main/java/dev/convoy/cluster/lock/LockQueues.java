@@ -1,6 +1,7 @@
 package dev.convoy.cluster.lock;
 
 import com.google.common.collect.Maps;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +29,7 @@ public final class LockQueues {
   private record Change(long index, long relationId) {}
 
   /** The requests for one relation are in the order of its queue. */
+  @Tag("Image")
   public record Image(List<LockRequest> requests, Map<Long, Long> batchNumbers) {
     public static final Image EMPTY = new Image(List.of(), Map.of());
   }

@@ -2,6 +2,7 @@ package dev.convoy.cluster.lock;
 
 import com.google.common.collect.Iterables;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  * @param number positive, and higher than that of each earlier request of the process
  * @param heldModes the modes in which the transaction already holds the relation
  */
+@Tag("LockRequest")
 public record LockRequest(
     TransactionId transaction, long number, RelationLock lock, List<LockMode> heldModes) {
   long getRelationId() {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.lock;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 
@@ -8,4 +9,5 @@ import java.util.Map;
  *
  * @param isComplete whether the queues of all other relations are empty
  */
+@Tag("LockUpdate")
 public record LockUpdate(boolean isComplete, Map<Long, List<LockRequest>> queues) {}

@@ -1,4 +1,7 @@
 package dev.convoy.cluster.lock;
 
+import dev.convoy.types.io.Tag;
+
 /** A lock on a table or view. */
+@Tag("RelationLock")
 public record RelationLock(long relationId, LockMode mode) {}

@@ -6,6 +6,7 @@ import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadataFloor the progress of the metadata group that any node is known to have seen
  * @param registrationNumber the highest that any node is known to have received
  */
+@Tag("ClusterKnowledge")
 public record ClusterKnowledge(
     long clusterId,
     Set<Integer> retiredIds,

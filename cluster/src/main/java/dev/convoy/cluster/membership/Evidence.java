@@ -2,6 +2,7 @@ package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedPositions see {@link HistoryTracker#getStoredPositions}
  * @param registrationNonces unused; it is part of the stored layout
  */
+@Tag("Evidence")
 public record Evidence(
     ClusterKnowledge knowledge,
     HistoryMark mark,

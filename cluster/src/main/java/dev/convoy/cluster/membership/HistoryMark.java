@@ -1,6 +1,7 @@
 package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.io.Tag;
 
 /**
  * A committed entry of the metadata log.
@@ -8,6 +9,7 @@ import dev.convoy.cluster.raft.LogPosition;
  * @param termId the random id of the entry's term. Two histories can share a position, but not
  *     this.
  */
+@Tag("HistoryMark")
 public record HistoryMark(long clusterId, long termId, LogPosition position) {
   public static final HistoryMark NONE = new HistoryMark(0, 0, LogPosition.START);
 }

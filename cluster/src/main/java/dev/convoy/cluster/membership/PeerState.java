@@ -2,6 +2,7 @@ package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedPositions see {@link HistoryTracker#getStoredPositions}
  * @param topology null if the receiver has reported that version
  */
+@Tag("PeerState")
 public record PeerState(
     long incarnation,
     List<Long> receiverIncarnations,

@@ -18,6 +18,7 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +45,7 @@ final class CatalogState {
   private long contentsIndex;
 
   /** {@code legacySchema} is null from cluster version 4 on. */
+  @Tag("Image")
   record Image(
       @Nullable StoredSchema legacySchema,
       long contentsIndex,

@@ -11,6 +11,7 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ final class CommitLog {
   private long horizon;
 
   /** A null {@code shardMap} means the initial map of {@code shards}. */
+  @Tag("Image")
   record Image(
       long version,
       long horizon,
@@ -39,6 +41,7 @@ final class CommitLog {
       List<ShardImage> shards,
       @Appended @Nullable ShardMap shardMap) {}
 
+  @Tag("ShardImage")
   record ShardImage(
       LogPosition position,
       long resolvedVersion,

@@ -5,6 +5,7 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardMapVersion the version of the shard map that routed the writes; null without writes
  */
+@Tag("CommitRequest")
 public record CommitRequest(
     TransactionId transaction,
     List<Participant> participants,
@@ -28,6 +30,7 @@ public record CommitRequest(
   }
 
   /** A shard whose log has, at {@code position}, all the writes and {@code resolvedVersion}. */
+  @Tag("Participant")
   public record Participant(int shardId, LogPosition position, long resolvedVersion) {
     /** Returns the failure of a transaction that wrote to {@code shardId} before a fence. */
     public static SqlException createFenceFailure(int shardId) {
@@ -40,6 +43,7 @@ public record CommitRequest(
   }
 
   /** The rows that the transaction wrote to one table. */
+  @Tag("TableChange")
   public record TableChange(long tableId, long insertedRowCount, long deletedRowCount) {
     public TableChange add(TableChange other) {
       return new TableChange(

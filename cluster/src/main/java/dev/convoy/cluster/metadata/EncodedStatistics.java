@@ -3,17 +3,20 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**
  * Table statistics as the metadata group keeps them. It passes the columns on without decoding
  * them, and their format is not part of the stored format: statistics can be collected again.
  */
+@Tag("EncodedStatistics")
 public record EncodedStatistics(long rowCount, byte[] encodedColumns) {
   static final EncodedStatistics EMPTY = new EncodedStatistics(0, new byte[0]);
 
   private static final int MAX_BYTES = 4 << 20;
 
+  @Tag("Columns")
   private record Columns(List<ColumnStatistics> columns) {}
 
   public static EncodedStatistics encode(TableStatistics statistics) {

@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,9 +18,11 @@ final class EpochTable {
 
   private long lastRegistrationNumber;
 
+  @Tag("Epoch")
   record Epoch(
       long epoch, long nonce, boolean isLive, long batchNumber, List<MetadataReply> results) {}
 
+  @Tag("Image")
   record Image(long lastRegistrationNumber, List<Epoch> epochs) {}
 
   Image capture() {

@@ -3,6 +3,7 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextSequence every transaction of the epoch below it has finished, unless it is in {@code
  *     activeSequences}
  */
+@Tag("Heartbeat")
 public record Heartbeat(
     long epoch,
     NodeHealth health,
@@ -30,6 +32,7 @@ public record Heartbeat(
    * @param fullNodeIds the nodes whose disks have no room for inserts
    * @param hasIncompleteShard whether the committed writes of some shard are on no running node
    */
+  @Tag("Reply")
   public record Reply(
       boolean hasEpochEnded,
       long version,
@@ -40,6 +43,7 @@ public record Heartbeat(
       EncodedLoads loads) {}
 
   /** The load of each node in percent. The leader encodes it once for many replies. */
+  @Tag("EncodedLoads")
   public record EncodedLoads(byte[] bytes) {
     private record Loads(Map<Integer, Integer> percentsByNodeId) {}
 

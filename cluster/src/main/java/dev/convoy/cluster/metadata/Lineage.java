@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,10 @@ final class Lineage {
   private @Nullable String loss;
 
   /** The entries from {@code start} on, until the next term, have the random {@code termId}. */
+  @Tag("Term")
   record Term(long termId, LogPosition start) {}
 
+  @Tag("Image")
   record Image(
       long clusterId,
       LogPosition position,

@@ -9,6 +9,7 @@ import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ record MetadataCheckpoint(Image image, Lineage.Image lineage, HistoryMark mark)
   private static final String IMAGE_FILE_NAME = "metadata";
   private static final String LINEAGE_FILE_NAME = "lineage";
 
+  @Tag("Image")
   record Image(
       long index,
       @Nullable Topology topology,

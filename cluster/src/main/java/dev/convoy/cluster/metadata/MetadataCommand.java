@@ -14,15 +14,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the metadata log. Applying one a second time does no harm. */
+@Tag("MetadataCommand")
 public sealed interface MetadataCommand {
   /** Founds the cluster, unless that has happened. */
+  @Tag("Initialize")
   record Initialize(Topology topology) implements MetadataCommand {}
 
   /**
    * Starts a new epoch for {@code node} and ends its previous one. A retry repeats {@code nonce}.
    */
+  @Tag("RegisterGateway")
   record RegisterGateway(NodeDescriptor node, long nonce) implements MetadataCommand {}
 
+  @Tag("ExpireEpochs")
   record ExpireEpochs(List<Long> epochs) implements MetadataCommand {}
 
   /** A gateway sends one batch at a time, so the next number acknowledges the previous results. */
@@ -43,31 +47,40 @@ public sealed interface MetadataCommand {
   record LegacyCommitGroup(List<LegacyCommitBatch> batches) implements MetadataCommand {}
 
   /** Raises the horizon, and drops the outcomes that shards have logged. */
+  @Tag("RecordProgress")
   record RecordProgress(long horizon, List<ShardProgress> shards) implements MetadataCommand {}
 
   /** The shard's entry at {@code position} has resolved {@code version} and set {@code horizon}. */
+  @Tag("ShardProgress")
   record ShardProgress(int shardId, LogPosition position, long version, long horizon) {}
 
   /** Queues and then releases requests. An epoch sends one batch at a time. */
+  @Tag("ChangeLocks")
   record ChangeLocks(
       long epoch, long batchNumber, List<LockRequest> added, List<LockRequest> released)
       implements MetadataCommand {}
 
+  @Tag("AllocateTableId")
   record AllocateTableId() implements MetadataCommand {}
 
   /** {@code statistics} describe the table at {@code version}. */
+  @Tag("SetStatistics")
   record SetStatistics(long tableId, long version, EncodedStatistics statistics)
       implements MetadataCommand {}
 
   /** Takes effect only if the topology still has {@code expectedVersion}. */
+  @Tag("ReplaceTopology")
   record ReplaceTopology(long expectedVersion, Topology topology) implements MetadataCommand {}
 
   /** The group has committed the configuration that {@code targetNodeIds} asked for. */
+  @Tag("CompleteMove")
   record CompleteMove(int groupId, List<Integer> targetNodeIds) implements MetadataCommand {}
 
   /** {@code isAbandoned} is only replayed; to abandon a node, propose {@link AbandonNode}. */
+  @Tag("RemoveNode")
   record RemoveNode(int nodeId, boolean isAbandoned) implements MetadataCommand {}
 
+  @Tag("AbandonNode")
   record AbandonNode(int nodeId) implements MetadataCommand {}
 
   /**
@@ -79,6 +92,7 @@ public sealed interface MetadataCommand {
    * @param minClusterVersion the lowest at which the leader's build serves. It takes effect first.
    *     An entry of its own before this one would count as part of the previous term's history.
    */
+  @Tag("BeginTerm")
   record BeginTerm(
       long clusterId,
       long termId,
@@ -91,19 +105,25 @@ public sealed interface MetadataCommand {
    * Stops all service if this history lacks the {@code mark} or {@code version} that {@code nodeId}
    * has seen. A deposed leader can lack them without any loss, but it cannot commit this entry.
    */
+  @Tag("CheckEvidence")
   record CheckEvidence(int nodeId, HistoryMark mark, long version) implements MetadataCommand {}
 
   /** Every replica of each shard has resolved its version in {@code resolvedVersions}. */
+  @Tag("ReleaseOutcomes")
   record ReleaseOutcomes(Map<Integer, Long> resolvedVersions) implements MetadataCommand {}
 
   /** After an accepted loss, the shard continues from a log that stops at {@code end}. */
+  @Tag("RecordSurvivingLog")
   record RecordSurvivingLog(int shardId, LogPosition end) implements MetadataCommand {}
 
+  @Tag("AllocateEra")
   record AllocateEra() implements MetadataCommand {}
 
   /** Refuses the shard's positions before {@code era} from now on. */
+  @Tag("FenceShard")
   record FenceShard(int shardId, long era) implements MetadataCommand {}
 
   /** Makes the shards continue from whatever their replicas hold. */
+  @Tag("AcceptShardLoss")
   record AcceptShardLoss(List<Integer> shardIds) implements MetadataCommand {}
 }

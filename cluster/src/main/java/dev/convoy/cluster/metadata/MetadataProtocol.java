@@ -7,6 +7,7 @@ import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Set;
 
@@ -39,18 +40,25 @@ final class MetadataProtocol {
   }
 
   /** An encoded message, with the last mark that its sender {@code nodeId} has seen. */
+  @Tag("Marked")
   record Marked(int nodeId, HistoryMark mark, byte[] body) {}
 
   /** Old pending transactions of a shard; {@code contended} are those that block others. */
+  @Tag("Pending")
   record Pending(Set<TransactionId> transactions, Set<TransactionId> contended) {}
 
+  @Tag("Finished")
   record Finished(List<TransactionId> transactions) {}
 
+  @Tag("StatusRequest")
   record StatusRequest() {}
 
+  @Tag("ClaimedUpdate")
   record ClaimedUpdate(LeaderClaim claim, MetadataUpdate update) {}
 
+  @Tag("FloorRequest")
   record FloorRequest(int groupId) {}
 
+  @Tag("ClaimedFloor")
   record ClaimedFloor(LeaderClaim claim, CommitFloor floor) {}
 }

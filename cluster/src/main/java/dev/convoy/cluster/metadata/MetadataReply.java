@@ -4,13 +4,17 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a {@link MetadataCommand}, or of one transaction of a batch. */
+@Tag("MetadataReply")
 public sealed interface MetadataReply {
+  @Tag("Done")
   record Done() implements MetadataReply {}
 
+  @Tag("Rejected")
   record Rejected(SqlState state, String message) implements MetadataReply {
     public SqlException toException() {
       return new SqlException(state, message);
@@ -18,18 +22,24 @@ public sealed interface MetadataReply {
   }
 
   /** {@code isFirst} is true if the node has had no other epoch. */
+  @Tag("Registered")
   record Registered(long epoch, Topology topology, @Appended @Nullable Boolean isFirst)
       implements MetadataReply {}
 
   /** One Committed, Rejected or EpochEnded per transaction. */
+  @Tag("BatchResults")
   record BatchResults(List<MetadataReply> results) implements MetadataReply {}
 
+  @Tag("Committed")
   record Committed(long version) implements MetadataReply {}
 
   /** The transaction has aborted, because its gateway's lease expired. */
+  @Tag("EpochEnded")
   record EpochEnded() implements MetadataReply {}
 
+  @Tag("LiveEpochs")
   record LiveEpochs(List<Long> epochs) implements MetadataReply {}
 
+  @Tag("AllocatedId")
   record AllocatedId(long id) implements MetadataReply {}
 }

@@ -7,6 +7,7 @@ import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.CatalogEntry;
 import dev.convoy.storage.Outcome;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the last metadata entry applied
  */
+@Tag("MetadataUpdate")
 public record MetadataUpdate(
     long index,
     long version,
@@ -27,6 +29,7 @@ public record MetadataUpdate(
     List<ShardUpdate> shards,
     LockUpdate locks) {
   /** What the gateway already has. */
+  @Tag("Request")
   public record Request(long knownIndex, long knownVersion, long knownTopologyVersion) {}
 
   /**
@@ -34,6 +37,7 @@ public record MetadataUpdate(
    *
    * @param isComplete whether this replaces the gateway's catalog, which is too old for a delta
    */
+  @Tag("CatalogUpdate")
   public record CatalogUpdate(
       long catalogVersion,
       boolean isComplete,
@@ -42,6 +46,7 @@ public record MetadataUpdate(
       Map<Long, EncodedStatistics> statistics,
       List<Long> droppedTableIds) {}
 
+  @Tag("ShardUpdate")
   public record ShardUpdate(
       int shardId, LogPosition position, long resolvedVersion, List<Outcome> newOutcomes) {}
 }

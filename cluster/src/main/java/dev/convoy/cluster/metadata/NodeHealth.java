@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.shard.DiskUsage;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param reconciledVersion the last topology that left it no replica to open or delete
  * @param voterIds the voters of each group that it leads without a change in progress, by group id
  */
+@Tag("NodeHealth")
 public record NodeHealth(
     NodeState state,
     List<Integer> ledGroupIds,

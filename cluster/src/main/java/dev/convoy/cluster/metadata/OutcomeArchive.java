@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.Outcome;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -34,8 +35,10 @@ final class OutcomeArchive {
   private final Set<Integer> checkedGroupIds = new HashSet<>();
 
   /** The shard's log has all prepares of the transaction at {@code position}. */
+  @Tag("ArchivedOutcome")
   record ArchivedOutcome(Outcome outcome, LogPosition position) {}
 
+  @Tag("Image")
   record Image(Map<Integer, List<ArchivedOutcome>> entries, Set<Integer> checkedGroupIds) {}
 
   OutcomeArchive(CommitLog commitLog) {

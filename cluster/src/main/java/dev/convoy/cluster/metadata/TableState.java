@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param statisticsIndex the metadata entry that last changed {@code statistics}, or 0
  * @param replacementVersion the last commit that copied the table and reassigned its name, or null
  */
+@Tag("TableState")
 record TableState(
     long version,
     long rowCount,

@@ -6,6 +6,7 @@ import dev.convoy.runtime.DurableFiles;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.migration.LegacyCommand;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -21,11 +22,13 @@ import java.util.concurrent.atomic.LongAccumulator;
  * @param entries keyed by log index
  * @param commitIndex the index of the last prepare whose commit the log records, or 0
  */
+@Tag("LogFingerprint")
 record LogFingerprint(Map<Long, Entry> entries, long commitIndex) {
   /** The stride doubles with the distance from the end, so logs of any lengths share indexes. */
   private static final int SAMPLES_PER_STRIDE = 256;
 
   /** {@code checksum} is 0 for an entry without a command. */
+  @Tag("Entry")
   record Entry(long term, int checksum) {}
 
   static LogFingerprint readFrom(Path replicaDirectory) throws IOException {

@@ -11,6 +11,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -44,6 +45,7 @@ public final class ShardLogVerifier {
   private Duration nextPollTime = Duration.ZERO;
   private String loggedReason = "";
 
+  @Tag("ReadRequest")
   private record ReadRequest() {}
 
   public ShardLogVerifier(Path dataDirectory, Transport transport) throws IOException {

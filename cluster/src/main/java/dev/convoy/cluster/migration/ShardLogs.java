@@ -3,6 +3,7 @@ package dev.convoy.cluster.migration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import dev.convoy.types.io.Tag;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  * @param logs keyed by group name
  * @param isVerified whether its metadata replica or its peers have confirmed its cluster
  */
+@Tag("ShardLogs")
 record ShardLogs(Map<String, LogFingerprint> logs, boolean isVerified) {
   static final ShardLogs NONE = new ShardLogs(Map.of(), true);
 

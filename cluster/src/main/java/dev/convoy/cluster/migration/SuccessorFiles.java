@@ -3,6 +3,7 @@ package dev.convoy.cluster.migration;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -11,11 +12,14 @@ import java.util.List;
 
 /** Rewrites the files {@code GROUP.successors} that release 0.1.0 stored under another tag. */
 public final class SuccessorFiles {
+  @Tag("StoredSuccessors")
   private sealed interface StoredSuccessors {}
 
+  @Tag("Voters")
   private record Voters(LogPosition position, List<Integer> memberIds)
       implements StoredSuccessors {}
 
+  @Tag("Successors")
   private record Successors(LogPosition position, List<Integer> memberIds)
       implements StoredSuccessors {}
 

@@ -24,6 +24,7 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
@@ -87,8 +88,10 @@ final class IndexBuilder {
 
   private volatile boolean isClosed;
 
+  @Tag("AwaitRequest")
   record AwaitRequest(long indexId, String name) {}
 
+  @Tag("AwaitReply")
   record AwaitReply(boolean isReady) {}
 
   IndexBuilder(

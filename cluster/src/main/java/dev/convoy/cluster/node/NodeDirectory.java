@@ -17,6 +17,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -51,6 +52,7 @@ public final class NodeDirectory implements AutoCloseable {
   private long savedClusterId;
   private volatile Evidence savedEvidence = Evidence.NONE;
 
+  @Tag("Identity")
   private record Identity(int formatVersion, int nodeId) {}
 
   NodeDirectory(

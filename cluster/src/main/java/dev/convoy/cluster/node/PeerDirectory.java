@@ -19,6 +19,7 @@ import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -47,14 +48,18 @@ final class PeerDirectory extends LocalMembership {
   private volatile long startNanos = System.nanoTime();
 
   /** A node registers its address only with a leader, whose election may be waiting for it. */
+  @Tag("ExchangeRequest")
   private record ExchangeRequest(NodeDescriptor sender, PeerState state) {}
 
   /** Two nodes that have both moved can find each other only through a third. */
+  @Tag("ExchangeReply")
   private record ExchangeReply(PeerState state, List<NodeDescriptor> movedNodes) {}
 
+  @Tag("PollRequest")
   private record PollRequest(
       NodeDescriptor sender, PeerState state, Poll poll, Map<Integer, Long> lossEras) {}
 
+  @Tag("PollReply")
   private record PollReply(PeerState state, ReplicaStatus status, Map<Integer, Long> lossEras) {}
 
   PeerDirectory(

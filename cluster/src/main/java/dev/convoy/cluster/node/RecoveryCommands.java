@@ -18,6 +18,7 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -51,9 +52,11 @@ final class RecoveryCommands {
   private volatile long confirmedEra;
 
   /** Asks a node which of {@code suspectIds} it reaches, and what its replicas wait for. */
+  @Tag("Inspection")
   private record Inspection(List<Integer> suspectIds) {}
 
   /** {@code waits} is by group id. */
+  @Tag("Report")
   private record Report(
       Set<Integer> reachedIds, Map<Integer, RecoveryDecision.Wait> waits, long confirmedEra) {
     boolean isMetadataDiskSuspect() {
@@ -66,15 +69,18 @@ final class RecoveryCommands {
    * {@code state} carries the decision, unless it is a confirmation of the disks or a loss of
    * shards.
    */
+  @Tag("Announcement")
   private record Announcement(
       String decision, PeerState state, Confirmation confirmation, Map<Integer, Long> lossEras) {}
 
+  @Tag("Confirmation")
   private enum Confirmation {
     NONE,
     PLAIN,
     FORCED
   }
 
+  @Tag("Acknowledgement")
   private record Acknowledgement() {}
 
   RecoveryCommands(

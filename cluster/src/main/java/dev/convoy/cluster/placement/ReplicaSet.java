@@ -1,5 +1,6 @@
 package dev.convoy.cluster.placement;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
  * @param nodeIds the current members; the first is the preferred leader
  * @param targetNodeIds the members after the move in progress, else equal to {@code nodeIds}
  */
+@Tag("ReplicaSet")
 public record ReplicaSet(List<Integer> nodeIds, List<Integer> targetNodeIds) {
   public static ReplicaSet createStable(List<Integer> nodeIds) {
     return new ReplicaSet(nodeIds, nodeIds);

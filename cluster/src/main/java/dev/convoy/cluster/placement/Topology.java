@@ -6,6 +6,7 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards the members of the groups that store shards, which have consecutive ids
  * @param firstGroupId the id of the first group in {@code shards}; null means 0
  */
+@Tag("Topology")
 public record Topology(
     long version,
     List<NodeDescriptor> nodes,

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.raft;
 
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waitingIncarnations the later processes that ended before they had started the replica
  */
+@Tag("CleanShutdown")
 public record CleanShutdown(
     long incarnation,
     long term,

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
+
 /**
  * What the witnesses of a group know about it: the commit log for a shard, and the nodes for the
  * metadata group.
@@ -8,4 +10,5 @@ package dev.convoy.cluster.raft;
  * @param era the group has entered this era, or must enter it
  * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
  */
+@Tag("CommitFloor")
 public record CommitFloor(LogPosition position, long era, long acceptedEra) {}

@@ -1,6 +1,9 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
+
 /** What a node can tell about a replica's disk without asking a peer. */
+@Tag("DiskState")
 public enum DiskState {
   UNKNOWN,
   /** It has everything that its {@link SyncRecord} names. */

@@ -1,6 +1,9 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
+
 /** The id of a log entry. Of two logs, the one whose last position is greater is more current. */
+@Tag("LogPosition")
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
   /** The position before the first entry. */
   public static final LogPosition START = new LogPosition(0, 0);

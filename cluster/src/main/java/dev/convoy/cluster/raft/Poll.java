@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**
@@ -9,4 +10,5 @@ import java.util.List;
  * @param knownIds the nodes that the sender knows to have, or to have had, a replica of the group;
  *     empty unless the sender is in its recovery gate
  */
+@Tag("Poll")
 public record Poll(int groupId, long barrierTerm, List<Integer> knownIds) {}

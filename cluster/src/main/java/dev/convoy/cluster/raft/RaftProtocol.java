@@ -7,6 +7,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class RaftProtocol {
   private RaftProtocol() {}
 
   /** The JRaft requests that we carry. Its administrative requests are not among them. */
+  @Tag("Kind")
   enum Kind {
     APPEND_ENTRIES(
         RpcRequests.AppendEntriesRequest.getDefaultInstance(),
@@ -80,12 +82,14 @@ final class RaftProtocol {
   }
 
   /** {@code term} is that of an append or a snapshot install, else 0. */
+  @Tag("Call")
   record Call(int groupId, Kind kind, long term, boolean hasEntries, byte[] body) {
     Message parseRequest() {
       return parse(kind.request, body);
     }
   }
 
+  @Tag("Reply")
   record Reply(boolean isError, byte[] body) {
     static Reply encode(Message response) {
       return new Reply(response instanceof RpcRequests.ErrorResponse, response.toByteArray());
@@ -96,41 +100,54 @@ final class RaftProtocol {
     }
   }
 
+  @Tag("GetTerm")
   record GetTerm(int groupId) {}
 
+  @Tag("Term")
   record Term(long term) {}
 
   /** Asks for the entries that follow {@code previous}. */
+  @Tag("Fetch")
   record Fetch(int groupId, LogPosition previous) {}
 
   /** The sender has copied the snapshot that it was offered. */
+  @Tag("ReleaseSnapshot")
   record ReleaseSnapshot(int groupId) {}
 
   /** Asks for a range of a snapshot file, if that has {@code checksum}. */
+  @Tag("ReadFile")
   record ReadFile(int groupId, String name, String checksum, long offset) {}
 
   /** {@code bytes} is null if the source has no such intact file. Only the last chunk is short. */
+  @Tag("FileChunk")
   record FileChunk(byte @Nullable [] bytes) {
     static final int MAX_BYTES = 1 << 20;
   }
 
   /** Asks for the entry at {@code index} of a log that has {@code anchor}. */
+  @Tag("ReadEntry")
   record ReadEntry(int groupId, long index, LogPosition anchor) {}
 
   /** Without an intact copy, {@code encodedEntry} is null, and the source names its snapshot. */
+  @Tag("EntryReply")
   record EntryReply(byte @Nullable [] encodedEntry, LogPosition snapshotPosition) {}
 
   /** Fails unless the receiver's log is readable and reaches {@code minPosition}. */
+  @Tag("VerifyLog")
   record VerifyLog(int groupId, LogPosition minPosition) {}
 
+  @Tag("FetchReply")
   sealed interface FetchReply {}
 
+  @Tag("Entries")
   record Entries(List<byte[]> encodedEntries) implements FetchReply {}
 
   /** The source does not have the previous entry; the logs can match at {@code retryIndex}. */
+  @Tag("Mismatch")
   record Mismatch(long retryIndex) implements FetchReply {}
 
   /** The source has replaced the requested entries by the snapshot at {@code uri}. */
+  @Tag("SnapshotOffer")
   record SnapshotOffer(String uri) implements FetchReply {}
 
   private static Message parse(Message prototype, byte[] body) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
  * @param coveredIncarnations the last process that passed the recovery gate, and earlier ones
  * @param waitingIncarnations the later processes that opened the record and did not pass the gate
  */
+@Tag("RecordedProcesses")
 public record RecordedProcesses(List<Long> coveredIncarnations, List<Long> waitingIncarnations) {
   public static final RecordedProcesses NONE = new RecordedProcesses(List.of(), List.of());
 

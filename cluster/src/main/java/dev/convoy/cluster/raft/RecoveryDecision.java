@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,6 +29,7 @@ public sealed interface RecoveryDecision {
    *
    * @param isDiskSuspect whether its disk is a copy, empty or known to be old
    */
+  @Tag("Wait")
   record Wait(Severity severity, String reason, boolean isDiskSuspect) implements RecoveryDecision {
     public Wait(Severity severity, String reason) {
       this(severity, reason, false);
@@ -35,6 +37,7 @@ public sealed interface RecoveryDecision {
   }
 
   /** What a wait says about the group. */
+  @Tag("Severity")
   enum Severity {
     /** Nothing shows that an entry is missing. */
     UNPROVEN,

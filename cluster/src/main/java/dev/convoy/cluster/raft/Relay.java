@@ -4,6 +4,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +19,10 @@ final class Relay {
   private final Transport transport;
   private final Map<String, Endpoint<?, ?>> endpoints = new ConcurrentHashMap<>();
 
+  @Tag("Request")
   private record Request(int targetId, String endpointName, long timeoutNanos, byte[] message) {}
 
+  @Tag("Reply")
   private record Reply(byte[] message) {}
 
   Relay(Transport transport) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param successors the configuration that let this node delete an earlier replica of the group
  * @param diskState a running replica reports that of its start until it has become current
  */
+@Tag("ReplicaStatus")
 public record ReplicaStatus(
     Phase phase,
     long term,
@@ -28,6 +30,7 @@ public record ReplicaStatus(
   }
 
   /** The members of a log that ends at {@code position}. */
+  @Tag("Successors")
   public record Successors(LogPosition position, List<Integer> memberIds) {}
 
   public static ReplicaStatus createAbsent(@Nullable Successors successors) {
@@ -44,6 +47,7 @@ public record ReplicaStatus(
   }
 
   /** What the replica is doing. */
+  @Tag("Phase")
   public enum Phase {
     /** The node has no files of this group. */
     ABSENT,

@@ -14,6 +14,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ final class SnapshotIdentity {
   static final String FILE_NAME = "identity";
 
   /** {@code manifestChecksum} covers both sides of a joint configuration and the list of files. */
+  @Tag("Identity")
   private record Identity(
       LogPosition position, List<Integer> memberIds, @Appended @Nullable String manifestChecksum) {
     boolean confirms(Identity found) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
 import java.util.function.Predicate;
 
 /**
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
  * @param diskToken a random value that is also on the disk. A replica that starts without a record
  *     of its disk's token chooses another, so a record that has missed writes proves nothing.
  */
+@Tag("SyncRecord")
 public record SyncRecord(long diskToken, long term, int votedNodeId, LogPosition lastPosition) {
   /**
    * Compares this record with the values on a disk.

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import dev.convoy.cluster.SyncRecordLocation;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -49,6 +50,7 @@ public final class SyncRecordFile implements AutoCloseable {
 
   private record OpenFile(Path path, RandomAccessFile handle) {}
 
+  @Tag("Content")
   private record Content(
       String dataDirectory, RecordedProcesses processes, SyncRecord syncRecord) {}
 

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
  *
  * @param sets none for an empty log, two during a change of members, else one
  */
+@Tag("Voters")
 public record Voters(List<List<Integer>> sets) {
   public static final Voters NONE = new Voters(List.of());
 

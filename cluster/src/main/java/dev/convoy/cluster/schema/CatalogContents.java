@@ -6,6 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +30,7 @@ public final class CatalogContents {
   private final long byteCount;
 
   /** Tables, views and indexes share one name space. */
+  @Tag("Name")
   public record Name(String schema, String name) {
     public static Name of(TableDescriptor table) {
       return new Name(table.schema(), table.name());

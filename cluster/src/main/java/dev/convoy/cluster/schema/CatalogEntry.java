@@ -6,6 +6,7 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One entry of a {@link CatalogMap}: the unit in which the catalog is changed, compared, sent and
  * stored.
  */
+@Tag("CatalogEntry")
 public sealed interface CatalogEntry {
   Object key();
 
@@ -28,6 +30,7 @@ public sealed interface CatalogEntry {
     return RecordCodec.encode(this).length;
   }
 
+  @Tag("Relation")
   record Relation(Long key, @Nullable RelationDescriptor value) implements CatalogEntry {
     @Override
     public long measureBytes() {
@@ -35,6 +38,7 @@ public sealed interface CatalogEntry {
     }
   }
 
+  @Tag("Index")
   record Index(Long key, @Nullable IndexState value) implements CatalogEntry {
     @Override
     public long measureBytes() {
@@ -42,22 +46,30 @@ public sealed interface CatalogEntry {
     }
   }
 
+  @Tag("RoleDefinition")
   record RoleDefinition(String key, @Nullable Role value) implements CatalogEntry {}
 
+  @Tag("RoleReferences")
   record RoleReferences(String key, @Nullable Long value) implements CatalogEntry {}
 
+  @Tag("RelationPrivileges")
   record RelationPrivileges(Long key, @Nullable AccessControlList value) implements CatalogEntry {}
 
+  @Tag("DefaultPrivileges")
   record DefaultPrivileges(String key, @Nullable AccessControlList value) implements CatalogEntry {}
 
+  @Tag("SchemaPrivileges")
   record SchemaPrivileges(String key, @Nullable AccessControlList value) implements CatalogEntry {}
 
+  @Tag("DatabasePrivileges")
   record DatabasePrivileges(String key, @Nullable AccessControlList value)
       implements CatalogEntry {}
 
+  @Tag("DatabaseSettings")
   record DatabaseSettings(String key, @Nullable Map<String, String> value)
       implements CatalogEntry {}
 
+  @Tag("Retention")
   record Retention(Integer key, @Nullable RetainedSnapshot value) implements CatalogEntry {
     /** Retained snapshots have a limit of their own. */
     @Override
@@ -66,12 +78,16 @@ public sealed interface CatalogEntry {
     }
   }
 
+  @Tag("Reservation")
   record Reservation(Long key, @Nullable Integer value) implements CatalogEntry {}
 
+  @Tag("DamagedShards")
   record DamagedShards(Long key, @Nullable List<Integer> value) implements CatalogEntry {}
 
+  @Tag("LossBoundary")
   record LossBoundary(LostColumns.Boundary key, @Nullable Long value) implements CatalogEntry {}
 
+  @Tag("RelationOids")
   record RelationOids(Long key, @Nullable FixedOids value) implements CatalogEntry {
     /** No statement adds such an entry. */
     @Override
@@ -80,9 +96,12 @@ public sealed interface CatalogEntry {
     }
   }
 
+  @Tag("ShardLoss")
   record ShardLoss(Integer key, @Nullable PendingLoss value) implements CatalogEntry {}
 
+  @Tag("DamagedTable")
   record DamagedTable(Long key, @Nullable TableDamage value) implements CatalogEntry {}
 
+  @Tag("RecoveredTable")
   record RecoveredTable(Long key, @Nullable RecoveredRows value) implements CatalogEntry {}
 }

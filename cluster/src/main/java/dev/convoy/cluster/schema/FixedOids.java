@@ -1,5 +1,6 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 
@@ -9,6 +10,7 @@ import java.util.Map;
  * @param primaryIndexOid applies only to a primary key on {@code keyColumnIds}
  * @param oidsByIndexName applies only to indexes without a nonce
  */
+@Tag("FixedOids")
 public record FixedOids(
     long relationOid,
     long primaryIndexOid,

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.types.io.Tag;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param units null until they are planned
  * @param copiedUnitWords the numbers of the committed units, as the words of a bit set
  */
+@Tag("IndexBuild")
 public record IndexBuild(long startVersion, @Nullable Units units, long[] copiedUnitWords) {
   /** A division of the table's rows. */
+  @Tag("Units")
   public sealed interface Units {
     int getUnitCount();
   }
 
   /** One unit for each shard of the table. */
+  @Tag("ShardUnits")
   public record ShardUnits(int shardCount) implements Units {
     @Override
     public int getUnitCount() {
@@ -32,6 +36,7 @@ public record IndexBuild(long startVersion, @Nullable Units units, long[] copied
    * 1]} and below {@code bounds[i]}. The first and the last range are open, and the last includes
    * NULL.
    */
+  @Tag("RangeUnits")
   public record RangeUnits(int ordinal, long[] bounds) implements Units {
     @Override
     public int getUnitCount() {

@@ -4,11 +4,13 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An index, and the progress of its build, which is null once the index is ready. */
+@Tag("IndexState")
 public record IndexState(IndexDescriptor descriptor, @Nullable IndexBuild build) {
   /** Returns whether some rows of the table may not be in the index yet. */
   public boolean isCopying() {

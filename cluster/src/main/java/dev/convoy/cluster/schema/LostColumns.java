@@ -1,5 +1,6 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  */
 public final class LostColumns {
   /** The key of the only entry. */
+  @Tag("Boundary")
   public enum Boundary {
     LOST_COLUMNS
   }

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.types.io.Tag;
 import java.util.Map;
 
 /**
@@ -9,6 +10,7 @@ import java.util.Map;
  * @param isMetadataLoss whether the catalog may lack changes that the shard has
  * @param isInspected whether every table that the loss has damaged has its {@link TableDamage}
  */
+@Tag("PendingLoss")
 public record PendingLoss(
     long version, long maxTableId, boolean isMetadataLoss, boolean isInspected) {
   /** Returns whether it is still unknown which tables of {@code contents} are damaged. */

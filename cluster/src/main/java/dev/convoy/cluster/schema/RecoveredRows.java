@@ -1,5 +1,6 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  * @param storageId the table id under which the shards stored the rows
  * @param version the snapshot that the rows were read at
  */
+@Tag("RecoveredRows")
 public record RecoveredRows(
     String sourceName,
     Reason reason,
@@ -16,6 +18,7 @@ public record RecoveredRows(
     List<Integer> shardIds,
     long version,
     long rowCount) {
+  @Tag("Reason")
   public enum Reason {
     UNKNOWN_OUTCOME("inserted by transactions that may be incomplete or may not have committed"),
     UNKNOWN_TABLE("committed to a dropped, truncated, rewritten or forgotten table"),

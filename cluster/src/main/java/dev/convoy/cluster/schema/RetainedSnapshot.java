@@ -1,6 +1,7 @@
 package dev.convoy.cluster.schema;
 
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 
@@ -10,8 +11,10 @@ import java.util.Map;
  * @param expiryMillis the time since 1970 after which the metadata leader releases it
  * @param encodedState a {@link State}, which takes several times less memory than when decoded
  */
+@Tag("RetainedSnapshot")
 public record RetainedSnapshot(long version, long expiryMillis, byte[] encodedState) {
   /** {@code entries} are the catalog of the snapshot, without retained snapshots. */
+  @Tag("State")
   public record State(List<CatalogEntry> entries, Map<Long, Long> tableVersions) {}
 
   public static RetainedSnapshot create(

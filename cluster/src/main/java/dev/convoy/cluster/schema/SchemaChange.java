@@ -9,20 +9,25 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One step of DDL. A gateway applies it to its snapshot, and the commit log applies it again. */
+@Tag("SchemaChange")
 public sealed interface SchemaChange {
   /** Puts or removes an entry of a map that has no steps of its own below. */
+  @Tag("Put")
   record Put(CatalogEntry entry) implements SchemaChange {}
 
   /** The table id also becomes the relation id. */
+  @Tag("CreateTable")
   record CreateTable(TableDescriptor table) implements SchemaChange {}
 
   /** The indexes of {@code table} must have been dropped. */
+  @Tag("DropTable")
   record DropTable(TableDescriptor table) implements SchemaChange {}
 
   /**
@@ -33,6 +38,7 @@ public sealed interface SchemaChange {
    *     previous}
    * @param droppedOrdinals the columns of {@code previous} that a rewrite omits; null for TRUNCATE
    */
+  @Tag("ReplaceStorage")
   record ReplaceStorage(
       TableDescriptor previous,
       TableDescriptor table,
@@ -45,60 +51,75 @@ public sealed interface SchemaChange {
   }
 
   /** {@code previous} detects a concurrent change of the same table. */
+  @Tag("AlterTable")
   record AlterTable(TableDescriptor previous, TableDescriptor table) implements SchemaChange {}
 
+  @Tag("CreateView")
   record CreateView(RelationDescriptor.View view) implements SchemaChange {}
 
+  @Tag("ReplaceView")
   record ReplaceView(RelationDescriptor.View view) implements SchemaChange {}
 
+  @Tag("DropView")
   record DropView(long relationId, String name) implements SchemaChange {}
 
   /**
    * {@code table} detects a concurrent change. An index that is not ready is built after the
    * commit.
    */
+  @Tag("CreateIndex")
   record CreateIndex(TableDescriptor table, IndexDescriptor index) implements SchemaChange {}
 
   /** Fails if the changes of its list make the catalog grow beyond {@code maxBytes}. */
+  @Tag("RequireDefinitionSize")
   record RequireDefinitionSize(long maxBytes) implements SchemaChange {}
 
+  @Tag("DropIndex")
   record DropIndex(long indexId) implements SchemaChange {}
 
   /**
    * Appends to the spread keys of an index, unless it is gone or their count is not {@code
    * expectedCount}.
    */
+  @Tag("SpreadKeys")
   record SpreadKeys(long indexId, int expectedCount, List<@Nullable Object> keys)
       implements SchemaChange {}
 
   /** Fails if the build already has units. */
+  @Tag("PlanIndexBuild")
   record PlanIndexBuild(long indexId, IndexBuild.Units units) implements SchemaChange {}
 
   /** Commits with the rows of {@code unit}. Fails if the unit is already copied. */
+  @Tag("FinishBuildUnit")
   record FinishBuildUnit(long indexId, int unit) implements SchemaChange {}
 
   /** Makes the index ready. */
+  @Tag("FinishIndexBuild")
   record FinishIndexBuild(long indexId) implements SchemaChange {}
 
   /**
    * Changes nothing, and fails unless the index is still being copied. A transaction whose deletes
    * may have missed rows that were not yet copied relies on the build to remove them.
    */
+  @Tag("RequireCopying")
   record RequireCopying(long indexId) implements SchemaChange {}
 
   /**
    * Records that a role has become an owner, a grantee or a group. Two such steps do not conflict,
    * but each fails a concurrent {@link Require} of the count.
    */
+  @Tag("CountRoleReference")
   record CountRoleReference(String roleName) implements SchemaChange {}
 
   /** Compares the newest catalog with what a statement has read, and changes nothing. */
+  @Tag("Precondition")
   sealed interface Precondition extends SchemaChange {
     /** Throws 40001 if they differ. */
     void checkContents(CatalogContents contents);
   }
 
   /** Fails unless the key of {@code expected} has that value, or is absent if it has none. */
+  @Tag("Require")
   record Require(CatalogEntry expected) implements Precondition {
     @Override
     public void checkContents(CatalogContents contents) {
@@ -125,6 +146,7 @@ public sealed interface SchemaChange {
   }
 
   /** Fails unless {@code name} denotes {@code relationId}, or no table or view if that is null. */
+  @Tag("RequireName")
   record RequireName(CatalogContents.Name name, @Nullable Long relationId) implements Precondition {
     public static RequireName of(RelationDescriptor relation) {
       return new RequireName(CatalogContents.Name.of(relation), relation.relationId());
@@ -145,6 +167,7 @@ public sealed interface SchemaChange {
    * Fails if the parts of a relation on which the meaning of a query depends have changed. The log
    * replays the computation of {@code digest}.
    */
+  @Tag("RequireDefinition")
   record RequireDefinition(long relationId, String name, String digest) implements Precondition {
     private record TableSignature(
         CatalogContents.Name name,
@@ -183,6 +206,7 @@ public sealed interface SchemaChange {
    * Fails unless {@code viewIds} are the {@linkplain CatalogContents#listDependentIds dependents}
    * of the relation.
    */
+  @Tag("RequireDependents")
   record RequireDependents(long relationId, String name, List<Long> viewIds)
       implements Precondition {
     @Override

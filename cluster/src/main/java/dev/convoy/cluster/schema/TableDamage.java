@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,9 @@ import java.util.Optional;
  *
  * @param isCopied whether its rows are in a recovered table
  */
+@Tag("TableDamage")
 public record TableDamage(Cause cause, boolean isCopied) {
+  @Tag("Cause")
   public enum Cause {
     MISSED_REPLACEMENT("a shard lacks its rewrite, truncation or replacement"),
     FORGOTTEN_DROP("the catalog lacks its rewrite, truncation or drop"),

@@ -1,11 +1,14 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.types.io.Tag;
+
 /**
  * The disk of one node.
  *
  * @param spareBytes the free space beyond the reserve; inserts stop when it is negative
  * @param recoveringBytes the files of the shard replicas that are not running, partial copies too
  */
+@Tag("DiskUsage")
 public record DiskUsage(
     long spareBytes, int runningReplicaCount, long largestReplicaBytes, long recoveringBytes) {
   public static final DiskUsage UNKNOWN = new DiskUsage(0, 0, 0, 0);

@@ -1,4 +1,7 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.types.io.Tag;
+
 /** The content of the opaque token of a query, which knows shard indexes but no group ids. */
+@Tag("GroupReadToken")
 public record GroupReadToken(int groupId, ReadToken token) {}

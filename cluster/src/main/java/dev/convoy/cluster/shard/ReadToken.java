@@ -3,6 +3,7 @@ package dev.convoy.cluster.shard;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.RowChanges;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.io.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param writeFingerprint identifies those writes; see {@link ReadSnapshot}
  * @param changes the changed rows to read instead of the visible ones, or null
  */
+@Tag("ReadToken")
 public record ReadToken(
     LogPosition position,
     Resolution resolution,

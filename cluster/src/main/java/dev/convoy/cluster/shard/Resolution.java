@@ -1,9 +1,11 @@
 package dev.convoy.cluster.shard;
 
 import dev.convoy.storage.Outcome;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /** Every commit on one shard with a version in {@code (baseVersion, version]}, ascending. */
+@Tag("Resolution")
 public record Resolution(long baseVersion, long version, List<Outcome> outcomes) {
   public static final Resolution NONE = new Resolution(0, 0, List.of());
 

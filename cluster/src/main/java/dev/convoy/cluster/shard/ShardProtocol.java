@@ -6,6 +6,7 @@ import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /** The requests that a shard's leader serves. */
@@ -31,19 +32,26 @@ final class ShardProtocol {
   /**
    * {@code entry} is an encoded {@link ShardEntry}; {@code ticketId} is 0 without a reservation.
    */
+  @Tag("Append")
   record Append(int groupId, long ticketId, boolean hasInserts, byte[] entry) {}
 
   /** Asks for room for a large entry. The reply comes when the leader has it. */
+  @Tag("Reserve")
   record Reserve(int groupId, long ticketId, int byteCount) {}
 
+  @Tag("Reserved")
   record Reserved() {}
 
   /** Asks for the tables of a shard that has applied the loss at {@code lossVersion}. */
+  @Tag("ListTables")
   record ListTables(int groupId, long lossVersion) {}
 
+  @Tag("TableList")
   record TableList(List<TableInventory> tables) {}
 
+  @Tag("Measure")
   record Measure(int groupId) {}
 
+  @Tag("Summarize")
   record Summarize(int groupId, TableDescriptor table) {}
 }

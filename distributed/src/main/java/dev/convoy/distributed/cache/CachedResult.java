@@ -1,6 +1,7 @@
 package dev.convoy.distributed.cache;
 
 import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.types.io.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout the workers that hold the partitions, or null if the root ran on the coordinator
  * @param rows the coordinator's partition, or null
  */
+@Tag("CachedResult")
 record CachedResult(
     long resultId, Digest inputDigest, @Nullable WorkerLayout layout, @Nullable RecordedRows rows) {
   /** Returns whether the workers of {@code readers} can read the partitions. */

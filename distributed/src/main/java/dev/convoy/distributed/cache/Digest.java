@@ -1,6 +1,7 @@
 package dev.convoy.distributed.cache;
 
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.VectorHasher;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -10,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
  * A 128-bit hash. The digest of a bag is the sum of its elements' digests, so it does not depend on
  * their order, and removing an element is a subtraction.
  */
+@Tag("Digest")
 public record Digest(long high, long low) {
   static final Digest EMPTY = new Digest(0, 0);
 

@@ -18,6 +18,7 @@ import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,8 +51,10 @@ final class InputChecker {
   record Inputs(Digest seed, List<Scan> scans, EvaluationContext context) {}
 
   /** {@code digests} has an element for each scan, which is null if the scan has no digest. */
+  @Tag("Reply")
   record Reply(List<@Nullable Digest> digests, Set<Long> missingResultIds, long cpuNanos) {}
 
+  @Tag("Request")
   private record Request(
       byte[] encodedInputs,
       Map<Integer, byte[]> readTokens,

@@ -8,6 +8,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.BatchSource;
 import java.util.function.Supplier;
 
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 public record PartitionDirective(
     PlanNode node, long resultId, boolean isRecorded, boolean isBroadcast) {
   /** The key of a partition in a node's cache. */
+  @Tag("PartitionKey")
   record PartitionKey(long resultId, int workerIndex) {}
 
   static PartitionDirective create(

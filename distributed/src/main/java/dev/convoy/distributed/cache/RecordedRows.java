@@ -3,6 +3,7 @@ package dev.convoy.distributed.cache;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The output of an operator, as batches in the format of {@link BatchCodec}. Immutable. */
+@Tag("RecordedRows")
 record RecordedRows(List<byte[]> batches) {
   private static final int BATCH_OVERHEAD_BYTES = 24;
 

@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.io.Tag;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,12 +56,14 @@ public final class SubplanDirectory {
   private long lookupCount;
 
   /** {@code nodeIds} holds, by shard, the replica that would run the query without the cache. */
+  @Tag("Lookup")
   public record Lookup(List<Digest> fingerprints, int[] nodeIds) {}
 
   /**
    * {@code lookupResults} omits the subplans whose inputs are not worth checking. {@code holders}
    * are the workers that hold the partitions of its results.
    */
+  @Tag("Reply")
   public record Reply(
       int directoryNodeId,
       Digest seed,
@@ -79,6 +82,7 @@ public final class SubplanDirectory {
    *
    * @param result a result from a coordinator, or from the holders in the reply
    */
+  @Tag("LookupResult")
   record LookupResult(
       long requestCount,
       int volatility,
@@ -94,6 +98,7 @@ public final class SubplanDirectory {
    * What a query has learnt, by fingerprint. {@code seed} and {@code lookupNumber} are those of its
    * lookup.
    */
+  @Tag("Report")
   record Report(
       Digest seed,
       long lookupNumber,

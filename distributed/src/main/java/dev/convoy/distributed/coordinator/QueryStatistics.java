@@ -1,6 +1,7 @@
 package dev.convoy.distributed.coordinator;
 
 import dev.convoy.plan.node.OperatorProfile;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**
@@ -14,6 +15,7 @@ import java.util.List;
  * @param peakMemoryBytes on the busiest node
  * @param profiles by pre-order index of the plan; empty unless the query was profiled
  */
+@Tag("QueryStatistics")
 public record QueryStatistics(
     long roundTripCount,
     long roundTripBound,
@@ -31,6 +33,7 @@ public record QueryStatistics(
     List<Stage> stages,
     List<OperatorProfile> profiles) {
   /** One fragment, by the tables that it scans, and its times over all nodes. */
+  @Tag("Stage")
   public record Stage(String description, long cpuNanos, long elapsedNanos) {}
 
   public static final QueryStatistics EMPTY =

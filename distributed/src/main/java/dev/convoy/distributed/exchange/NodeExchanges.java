@@ -18,6 +18,7 @@ import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,6 +48,7 @@ public final class NodeExchanges {
   private final Map<Integer, ForwardedExchange> forwardedExchanges = new HashMap<>();
 
   /** Names one of the streams to a node. */
+  @Tag("StreamSource")
   public record StreamSource(int exchangeId, int senderIndex) {}
 
   private record ReceiverKey(int exchangeId, int receiverIndex) {}

@@ -2,9 +2,11 @@ package dev.convoy.distributed.exchange;
 
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /** A one-way message about one stream. {@code attemptId} is unique in the cluster. */
+@Tag("StreamMessage")
 public sealed interface StreamMessage {
   Endpoint<StreamMessage, Void> ENDPOINT =
       Endpoint.createOneWay("query.stream", TrafficClass.INTERACTIVE, StreamMessage.class);
@@ -27,6 +29,7 @@ public sealed interface StreamMessage {
   }
 
   /** Rows: a sequence of receiver index, byte count and encoded batch. */
+  @Tag("Rows")
   record Rows(
       long attemptId,
       int exchangeId,
@@ -37,16 +40,20 @@ public sealed interface StreamMessage {
       implements StreamMessage {}
 
   /** To a forwarder: the short streams of one worker. Its other streams are sent directly. */
+  @Tag("Bundle")
   record Bundle(long attemptId, int exchangeId, int senderIndex, List<Part> parts)
       implements StreamMessage {}
 
   /** The whole stream to each of {@code receiverNodeIds}. */
+  @Tag("Part")
   record Part(List<Integer> receiverNodeIds, byte[] payload) {}
 
   /** From a forwarder: the only frame of each short stream from its cell's senders. */
+  @Tag("Forwarded")
   record Forwarded(long attemptId, int exchangeId, List<Rows> frames) implements StreamMessage {}
 
   /** From the receiving node: stops or restarts the sender. */
+  @Tag("Flow")
   record Flow(long attemptId, int exchangeId, int senderIndex, boolean isPaused)
       implements StreamMessage {}
 }

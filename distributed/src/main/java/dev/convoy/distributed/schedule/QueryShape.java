@@ -2,12 +2,14 @@ package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.node.NodeShapes;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.io.Tag;
 
 /**
  * Identifies the plans that differ only in their constants, and have a similar estimated cost.
  *
  * @param costExponent the logarithm to base 4 of the estimated milliseconds, rounded down
  */
+@Tag("QueryShape")
 public record QueryShape(int hash, int costExponent) {
   /** The shape of all queries whose answer is expected to come from the cache. */
   public static final QueryShape CACHED_ANSWER = new QueryShape(0, -1);

@@ -3,6 +3,7 @@ package dev.convoy.distributed.schedule;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.ScanSplit;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  *
  * @param readers the worker indexes by shard, the shard's own worker included
  */
+@Tag("SplitShards")
 public record SplitShards(Map<Integer, List<Integer>> readers) {
   public static final SplitShards NONE = new SplitShards(Map.of());
 

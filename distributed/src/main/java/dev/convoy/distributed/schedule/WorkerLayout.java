@@ -1,6 +1,7 @@
 package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.node.Placement;
+import dev.convoy.types.io.Tag;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * @param rotation the first worker of every SomeWorkers placement
  * @param workersPerShard if above 1, that many consecutive workers each read a share of one shard
  */
+@Tag("WorkerLayout")
 public record WorkerLayout(
     List<Worker> workers,
     int coordinatorNodeId,
@@ -21,6 +23,7 @@ public record WorkerLayout(
     int workersPerShard,
     SplitShards splitShards) {
   /** A worker and the shards that it reads. */
+  @Tag("Worker")
   public record Worker(int nodeId, List<Integer> shardIds) {}
 
   public WorkerLayout(List<Worker> workers, int coordinatorNodeId, int shardCount, int rotation) {

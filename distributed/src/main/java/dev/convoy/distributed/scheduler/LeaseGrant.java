@@ -4,6 +4,7 @@ import dev.convoy.distributed.cache.SubplanDirectory;
 import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.runtime.QueryPriority;
+import dev.convoy.types.io.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param cachedSubplans the reply of the cache's directory, if it was asked
  * @param misestimate what recently caused a plan of the same shape to be replaced
  */
+@Tag("LeaseGrant")
 public record LeaseGrant(
     QueryPriority priority,
     long typicalLatencyNanos,

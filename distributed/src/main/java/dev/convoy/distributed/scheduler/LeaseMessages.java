@@ -6,6 +6,7 @@ import dev.convoy.distributed.schedule.QueryShape;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class LeaseMessages {
    * @param fingerprints the subplans to look up in the cache's directory
    * @param answerFingerprint the one among them that stands for the whole query
    */
+  @Tag("Request")
   record Request(
       long queryId,
       QueryShape shape,
@@ -41,17 +43,22 @@ final class LeaseMessages {
       @Nullable Digest answerFingerprint) {}
 
   /** Tells the coordinator that the reply is late because of the queue, and not of a failure. */
+  @Tag("Queued")
   record Queued(long queryId) {}
 
   /** A one-way message to the scheduler. */
+  @Tag("Notice")
   sealed interface Notice {}
 
   /** The query has begun to stream its rows, so it needs its slot no longer. */
+  @Tag("ReleaseSlot")
   record ReleaseSlot(long queryId) implements Notice {}
 
   /** The query has ended. */
+  @Tag("ReleaseLease")
   record ReleaseLease(long queryId, @Nullable QueryUsage usage) implements Notice {}
 
   /** A plan of {@code shape} was replaced because of {@code observation}. */
+  @Tag("Misestimate")
   record Misestimate(QueryShape shape, ExchangeObservation observation) implements Notice {}
 }

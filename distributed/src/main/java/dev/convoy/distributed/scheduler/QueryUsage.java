@@ -1,5 +1,6 @@
 package dev.convoy.distributed.scheduler;
 
+import dev.convoy.types.io.Tag;
 import java.util.Map;
 
 /**
@@ -9,6 +10,7 @@ import java.util.Map;
  * @param coreNanos the CPU time per core of the median node
  * @param shardNanosByNode the CPU time per core and shard, of the nodes whose times are comparable
  */
+@Tag("QueryUsage")
 public record QueryUsage(
     boolean isComplete,
     boolean hasCacheHit,

@@ -8,6 +8,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.runtime.QueryPriority;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Map;
  * The one request that a node gets for an attempt; its reply is the node's report. {@code
  * readTokens} is keyed by shard.
  */
+@Tag("AttemptStart")
 public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> readTokens) {
   public static final Endpoint<AttemptStart, NodeReport> ENDPOINT =
       new Endpoint<>("query.start", TrafficClass.INTERACTIVE, AttemptStart.class, NodeReport.class);
@@ -36,6 +38,7 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
       boolean isShort) {}
 
   /** Stops a node's tasks. */
+  @Tag("Stop")
   public record Stop(long attemptId) {
     public static final Endpoint<Stop, Void> ENDPOINT =
         Endpoint.createOneWay("query.stop", TrafficClass.INTERACTIVE, Stop.class);

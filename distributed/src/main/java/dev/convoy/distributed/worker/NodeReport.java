@@ -2,10 +2,12 @@ package dev.convoy.distributed.worker;
 
 import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of one node's tasks. {@code stages} has an element for each fragment. */
+@Tag("NodeReport")
 public record NodeReport(
     @Nullable Failure failure,
     int coreCount,
@@ -18,6 +20,7 @@ public record NodeReport(
     List<StageTime> stages,
     List<OperatorProfile> profiles) {
   /** The CPU time of the tasks of one fragment, and the attempt's age when the last one ended. */
+  @Tag("StageTime")
   public record StageTime(long cpuNanos, long elapsedNanos) {
     public static final StageTime ZERO = new StageTime(0, 0);
 
@@ -27,5 +30,6 @@ public record NodeReport(
   }
 
   /** An error, and the node that a retry should avoid. */
+  @Tag("Failure")
   public record Failure(SqlState state, String message, int suspectNodeId) {}
 }

@@ -7,6 +7,7 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  *
  * @param schemas the existing schemas that the parameter lists, in its order and each once
  */
+@Tag("SearchPath")
 public record SearchPath(List<String> schemas) {
   public static final SearchPath DEFAULT = new SearchPath(List.of(BindingContext.USER_SCHEMA));
 

@@ -2,6 +2,7 @@ package dev.convoy.plan.catalog;
 
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param initialValues for the last columns, which were added, their value in older rows
  * @param storedOrdinals those of the current columns, ascending
  */
+@Tag("ColumnHistory")
 public record ColumnHistory(
     List<SqlType> types, List<@Nullable Object> initialValues, List<Integer> storedOrdinals) {
   static ColumnHistory of(List<SqlType> types, List<@Nullable Object> initialValues) {

@@ -1,5 +1,6 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**
@@ -12,6 +13,7 @@ import java.util.List;
  * @param sample an encoded batch of this column in randomly chosen rows, the same rows for all
  *     columns; may be empty
  */
+@Tag("ColumnStatistics")
 public record ColumnStatistics(
     double distinctCount,
     double nullFraction,
@@ -38,5 +40,6 @@ public record ColumnStatistics(
   }
 
   /** A value and the fraction of all rows that hold it. */
+  @Tag("FrequentValue")
   public record FrequentValue(Object value, double fraction) {}
 }

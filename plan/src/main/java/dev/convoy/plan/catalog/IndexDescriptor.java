@@ -1,6 +1,7 @@
 package dev.convoy.plan.catalog;
 
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param nonce a random number of CREATE INDEX that distinguishes the index from an earlier one of
  *     its name. Unlike the index id, it survives TRUNCATE and a rewrite of the table.
  */
+@Tag("IndexDescriptor")
 public record IndexDescriptor(
     long tableId,
     TableDescriptor storage,

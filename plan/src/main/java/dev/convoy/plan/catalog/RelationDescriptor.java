@@ -1,5 +1,6 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.io.Tag;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
  * rewrite, TRUNCATE and CREATE OR REPLACE VIEW. So does a column id, which counts the columns of
  * one relation from 1 in the order of their creation.
  */
+@Tag("RelationDescriptor")
 public sealed interface RelationDescriptor {
   long relationId();
 
@@ -28,6 +30,7 @@ public sealed interface RelationDescriptor {
   }
 
   /** {@code droppedColumnIds} ascends. The current columns have the other ids. */
+  @Tag("Table")
   record Table(long relationId, TableDescriptor descriptor, List<Integer> droppedColumnIds)
       implements RelationDescriptor {
     @Override
@@ -68,6 +71,7 @@ public sealed interface RelationDescriptor {
   }
 
   /** {@code dependencies} are the user's relations that the view's own text names. */
+  @Tag("View")
   record View(long relationId, ViewDescriptor descriptor, List<Dependency> dependencies)
       implements RelationDescriptor {
     @Override
@@ -97,5 +101,6 @@ public sealed interface RelationDescriptor {
   }
 
   /** An edge to a relation, and to the columns of it that are used. */
+  @Tag("Dependency")
   record Dependency(long relationId, List<Integer> columnIds) {}
 }

@@ -2,6 +2,7 @@ package dev.convoy.plan.catalog;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param history null unless a column has been added or dropped
  * @param primaryKeyName null if the primary key is named TABLE_pkey, or there is none
  */
+@Tag("TableDescriptor")
 public record TableDescriptor(
     long tableId,
     String schema,

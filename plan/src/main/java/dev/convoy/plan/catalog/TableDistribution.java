@@ -1,6 +1,9 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.io.Tag;
+
 /** Where the rows of a table are. */
+@Tag("TableDistribution")
 public enum TableDistribution {
   /** On the shard that the hash of the shard key selects. */
   SHARDED,

@@ -4,6 +4,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.NodeCalls;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.io.Tag;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +23,16 @@ public final class ClusterQueryLog {
   /** The slowest statements, slowest first, of the nodes that have answered. */
   public record Ranking(List<StatementRecord> statements, List<Integer> unreachableNodeIds) {}
 
+  @Tag("SlowestRequest")
   record SlowestRequest(@Nullable RoleIdentity owner, int maxCount) {}
 
+  @Tag("LookupRequest")
   record LookupRequest(@Nullable RoleIdentity owner, long statementId) {}
 
+  @Tag("DurationsReply")
   record DurationsReply(List<Long> serverNanos) {}
 
+  @Tag("RecordsReply")
   record RecordsReply(List<StatementRecord> statements) {}
 
   private record Candidate(int nodeId, long serverNanos) {}

@@ -1,6 +1,9 @@
 package dev.convoy.server.activity;
 
+import dev.convoy.types.io.Tag;
+
 /** The parts of a statement's duration. */
+@Tag("Phase")
 public enum Phase {
   SNAPSHOT("Reading the snapshot"),
   PLANNING("Planning"),

@@ -3,10 +3,12 @@ package dev.convoy.server.activity;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.plan.node.OperatorProfile;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What the log keeps of a plan: text of bounded size, and none of its constants. */
+@Tag("PlanSummary")
 public record PlanSummary(
     List<String> lines,
     List<OptimizedPlan.SubqueryAlternatives> subqueries,

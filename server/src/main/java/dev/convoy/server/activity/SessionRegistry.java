@@ -6,6 +6,7 @@ import dev.convoy.cluster.access.Role;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.io.Tag;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -28,17 +29,21 @@ public final class SessionRegistry {
   public static final int MAX_NODE_ID = Integer.MAX_VALUE >> SEQUENCE_BITS;
 
   /** Authorized by {@code secretKey}, or by being from {@code owner}; a superuser sends neither. */
+  @Tag("Signal")
   record Signal(
       int processId,
       boolean isTermination,
       @Nullable Integer secretKey,
       @Nullable RoleIdentity owner) {}
 
+  @Tag("SignalReply")
   record SignalReply(boolean isDelivered) {}
 
   /** A null {@code owner} asks for the sessions of all users. */
+  @Tag("ListRequest")
   record ListRequest(@Nullable RoleIdentity owner) {}
 
+  @Tag("ListReply")
   record ListReply(List<SessionStatus> sessions) {}
 
   private static final Endpoint<Signal, SignalReply> SIGNAL =

@@ -1,6 +1,7 @@
 package dev.convoy.server.activity;
 
 import dev.convoy.cluster.lock.LockStatus;
+import dev.convoy.types.io.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     transaction (aborted)}
  * @param sql the running statement, else the previous one
  */
+@Tag("SessionStatus")
 public record SessionStatus(
     int nodeId,
     int processId,

@@ -2,6 +2,7 @@ package dev.convoy.server.activity;
 
 import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param errorMessage empty if {@code state} is 00000
  */
+@Tag("StatementRecord")
 public record StatementRecord(
     long id,
     int processId,

@@ -6,6 +6,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Workload {
   /** The {@code executionCount} similar statements of one user, with the latest as an example. */
+  @Tag("StatementGroup")
   public record StatementGroup(
       String userName,
       String sql,
@@ -29,8 +31,10 @@ public final class Workload {
       long executionCount,
       long durationNanos) {}
 
+  @Tag("Request")
   record Request(@Nullable RoleIdentity owner) {}
 
+  @Tag("Reply")
   record Reply(List<StatementGroup> groups) {}
 
   private static final Endpoint<Request, Reply> LIST =

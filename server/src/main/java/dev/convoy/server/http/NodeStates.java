@@ -7,13 +7,16 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.NodeCalls;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.io.Tag;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks each node for the state that its {@code /health} reports. Needs no metadata group. */
 public final class NodeStates {
+  @Tag("Request")
   record Request() {}
 
+  @Tag("Reply")
   record Reply(NodeState state) {}
 
   private static final Endpoint<Request, Reply> STATE =

@@ -12,6 +12,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -39,10 +40,12 @@ public final class AdministratorPassword implements AutoCloseable {
    * @param version a commit version at which the role had this password
    * @param storedForm null if it had none, so that the one in the credentials directory applies
    */
+  @Tag("SavedPassword")
   record SavedPassword(long version, @Nullable String storedForm) {}
 
   private static final SavedPassword UNKNOWN = new SavedPassword(-1, null);
 
+  @Tag("Request")
   record Request() {}
 
   private static final Endpoint<Request, SavedPassword> READ =

@@ -1,8 +1,10 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.io.Tag;
 
 /** The values of {@code convoy.false_node_count} and {@code convoy.false_distinct_count}. */
+@Tag("FalseStatistics")
 record FalseStatistics(int nodeCount, long distinctCount) {
   static final FalseStatistics NONE = new FalseStatistics(0, 0);
   private static final long ROW_FACTOR_PER_NODE = 32;

@@ -20,6 +20,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class PlanCache {
           .build(CacheLoader.from(PlanCache::createDecisionMap));
 
   /** Everything beside the bound plan and the indexes that decides the optimizer's choice. */
+  @Tag("Environment")
   record Environment(
       long catalogVersion,
       OptimizerSettings settings,

@@ -4,6 +4,7 @@ import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.time.EvaluationContext;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.List;
  *
  * @param sql a SELECT statement, or the PREPARE or DECLARE statement that contains it
  */
+@Tag("PlanRequest")
 record PlanRequest(
     String sql,
     List<Constant> parameters,

@@ -21,6 +21,7 @@ import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.time.EvaluationContext;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -73,6 +74,7 @@ public final class PlanningService implements AutoCloseable {
   }
 
   /** A {@link RemotePlan} in an encoding that keeps shared subplans shared. */
+  @Tag("Reply")
   record Reply(byte[] bytes) {}
 
   /** {@code timeout} limits the time from a request's arrival to its plan. */

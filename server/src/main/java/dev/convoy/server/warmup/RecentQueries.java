@@ -7,6 +7,7 @@ import dev.convoy.server.activity.StatementRecord;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +33,10 @@ final class RecentQueries {
   private List<Query> queries = List.of();
   private boolean isSaved = true;
 
+  @Tag("Query")
   record Query(String sql, List<Constant> parameters) {}
 
+  @Tag("Content")
   record Content(List<Query> queries) {}
 
   RecentQueries(Path file) {

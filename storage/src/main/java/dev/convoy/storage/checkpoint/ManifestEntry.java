@@ -7,6 +7,7 @@ import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.RejectedWrite;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * <em>stamp reference</em> is an outcome, or from {@link #FIRST_PENDING_STAMP} downward the index
  * of a pending {@link Write}.
  */
+@Tag("ManifestEntry")
 public sealed interface ManifestEntry {
   long FIRST_PENDING_STAMP = -2;
 
+  @Tag("Replica")
   record Replica(
       long resolvedVersion,
       long horizon,
@@ -29,11 +32,14 @@ public sealed interface ManifestEntry {
       implements ManifestEntry {}
 
   /** An unfinished compaction. These entries are in log order. */
+  @Tag("Job")
   record Job(CompactionJob job) implements ManifestEntry {}
 
+  @Tag("Loss")
   record Loss(PreservedRows.Image image) implements ManifestEntry {}
 
   /** Precedes its writes, rejections and chunks. */
+  @Tag("Transaction")
   record Transaction(
       TransactionId id,
       long version,
@@ -44,6 +50,7 @@ public sealed interface ManifestEntry {
       Map<Integer, Long> rowBytesByStatement)
       implements ManifestEntry {}
 
+  @Tag("Write")
   record Write(
       TransactionId transaction,
       int writeNumber,
@@ -52,27 +59,35 @@ public sealed interface ManifestEntry {
       @Nullable TableDescriptor widerTable)
       implements ManifestEntry {}
 
+  @Tag("Rejection")
   record Rejection(TransactionId transaction, int writeNumber, RejectedWrite write)
       implements ManifestEntry {}
 
+  @Tag("ContestedPrepare")
   record ContestedPrepare(ShardCommand.Prepare prepare) implements ManifestEntry {}
 
   /** The transaction has an uncertain write. */
+  @Tag("Uncertainty")
   record Uncertainty(TransactionId transaction, Map<Long, Integer> retriableWriteNumbers)
       implements ManifestEntry {}
 
   /** The transaction has an unverified prepare. */
+  @Tag("Unverified")
   record Unverified(TransactionId transaction) implements ManifestEntry {}
 
+  @Tag("Chunk")
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}
 
   /** The entries up to the next table belong to this one. */
+  @Tag("Table")
   record Table(TableDescriptor descriptor, long lastCommitVersion, int droppedColumnCount)
       implements ManifestEntry {}
 
   /** The table lacks a committed write. */
+  @Tag("Damage")
   record Damage() implements ManifestEntry {}
 
+  @Tag("SegmentFile")
   record SegmentFile(
       long id,
       String checksum,
@@ -83,6 +98,7 @@ public sealed interface ManifestEntry {
       implements ManifestEntry {}
 
   /** {@code positions} has the portable format of Roaring bitmaps. */
+  @Tag("MarkLayer")
   record MarkLayer(long stamp, byte[] positions) {}
 
   /**
@@ -90,9 +106,11 @@ public sealed interface ManifestEntry {
    *
    * @param columnCount the stored columns in {@code rows}; the others have their initial values
    */
+  @Tag("Rows")
   record Rows(byte[] rows, long[] insertStamps, long[] deleteStamps, int columnCount)
       implements ManifestEntry {}
 
   /** The merged distinct-count sketches of the segments before {@code nextSegmentId}. */
+  @Tag("Sketches")
   record Sketches(long nextSegmentId, List<byte[]> sketches) implements ManifestEntry {}
 }

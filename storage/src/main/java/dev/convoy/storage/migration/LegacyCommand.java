@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link ShardCommand} of data formats 1 to 3. Formats 1 and 2 lack the appended components. */
 @Tag("ShardCommand")
 public sealed interface LegacyCommand {
+  @Tag("Prepare")
   record Prepare(
       TransactionId transaction,
       int statementNumber,
@@ -43,6 +44,7 @@ public sealed interface LegacyCommand {
     }
   }
 
+  @Tag("PayloadChunk")
   record PayloadChunk(
       TransactionId transaction,
       int writeNumber,
@@ -64,6 +66,7 @@ public sealed interface LegacyCommand {
   }
 
   /** Without {@code releasesHeapBytes}, the discarded rows still count toward the heap limit. */
+  @Tag("Rollback")
   record Rollback(
       TransactionId transaction,
       int firstStatementNumber,
@@ -75,23 +78,29 @@ public sealed interface LegacyCommand {
     }
   }
 
+  @Tag("Resolve")
   record Resolve(List<Outcome> outcomes, long resolvedVersion, long horizon)
       implements LegacyCommand {}
 
+  @Tag("DropTable")
   record DropTable(long tableId, long version) implements LegacyCommand {}
 
   /**
    * Cancels the drops of {@code tableIds} through {@code lossVersion}, and drops the other tables
    * that have commits before that loss. A shard applies it before and after the loss's outcomes.
    */
+  @Tag("ReconcileTables")
   record ReconcileTables(Set<Long> tableIds, long lossVersion) implements LegacyCommand {}
 
   /** A {@link DropTable} that takes effect only if one of {@code successorIds} has a commit. */
+  @Tag("DropRewrittenTable")
   record DropRewrittenTable(long tableId, long version, List<Long> successorIds)
       implements LegacyCommand {}
 
+  @Tag("RemoveEmptyTable")
   record RemoveEmptyTable(long tableId, long resolvedVersion) implements LegacyCommand {}
 
+  @Tag("Compact")
   record Compact(
       long compactionNumber,
       long tableId,

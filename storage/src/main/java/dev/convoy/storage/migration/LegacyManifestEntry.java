@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link ManifestEntry} of manifest format 2. Data format 2 lacks the appended components. */
 @Tag("ManifestEntry")
 sealed interface LegacyManifestEntry {
+  @Tag("Replica")
   record Replica(
       long resolvedVersion,
       long horizon,
@@ -23,12 +24,14 @@ sealed interface LegacyManifestEntry {
       implements LegacyManifestEntry {}
 
   /** Without {@code columnCount}, the output has the table's original columns. */
+  @Tag("CompactionJob")
   record CompactionJob(
       LegacyCommand.Compact command,
       long horizon,
       long outputSegmentId,
       @Appended @Nullable Integer columnCount) {}
 
+  @Tag("Transaction")
   record Transaction(
       TransactionId id,
       long version,
@@ -39,6 +42,7 @@ sealed interface LegacyManifestEntry {
       @Appended @Nullable Map<Integer, Long> rowBytesByStatement)
       implements LegacyManifestEntry {}
 
+  @Tag("Write")
   record Write(
       TransactionId transaction,
       int writeNumber,
@@ -47,23 +51,31 @@ sealed interface LegacyManifestEntry {
       @Appended @Nullable TableDescriptor widerTable)
       implements LegacyManifestEntry {}
 
+  @Tag("Rejection")
   record Rejection(TransactionId transaction, int writeNumber, RejectedWrite write)
       implements LegacyManifestEntry {}
 
+  @Tag("ContestedPrepare")
   record ContestedPrepare(LegacyCommand.Prepare prepare) implements LegacyManifestEntry {}
 
+  @Tag("Uncertainty")
   record Uncertainty(TransactionId transaction, Map<Long, Integer> retriableWriteNumbers)
       implements LegacyManifestEntry {}
 
+  @Tag("EarlierRelease")
   record EarlierRelease(TransactionId transaction) implements LegacyManifestEntry {}
 
+  @Tag("Chunk")
   record Chunk(LegacyCommand.PayloadChunk chunk) implements LegacyManifestEntry {}
 
+  @Tag("Table")
   record Table(TableDescriptor descriptor, @Appended @Nullable Long lastCommitVersion)
       implements LegacyManifestEntry {}
 
+  @Tag("Damage")
   record Damage() implements LegacyManifestEntry {}
 
+  @Tag("SegmentFile")
   record SegmentFile(
       long id,
       String checksum,
@@ -74,6 +86,7 @@ sealed interface LegacyManifestEntry {
       implements LegacyManifestEntry {}
 
   /** Without {@code columnCount}, {@code rows} has all stored columns. */
+  @Tag("Rows")
   record Rows(
       byte[] rows,
       long[] insertStamps,
@@ -81,5 +94,6 @@ sealed interface LegacyManifestEntry {
       @Appended @Nullable Integer columnCount)
       implements LegacyManifestEntry {}
 
+  @Tag("Sketches")
   record Sketches(long nextSegmentId, List<byte[]> sketches) implements LegacyManifestEntry {}
 }

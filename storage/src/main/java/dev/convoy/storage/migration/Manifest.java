@@ -5,6 +5,7 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.checkpoint.ManifestEntry;
 import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.types.io.Tag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The manifest of format version 1, which is one record. Stamps are referenced by index. */
+@Tag("Manifest")
 record Manifest(
     long resolvedVersion,
     long horizon,
@@ -25,8 +27,10 @@ record Manifest(
   static final int FORMAT_VERSION = 1;
   private static final int NO_STAMP = -1;
 
+  @Tag("StampEntry")
   record StampEntry(TransactionId transaction, int statementNumber, long version) {}
 
+  @Tag("TransactionEntry")
   record TransactionEntry(
       TransactionId id,
       long version,
@@ -36,6 +40,7 @@ record Manifest(
       List<LegacyCommand.PayloadChunk> chunks,
       List<Long> segmentTableIds) {}
 
+  @Tag("TableEntry")
   record TableEntry(
       TableDescriptor descriptor,
       List<SegmentEntry> segments,
@@ -43,6 +48,7 @@ record Manifest(
       int[] insertStamps,
       int[] deleteStamps) {}
 
+  @Tag("SegmentEntry")
   record SegmentEntry(long id, String checksum, int stamp, int[] markPositions, int[] markStamps) {}
 
   /**

@@ -10,6 +10,7 @@ import dev.convoy.storage.segment.RowSorter;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
  *
  * @param sample a uniform sample of the rows, as an encoded batch
  */
+@Tag("TableSummary")
 public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sample) {
   private static final int MAX_MERGED_SAMPLE_SIZE = 16_384;
   private static final int MAX_SAMPLE_BYTE_COUNT = 128 * 1024;
@@ -40,6 +42,7 @@ public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sa
    *
    * @param blockRangeFraction the mean share of the column's range that one block covers
    */
+  @Tag("ColumnSummary")
   public record ColumnSummary(
       byte[] distinctSketch, long minimum, long maximum, double blockRangeFraction) {}
 

@@ -2,6 +2,7 @@ package dev.convoy.storage.write;
 
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.io.Tag;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
  * @param clusterVersion that of the shard when the job was logged; it selects the segment format
  *     and the algorithm, whenever a replica runs the job
  */
+@Tag("CompactionJob")
 public record CompactionJob(
     ShardCommand.Compact command,
     long horizon,

@@ -18,6 +18,7 @@ import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -54,8 +55,10 @@ public final class PreservedRows {
   private volatile long lossVersion;
 
   /** See {@link TableInventory}. */
+  @Tag("Mark")
   public record Mark(LossFinding finding, long originId) {}
 
+  @Tag("Image")
   public record Image(
       long lossVersion,
       Map<Long, Mark> marksByTableId,

@@ -5,6 +5,7 @@ package dev.convoy.types.io;
  * Only a log entry raises it, so every replica changes its rules at the same position. Code that
  * affects stored bytes or an entry's result reads the logged version, never {@link #LATEST}.
  */
+@Tag("ClusterVersion")
 public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** The version of a log before the first entry that names one. */
   public static final ClusterVersion UNVERSIONED = new ClusterVersion(3);

@@ -7,7 +7,8 @@ import java.lang.annotation.Target;
 
 /**
  * The name under which {@link RecordCodec} encodes a record or an enum constant, in place of its
- * simple name. To rename a stored or transmitted one, give it its previous name as its tag.
+ * simple name. Every stored or transmitted type has one, which never changes, so the type can be
+ * renamed.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.TYPE, ElementType.FIELD})

@@ -1,5 +1,6 @@
 package dev.convoy.types.time;
 
+import dev.convoy.types.io.Tag;
 import java.time.ZoneId;
 
 /**
@@ -9,6 +10,7 @@ import java.time.ZoneId;
  * @param allowsOutOfRangeTimes whether text input accepts the times outside the range of their
  *     type, which a backup can hold
  */
+@Tag("EvaluationContext")
 public record EvaluationContext(
     String timeZone,
     long transactionStartMicroseconds,

@@ -20,8 +20,10 @@ public record LegacyCommitRequest(
     List<TableChange> tableChanges,
     List<LegacyChange> schemaChanges,
     @Appended @Nullable List<RequiredTable> requiredTables) {
+  @Tag("Participant")
   public record Participant(int shardId, LogPosition position, long resolvedVersion) {}
 
+  @Tag("TableChange")
   public record TableChange(long tableId, long insertedRowCount, long deletedRowCount) {}
 
   /**
@@ -30,6 +32,7 @@ public record LegacyCommitRequest(
    *
    * @param writeVersion a replacement of the table by a copy after this version fails the commit
    */
+  @Tag("RequiredTable")
   public record RequiredTable(
       long tableId,
       LegacySchema.Name name,

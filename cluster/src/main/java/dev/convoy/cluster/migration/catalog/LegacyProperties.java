@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class LegacyProperties {
   private static final String ROLE_FORMAT_2_PREFIX = "2:";
 
+  @Tag("DefaultSettings")
   record DefaultSettings(Map<String, String> values) {}
 
+  @Tag("PasswordVerifier")
   private record PasswordVerifier(
       int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {}
 

@@ -35,6 +35,7 @@ record LegacySchema(
   static final LegacySchema EMPTY = new LegacySchema(Map.of(), Map.of(), Map.of(), Map.of());
 
   /** Tables, views and indexes share one name space. */
+  @Tag("Name")
   record Name(String schema, String name) {
     static Name of(TableDescriptor table) {
       return new Name(table.schema(), table.name());

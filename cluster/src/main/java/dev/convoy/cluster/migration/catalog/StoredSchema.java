@@ -5,6 +5,7 @@ import dev.convoy.types.io.Tag;
 import java.util.Map;
 
 /** The catalog in a snapshot of the metadata group below cluster version 4. */
+@Tag("StoredSchema")
 public sealed interface StoredSchema {
   /** Format 1, which has no indexes. */
   @Tag("Schema")
@@ -14,5 +15,6 @@ public sealed interface StoredSchema {
       Map<String, String> properties)
       implements StoredSchema {}
 
+  @Tag("IndexedSchema")
   record IndexedSchema(LegacySchema schema) implements StoredSchema {}
 }

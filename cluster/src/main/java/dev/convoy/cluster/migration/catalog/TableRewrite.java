@@ -2,6 +2,7 @@ package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param droppedOrdinals the columns of {@code source} that {@code target} lacks; the others keep
  *     their order, and added ones follow them
  */
+@Tag("TableRewrite")
 public record TableRewrite(
     long version,
     TableDescriptor source,

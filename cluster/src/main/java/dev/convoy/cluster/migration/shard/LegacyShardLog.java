@@ -10,6 +10,7 @@ import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,8 +22,10 @@ public final class LegacyShardLog {
   private LegacyShardLog() {}
 
   /** Every commit on one shard with a version in {@code (baseVersion, version]}, ascending. */
+  @Tag("Resolution")
   public record Resolution(long baseVersion, long version, List<Outcome> outcomes) {}
 
+  @Tag("ShardEntry")
   public record ShardEntry(
       Resolution resolution,
       boolean isLossAccepted,
