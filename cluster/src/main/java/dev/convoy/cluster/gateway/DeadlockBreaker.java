@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -40,12 +41,15 @@ final class DeadlockBreaker {
   /** Several retry intervals, after which an initiator no longer counts as waiting. */
   private static final Duration PROBE_LIFETIME = Duration.ofMillis(300);
 
+  /** Exceeds the longest interval between two reports of one wait. */
+  private static final Duration RETENTION = Duration.ofMinutes(1);
+
   private final Transport transport;
   private final PeerRouter router;
 
   /** By transaction of this node: the probes that have reached it, and when each last did. */
   private final Cache<TransactionId, Map<Probe, Long>> receivedProbes =
-      CacheBuilder.newBuilder().expireAfterAccess(PROBE_LIFETIME).build();
+      CacheBuilder.newBuilder().expireAfterAccess(RETENTION).build();
 
   /** What the waiter for a table lock does next. */
   enum Action {
@@ -92,18 +96,20 @@ final class DeadlockBreaker {
   }
 
   /** Returns whether {@code waiter}, a transaction of this node that awaits a row, must fail. */
-  boolean reportWait(TransactionId waiter, TransactionId holder) {
-    return reportRowWait(new Initiator(waiter, false), holder);
+  boolean reportWait(TransactionId waiter, TransactionId holder, long startNanos) {
+    return reportRowWait(new Initiator(waiter, false), holder, startNanos);
   }
 
   /** Returns whether {@code waiter} must ignore the reservation of {@code holder}. */
   boolean reportReservationWait(TransactionId waiter, TransactionId holder) {
-    return reportRowWait(new Initiator(waiter, true), holder);
+    return reportRowWait(new Initiator(waiter, true), holder, System.nanoTime());
   }
 
-  private boolean reportRowWait(Initiator waiter, TransactionId holder) {
-    Set<Probe> received = getCurrentProbes(waiter.transaction());
-    if (received.removeIf(probe -> probe.initiator().equals(waiter))) {
+  private boolean reportRowWait(Initiator waiter, TransactionId holder, long startNanos) {
+    Set<Probe> received = readProbes(waiter.transaction(), startNanos);
+    Predicate<Probe> hasReturned = probe -> probe.initiator().equals(waiter);
+    if (received.stream().anyMatch(hasReturned)) {
+      getReceivedProbes(waiter.transaction()).keySet().removeIf(hasReturned);
       return true;
     }
     sendProbes(
@@ -116,13 +122,14 @@ final class DeadlockBreaker {
   }
 
   /** The transaction's requests from {@code firstPendingNumber} on have not been granted. */
-  Action reportTableWait(LockRequest request, long firstPendingNumber, List<LockRequest> blockers) {
+  Action reportTableWait(
+      LockRequest request, long firstPendingNumber, List<LockRequest> blockers, long startNanos) {
     TransactionId waiter = request.transaction();
     List<Initiator> initiators = new ArrayList<>(List.of(new Initiator(waiter, false)));
     if (!request.lock().mode().isLocal()) {
       initiators.add(new Initiator(waiter, true));
     }
-    for (Probe probe : getCurrentProbes(waiter)) {
+    for (Probe probe : readProbes(waiter, startNanos)) {
       Initiator initiator = probe.initiator();
       if (!initiator.isSoft() && probe.requestNumber() >= firstPendingNumber) {
         continue;
@@ -172,10 +179,16 @@ final class DeadlockBreaker {
     }
   }
 
-  private Set<Probe> getCurrentProbes(TransactionId transaction) {
+  /**
+   * Returns the current probes, and the unread ones of the wait since {@code startNanos}: on a slow
+   * network, the interval between two reports exceeds the lifetime of a probe.
+   */
+  private Set<Probe> readProbes(TransactionId transaction, long startNanos) {
     Map<Probe, Long> received = getReceivedProbes(transaction);
+    received.values().removeIf(nanos -> startNanos - nanos > PROBE_LIFETIME.toNanos());
+    Set<Probe> probes = Set.copyOf(received.keySet());
     received.values().removeIf(nanos -> System.nanoTime() - nanos > PROBE_LIFETIME.toNanos());
-    return received.keySet();
+    return probes;
   }
 
   private Map<Probe, Long> getReceivedProbes(TransactionId transaction) {

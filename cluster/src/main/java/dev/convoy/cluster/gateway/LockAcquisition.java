@@ -149,7 +149,9 @@ final class LockAcquisition {
         this,
         new LockStatus.Wait(
             request.lock(), blockers.stream().map(LockRequest::transaction).distinct().toList()));
-    switch (gateway.getDeadlockBreaker().reportTableWait(request, firstRequestNumber, blockers)) {
+    switch (gateway
+        .getDeadlockBreaker()
+        .reportTableWait(request, firstRequestNumber, blockers, startNanos)) {
       case WAIT -> {}
       case REQUEUE -> {
         awaitReply(client.releaseRequests(List.of(request)));

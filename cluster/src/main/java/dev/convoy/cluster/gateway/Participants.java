@@ -391,7 +391,7 @@ final class Participants {
         throw createConflict(
             "a row of \"" + write.table().name() + "\" that another transaction has locked");
       }
-      if (gateway.getDeadlockBreaker().reportWait(transaction, holder)) {
+      if (gateway.getDeadlockBreaker().reportWait(transaction, holder, firstBlockedNanos)) {
         throw DeadlockBreaker.createFailure(write.table().name());
       }
       waits.setWait(this, new LockStatus.Wait(null, List.of(holder)));

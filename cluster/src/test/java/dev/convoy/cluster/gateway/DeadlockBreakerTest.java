@@ -7,10 +7,12 @@ import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,7 +23,27 @@ final class DeadlockBreakerTest {
    */
   @ParameterizedTest
   @CsvSource({"1 2 1, 2", "1 2 3 1, 3", "3 2 1 3, 3", "4 1 2 1, 2", "1 3 2, 0", "3 2 1, 0"})
-  void failsOnlyTheYoungestMemberOfCycle(String waitChain, long expectedVictim) {
+  void failsOnlyTheYoungestMemberOfCycle(String waitChain, long expectedVictim)
+      throws InterruptedException {
+    assertThat(findVictims(waitChain, 10, Duration.ZERO, true))
+        .isEqualTo(expectedVictim == 0 ? Set.of() : Set.of(expectedVictim));
+  }
+
+  @Test
+  void findsACycleWhoseReportsAreSlow() throws InterruptedException {
+    assertThat(findVictims("2 1 2", 2, Duration.ofMillis(350), true)).containsExactly(2L);
+  }
+
+  @Test
+  void ignoresTheExpiredProbesOfEarlierWaits() throws InterruptedException {
+    assertThat(findVictims("2 1 2", 2, Duration.ofMillis(350), false)).isEmpty();
+  }
+
+  /** Without {@code continuesWaits}, each report belongs to a new wait. */
+  private static Set<Long> findVictims(
+      String waitChain, int roundCount, Duration reportInterval, boolean continuesWaits)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
     List<TransactionId> chain =
         Pattern.compile(" ")
             .splitAsStream(waitChain)
@@ -33,14 +55,16 @@ final class DeadlockBreakerTest {
                 1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
       DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of);
       Set<Long> victims = new HashSet<>();
-      for (int round = 0; round < 10; round++) {
+      for (int round = 0; round < roundCount; round++) {
         for (int i = 0; i + 1 < chain.size(); i++) {
-          if (breaker.reportWait(chain.get(i), chain.get(i + 1))) {
+          Thread.sleep(reportInterval);
+          if (breaker.reportWait(
+              chain.get(i), chain.get(i + 1), continuesWaits ? startNanos : System.nanoTime())) {
             victims.add(chain.get(i).sequence());
           }
         }
       }
-      assertThat(victims).isEqualTo(expectedVictim == 0 ? Set.of() : Set.of(expectedVictim));
+      return victims;
     }
   }
 }
