@@ -11,7 +11,5 @@ An independent tester (a model) ran 61 queries on a three-node cluster of `8e48a
 
 ## Not changed
 
-- The OIDs of roles and system relations change once. So does that of a relation whose hash is adjacent to another's, since their row types would share an OID.
+- The OIDs of roles, constraints and system relations change once. So does that of a relation whose hash is adjacent to another's, since their row types would share an OID.
 - A stored view follows PostgreSQL's type rules, so `coalesce(current_user, note)` is a `name` and cuts `note` to 63 bytes. Keeping the old result needs a second set of type rules.
-- An index that is dropped and created again under its name gets its OID again.
-- An `oidvector` sorts by its elements, because boxed values are compared without their type.

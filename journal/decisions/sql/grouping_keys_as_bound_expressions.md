@@ -32,5 +32,8 @@ An independent tester (a model) then found two forms that the generator lacked: 
   So no list of immutable functions is needed.
 - That a resemblance is harmless if the key's columns are omitted together with it. Under `ROLLUP (code::text, code)` the key is present and its column is not.
 
-**Cost.** 43 expressions of `implicit_grouping_keys.slt` that were answered raise 0A000, and so do stored views of these forms. About 1 generated query in
+**Keys that cast a column (sqltest-9).** 36,572 valid queries combined each column type, cast and operation. With no refusal for such keys, 179 had neither release's answer.
+`KnownCasts` therefore exempts only expressions whose operations have known implicit casts; 27,409 are then answered. That run also found `varchar[] || code` reading the key `code::text`.
+
+**Cost.** 29 expressions of `implicit_grouping_keys.slt` that were answered raise 0A000, and so do stored views of these forms. About 1 generated query in
 1,000 is answered where PostgreSQL raises 42803, as `n + (1 + 1)` under `GROUP BY n + 2`; refusing those would also refuse valid spellings.

@@ -48,7 +48,8 @@ record AmbiguousKeys(
             (key, definition) -> {
               if (keys.isSetDependent(key)
                   && !keys.isConstant(key)
-                  && isResembled(key, definition, List::containsAll)) {
+                  && streamResemblances(key, definition, List::containsAll)
+                      .anyMatch(parts -> !KnownCasts.isCastDecided(definition, parts))) {
                 throw createFailure(
                     "an expression that resembles a key, and can be computed from other keys");
               }
@@ -64,8 +65,12 @@ record AmbiguousKeys(
         .forEach(
             (key, definition) -> {
               if (context.deferredValues.getBaseColumns(List.of(definition)).contains(column)
-                  && isResembled(
-                      key, definition, (all, part) -> Collections.indexOfSubList(all, part) >= 0)) {
+                  && streamResemblances(
+                          key,
+                          definition,
+                          (all, part) -> Collections.indexOfSubList(all, part) >= 0)
+                      .findAny()
+                      .isPresent()) {
                 throw createFailure(
                     "another spelling of the key on column \"" + column.name() + "\"");
               }
@@ -105,12 +110,13 @@ record AmbiguousKeys(
         operands.stream());
   }
 
-  private boolean isResembled(
+  /** Returns the parts of each expression that resembles {@code key}. */
+  private Stream<List<Expression>> streamResemblances(
       Column key, Expression definition, BiPredicate<List<Object>, List<Object>> containment) {
     List<Object> components = listComponents(streamParts(definition, key, false).toList());
     return streamMatchedValues()
         .map(value -> streamParts(value, key, false).toList())
-        .anyMatch(
+        .filter(
             parts ->
                 containment.test(listComponents(parts), components)
                     && parts.stream().anyMatch(part -> canBecome(part, definition)));

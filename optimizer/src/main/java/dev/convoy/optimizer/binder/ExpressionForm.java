@@ -53,7 +53,7 @@ record ExpressionForm(Object label, List<ExpressionForm> operands) {
             || name.endsWith("_any")
             || name.endsWith("_all");
     if (!(operand instanceof Cast cast) || cast.isExplicit()) {
-      return (isComparison || name.equals("||"))
+      return (isComparison || (name.equals("||") && parent.type().elementType() == null))
               && operand.type().kind() == TypeKind.VARCHAR
               && !(operand instanceof Constant)
           ? new Cast(operand, SqlType.TEXT, false)
