@@ -62,6 +62,9 @@ public interface Transaction extends AutoCloseable {
    */
   void discardUnusedSnapshot();
 
+  /** Returns false, and changes nothing, if a statement has used a snapshot. */
+  boolean trySetIsolationLevel(IsolationLevel level);
+
   /**
    * Records that the current statement has read the definition of a table, and perhaps its rows.
    */

@@ -157,6 +157,11 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public boolean trySetIsolationLevel(IsolationLevel level) {
+    return context.trySetIsolationLevel(level);
+  }
+
+  @Override
   public void recordRead(long relationId, boolean includesRows) {
     reads.recordRead(relationId, includesRows);
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of a transaction share: the current statement, its snapshot, and the shards. */
 final class TransactionContext {
   private final Gateway gateway;
-  private final IsolationLevel isolationLevel;
+  private IsolationLevel isolationLevel;
   private final long initialMetadataEra;
   private @Nullable MetadataSnapshot metadata;
 
@@ -24,8 +24,11 @@ final class TransactionContext {
   private volatile @Nullable Participants participants;
   private final LockWaits lockWaits = new LockWaits();
 
-  /** Whether a statement before the current one has used {@link #repeatableMetadata}. */
-  private boolean isSnapshotFixed;
+  /** Whether a statement before the current one has used a snapshot. */
+  private boolean hadUsedSnapshot;
+
+  /** As {@link #hadUsedSnapshot}, with the current statement. */
+  private boolean hasUsedSnapshot;
 
   private int statementNumber = 1;
   private boolean isClosed;
@@ -38,11 +41,12 @@ final class TransactionContext {
 
   /** Starts a statement at the snapshot of the isolation level. The caller closes the pin. */
   MetadataReader.PinnedMetadata startStatement() {
+    hadUsedSnapshot = hasUsedSnapshot;
+    hasUsedSnapshot = true;
     if (isolationLevel == IsolationLevel.READ_COMMITTED) {
       return startStatementAtLatestVersion();
     }
     MetadataReader reader = gateway.getMetadataReader();
-    isSnapshotFixed = repeatableMetadata != null;
     if (repeatableMetadata == null) {
       repeatableMetadata = reader.readPinned();
     }
@@ -65,11 +69,19 @@ final class TransactionContext {
    * statement gets a new one.
    */
   boolean discardUnusedSnapshot() {
-    if (repeatableMetadata != null && !isSnapshotFixed) {
+    hasUsedSnapshot = hadUsedSnapshot;
+    if (repeatableMetadata != null && !hasUsedSnapshot) {
       repeatableMetadata.pin().close();
       repeatableMetadata = null;
     }
-    return !isSnapshotFixed;
+    return repeatableMetadata == null;
+  }
+
+  boolean trySetIsolationLevel(IsolationLevel level) {
+    if (!hasUsedSnapshot) {
+      isolationLevel = level;
+    }
+    return !hasUsedSnapshot;
   }
 
   LockWaits getLockWaits() {

@@ -104,7 +104,7 @@ final class DataStatementRunner {
       }
     }
     if (statement instanceof Statement.LockTable
-        && successor != Successor.STATEMENT
+        && successor == Successor.SYNC
         && transactions.isImplicitAndUnused()) {
       transactions.checkInBlock("LOCK TABLE");
     }

@@ -4,6 +4,7 @@ import static dev.convoy.server.statement.StatementResult.runCommand;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.StatementDescription;
@@ -434,13 +435,17 @@ public final class Session implements AutoCloseable {
 
   private StatementResult.Rows explainStatement(
       Statement.Explain explain, List<Constant> parameters, StatementContext context) {
+    // The client gets no rows, so the transaction records no read.
+    Set<CatalogContents.Name> readNames = new HashSet<>();
     BoundStatement bound =
         switch (explain.statement()) {
-          case Statement.Bindable statement -> context.bindStatement(statement, parameters);
+          case Statement.Bindable statement ->
+              context.bindStatement(statement, parameters, readNames);
           case Statement.Execute execute ->
               context.bindStatement(
                   (Statement.Bindable) preparedRunner.getBindableStatement(execute).statement(),
-                  preparedRunner.evaluateArguments(execute));
+                  preparedRunner.evaluateArguments(execute),
+                  readNames);
           default -> throw SqlException.createUnsupported("EXPLAIN of this kind of statement");
         };
     return new QueryRunner(context).runExplain(bound, explain.options());

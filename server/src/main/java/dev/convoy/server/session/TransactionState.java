@@ -105,7 +105,13 @@ final class TransactionState {
   }
 
   boolean isRepeatableRead() {
-    return settings.getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+    return getIsolationLevel(settings) == IsolationLevel.REPEATABLE_READ;
+  }
+
+  private static IsolationLevel getIsolationLevel(Settings settings) {
+    return settings.getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")
+        ? IsolationLevel.REPEATABLE_READ
+        : IsolationLevel.READ_COMMITTED;
   }
 
   /** Returns whether the transaction holds locks or retains old row versions. */
@@ -136,9 +142,7 @@ final class TransactionState {
 
   Transaction getTransaction() {
     if (transaction == null) {
-      transaction =
-          cluster.beginTransaction(
-              isRepeatableRead() ? IsolationLevel.REPEATABLE_READ : IsolationLevel.READ_COMMITTED);
+      transaction = cluster.beginTransaction(getIsolationLevel(settings));
       activity.setLocks(transaction.getLocks());
       if (settings.isEnabled(Setting.ALLOW_LARGE_CATALOG)) {
         transaction.raiseCatalogLimit();
@@ -163,7 +167,9 @@ final class TransactionState {
     Settings changed = settings.withValue(setting, value);
     if (setting == Setting.TRANSACTION_ISOLATION
         && transaction != null
-        && !changed.getValue(setting).equals(settings.getValue(setting))) {
+        && !changed.getValue(setting).equals(settings.getValue(setting))
+        && !(savepoints.isEmpty()
+            && transaction.trySetIsolationLevel(getIsolationLevel(changed)))) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
