@@ -1,6 +1,7 @@
 package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.ReferenceServer;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The three clients use different nodes. */
 class TableLockTest {
@@ -84,6 +86,49 @@ class TableLockTest {
     update.awaitSuccess();
     assertThat(observer.queryRows("TABLE lock_a"))
         .containsExactlyInAnyOrder("1|0|10", "2|null|20", "3|null|30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX ON lock_a (id)",
+        "DROP INDEX lock_index",
+        "ALTER TABLE lock_a OWNER TO lock_user"
+      })
+  void delaysAWriteForTheRestOfTheTransaction(String sql) throws SQLException {
+    first.execute("CREATE ROLE lock_user; CREATE INDEX lock_index ON lock_a (amount)");
+    first.execute("BEGIN; " + sql + "; CREATE TABLE lock_c AS TABLE lock_a");
+    PendingStatement insert = assertWaits(second, "INSERT INTO lock_a VALUES (2, 20)");
+    first.execute("DELETE FROM lock_a; INSERT INTO lock_a TABLE lock_c; COMMIT");
+    insert.awaitSuccess();
+    assertThat(observer.queryRows("TABLE lock_a")).containsExactlyInAnyOrder("1|10", "2|20");
+  }
+
+  @Test
+  void createsIndexesInTwoOpenTransactions() throws SQLException {
+    first.execute("BEGIN; CREATE INDEX lock_first ON lock_a (amount)");
+    second.execute("SET lock_timeout = '10s'; BEGIN; CREATE INDEX lock_second ON lock_a (id)");
+    first.execute("COMMIT");
+    second.execute("COMMIT");
+    assertThat(
+            observer.queryRows(
+                "SELECT name FROM convoy.indexes WHERE table_name = 'lock_a' AND is_ready"))
+        .hasSize(2);
+  }
+
+  @Test
+  void changesNoOtherOwnerAfterAWait() throws SQLException {
+    observer.execute(
+        "CREATE ROLE lock_user LOGIN PASSWORD 'lock_user'; ALTER TABLE lock_a OWNER TO lock_user");
+    first.execute(
+        "BEGIN; ALTER TABLE lock_a RENAME TO lock_c; ALTER TABLE lock_b RENAME TO lock_a");
+    try (SqlClient owner = cluster.connectAs(2, "lock_user&password=lock_user")) {
+      PendingStatement change = assertWaits(owner, "ALTER TABLE lock_a OWNER TO lock_user");
+      first.execute("COMMIT");
+      assertThatThrownBy(change::awaitSuccess).hasStackTraceContaining("owner");
+    }
+    assertThat(observer.queryValue("SELECT tableowner FROM pg_tables WHERE tablename = 'lock_a'"))
+        .isEqualTo("convoy");
   }
 
   @Test
@@ -227,11 +272,9 @@ class TableLockTest {
     first.assertFails("25P01", "LOCK lock_a");
     first.assertFails("42P01", "BEGIN; LOCK lock_a, lock_missing");
     observer.execute(
-        "CREATE ROLE lock_user LOGIN PASSWORD '"
-            + cluster.getClientEnvironment().get("PGPASSWORD")
-            + "'; GRANT INSERT ON lock_a TO lock_user;"
+        "CREATE ROLE lock_user LOGIN PASSWORD 'lock_user'; GRANT INSERT ON lock_a TO lock_user;"
             + "CREATE VIEW lock_view AS TABLE lock_b; GRANT UPDATE ON lock_view TO lock_user");
-    try (SqlClient user = cluster.connectAs(2, "lock_user")) {
+    try (SqlClient user = cluster.connectAs(2, "lock_user&password=lock_user")) {
       user.execute("BEGIN READ ONLY; LOCK lock_a IN ROW EXCLUSIVE MODE; LOCK lock_view");
       second.assertFails("55P03", "BEGIN; LOCK lock_b IN ROW SHARE MODE NOWAIT");
       user.assertFails("42501", "LOCK lock_a IN SHARE MODE");

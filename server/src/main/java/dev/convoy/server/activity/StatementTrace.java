@@ -56,6 +56,7 @@ public final class StatementTrace {
   private volatile boolean readsLastQuery;
   private volatile boolean hidesSourceValues;
   private volatile boolean hidesKeyValues;
+  private boolean endsTransaction;
 
   StatementTrace(long id, int processId, RoleIdentity owner, String sql) {
     this.id = id;
@@ -185,6 +186,15 @@ public final class StatementTrace {
   /** Call if the statement writes to a table that its role may not select from. */
   public void hideKeyValues() {
     hidesKeyValues = true;
+  }
+
+  /** Returns whether the statement is known to be the last of its transaction. */
+  public boolean endsTransaction() {
+    return endsTransaction;
+  }
+
+  public void setEndsTransaction(boolean endsTransaction) {
+    this.endsTransaction = endsTransaction;
   }
 
   public boolean hidesKeyValues() {

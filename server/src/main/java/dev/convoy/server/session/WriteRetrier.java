@@ -37,6 +37,8 @@ record WriteRetrier(
       StatementTrace trace,
       Successor successor,
       Function<StatementContext, StatementResult> write) {
+    trace.setEndsTransaction(
+        successor == Successor.SYNC && transactions.getStatus() == TransactionStatus.IDLE);
     boolean isAutocommit = successor == Successor.SYNC && transactions.isImplicitAndUnused();
     boolean canRetry =
         !(statement instanceof Statement.CopyFrom)

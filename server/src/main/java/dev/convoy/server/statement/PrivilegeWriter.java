@@ -108,11 +108,13 @@ record PrivilegeWriter(
     // The drop also applies to the snapshot, so that must have the same relations.
     owned.forEach(relation -> store.requireSameRelation(relation, context.snapshot()));
     BoundStatement.Drop bound = bindDrop(owned, drop.isCascade());
-    // The commit fails if the previous holder of a lock has changed what was bound.
-    for (RelationLock lock : RequiredLocks.createDropLocks(context, bound).toList()) {
-      var _ = context.acquireLock(lock, false);
-    }
+    acquireLocks(RequiredLocks.createDropLocks(context, bound));
     var _ = new SchemaWriter(context).dropRelations(bound);
+  }
+
+  /** The commit fails if the previous holder of a lock has changed what was bound. */
+  private void acquireLocks(Stream<RelationLock> locks) {
+    locks.toList().forEach(lock -> context.acquireLock(lock, false));
   }
 
   private BoundStatement.Drop bindDrop(List<Securable> relations, boolean isCascade) {
@@ -146,6 +148,7 @@ record PrivilegeWriter(
     AccessCatalog catalog = store.readCatalog();
     relations.forEach(
         relation -> store.putList(relation, catalog.getList(relation).withOwner(ownerName)));
+    acquireLocks(RequiredLocks.createOwnerChangeLocks(context, relations));
   }
 
   private List<Securable> listOwnedRelations(List<String> roles) {

@@ -65,7 +65,7 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
                           drop.indexes().stream()
                               .anyMatch(index -> index.tableId() == table.tableId()))
                   .map(CatalogContents.Name::of),
-              SHARE_UPDATE_EXCLUSIVE);
+              getIndexMode(ACCESS_EXCLUSIVE));
       case BoundStatement.Truncate truncate ->
           createLocks(
               context, truncate.tables().stream().map(CatalogContents.Name::of), ACCESS_EXCLUSIVE);
@@ -89,7 +89,8 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
       case Statement.Delete delete -> createWriteLock(delete.target().name());
       case Statement.Merge merge -> createWriteLock(merge.target().name());
       case Statement.CopyFrom copy -> createWriteLock(copy.table());
-      case Statement.CreateIndex create -> createOwnerLock(create.table(), SHARE_UPDATE_EXCLUSIVE);
+      case Statement.CreateIndex create ->
+          createOwnerLock(create.table(), getIndexMode(LockMode.SHARE));
       case Statement.AlterTable alter -> createOwnerLock(alter.name(), ACCESS_EXCLUSIVE);
       case Statement.CreateView create when create.orReplace() ->
           createOwnerLock(create.name(), ACCESS_EXCLUSIVE);
@@ -97,6 +98,20 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
           drop.names().stream().flatMap(name -> createOwnerLock(name, ACCESS_EXCLUSIVE));
       default -> Stream.of();
     };
+  }
+
+  /**
+   * An index needs no pause of writes, but later statements of its transaction may rely on {@code
+   * postgresMode}.
+   */
+  private LockMode getIndexMode(LockMode postgresMode) {
+    return context.trace().endsTransaction() ? SHARE_UPDATE_EXCLUSIVE : postgresMode;
+  }
+
+  static Stream<RelationLock> createOwnerChangeLocks(
+      StatementContext context, List<Securable> relations) {
+    return createLocks(
+        context, relations.stream().map(Securable::getRelationName), ACCESS_EXCLUSIVE);
   }
 
   private Stream<RelationLock> createWriteLock(QualifiedName name) {
