@@ -299,7 +299,7 @@ class SessionTest {
   }
 
   @Test
-  void logsEveryInsertOfAFailedBatchAsFailed() throws SQLException {
+  void logsTheFailureOfABatchForItsStatement() throws SQLException {
     try (PreparedStatement insert =
         first.connection().prepareStatement("INSERT INTO session_accounts VALUES (?, 0)")) {
       for (int id : List.of(3, 1, 4)) {
@@ -311,6 +311,6 @@ class SessionTest {
     assertThat(
             first.queryRows(
                 "SELECT sqlstate, row_count FROM convoy.query_log WHERE pid = pg_backend_pid() AND query LIKE 'INSERT%$1%'"))
-        .containsExactly("23505|0", "23505|0", "23505|0");
+        .containsExactlyInAnyOrder("00000|1", "23505|0");
   }
 }

@@ -183,7 +183,9 @@ class StatementOutcomeTest extends WireProtocolFixture {
 
   @Test
   void appliesASchemaChangeWithinAPipeline() throws Exception {
-    startPipeline("INSERT INTO outcomes (id) VALUES (3)");
+    // ALTER TABLE would wait for a pipeline that has written to its table.
+    runQuery("CREATE TEMPORARY TABLE markers (id integer)");
+    startPipeline("INSERT INTO markers VALUES (3)");
     other.execute("ALTER TABLE outcomes ALTER COLUMN amount SET DEFAULT 25");
     sendStatement("INSERT INTO outcomes (id) VALUES (4)");
     assertThat(synchronize()).doesNotContain("E");

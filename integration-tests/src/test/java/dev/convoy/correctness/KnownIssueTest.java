@@ -1,7 +1,6 @@
 package dev.convoy.correctness;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -10,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -117,22 +115,6 @@ final class KnownIssueTest {
       copier.execute("INSERT INTO like_copy SELECT id FROM like_source");
       copier.execute("DROP TABLE like_source; ALTER TABLE like_copy RENAME TO like_source; COMMIT");
       writer.assertFails("42703", "SELECT cost FROM like_source");
-    }
-  }
-
-  /** K69. PostgreSQL stops at the first statement. */
-  @Test
-  void reportsADuplicateKeyForTheLastStatementOfABatch() throws SQLException {
-    try (Connection connection = cluster.connect(1);
-        Statement batch = connection.createStatement()) {
-      batch.execute("CREATE TABLE k69_loads (id integer PRIMARY KEY)");
-      batch.execute("INSERT INTO k69_loads VALUES (1)");
-      for (int id = 1; id <= 3; id++) {
-        batch.addBatch("INSERT INTO k69_loads VALUES (" + id + ")");
-      }
-      assertThatThrownBy(batch::executeBatch)
-          .as(UNEXPECTED_PASS, "K69")
-          .hasMessageContaining("Batch entry 2");
     }
   }
 

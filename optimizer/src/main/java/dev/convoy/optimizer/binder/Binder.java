@@ -127,6 +127,11 @@ public final class Binder {
     return TypeCoercion.removeModifiers(TypeResolver.resolveType(name));
   }
 
+  /** Checks no privileges: the caller first binds one statement of {@code form} by itself. */
+  public WriteSetBinder createWriteSetBinder(WriteSetBinder.Form form) {
+    return WriteSetBinder.create(createContext(Parameters.createValues(List.of())), form);
+  }
+
   private BindingContext createContext(Parameters parameters) {
     BindingContext context = new BindingContext(catalog, evaluation, functions, parameters);
     context.searchPath = searchPath;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * inferred.
  */
 final class Parameters {
-  private final @Nullable List<Constant> values;
+  private @Nullable List<Constant> values;
   private final List<SqlType> types;
 
   /** The indexes of the placeholders that had no type at their first reference. */
@@ -44,6 +44,11 @@ final class Parameters {
 
   static Parameters createValues(List<Constant> values) {
     return new Parameters(values, List.of());
+  }
+
+  /** Starts the next statement of a write set. */
+  void setValues(List<Constant> newValues) {
+    values = newValues;
   }
 
   static Parameters createPlaceholders(List<SqlType> declaredTypes) {

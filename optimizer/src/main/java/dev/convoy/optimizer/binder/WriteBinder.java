@@ -50,9 +50,10 @@ final class WriteBinder {
   private final BindingContext context;
   private final CommonTables commonTables;
   final Scope scope;
-  private final TableDescriptor table;
+  final TableDescriptor table;
   final TargetTable target;
   final String targetName;
+  private @Nullable Column statementIndex;
 
   WriteBinder(BindingContext context, List<Query.CommonTable> with, FromItem.Table targetItem) {
     this.context = context;
@@ -67,13 +68,26 @@ final class WriteBinder {
     targetName = targetItem.alias() == null ? table.name() : targetItem.alias().name();
   }
 
+  /**
+   * Returns the column that tells the statements of a write set apart, and adds it to RETURNING.
+   */
+  Column createStatementIndex() {
+    statementIndex = context.ids.createColumn("statement_index", SqlType.BIGINT);
+    return statementIndex;
+  }
+
   BoundStatement.Write bindInsert(Statement.Insert insert) {
-    Relation source = bindInsertSource(insert);
+    return bindInsert(bindInsertSource(insert), insert.onConflict(), insert.returning());
+  }
+
+  /** {@code source} has whole rows in the table's column types. */
+  BoundStatement.Write bindInsert(
+      Relation source, Statement.@Nullable OnConflict onConflict, List<SelectItem> returning) {
     PlanBuilder builder = new PlanBuilder(context, source.plan());
     List<Column> row = computeRow(builder, source.values());
-    Statement.OnConflict onConflict = insert.onConflict();
+
     if (onConflict != null && hasConflictKey(onConflict)) {
-      return bindUpsert(insert, onConflict, builder, row, source.order());
+      return bindUpsert(returning, onConflict, builder, row, source.order());
     }
     return createWrite(
         BoundStatement.WriteKind.INSERT,
@@ -81,7 +95,7 @@ final class WriteBinder {
         List.of(),
         row,
         createNamespace(targetName, row),
-        insert.returning(),
+        returning,
         null,
         false);
   }
@@ -90,7 +104,7 @@ final class WriteBinder {
    * The query also returns the skipped rows, so that their shards can check that they still exist.
    */
   private BoundStatement.Write bindUpsert(
-      Statement.Insert insert,
+      List<SelectItem> returning,
       Statement.OnConflict onConflict,
       PlanBuilder builder,
       List<Column> proposedRow,
@@ -157,7 +171,7 @@ final class WriteBinder {
         updatesRows ? getRowAddress(existing) : getRowKey(existing),
         row,
         createNamespace(targetName, row),
-        insert.returning(),
+        returning,
         isWritten,
         table.primaryKey().stream()
             .allMatch(
@@ -228,21 +242,12 @@ final class WriteBinder {
    */
   private Relation bindValueRows(
       Query.ValueRows values, List<Integer> ordinals, boolean isOrdered) {
-    ExpressionBinder expressions = scope.enterClause(Clause.VALUES);
-    List<Column> columns =
-        ordinals.stream()
-            .map(table.columns()::get)
-            .map(column -> context.ids.createColumn(column.name(), column.type()))
-            .toList();
+    List<Column> columns = createValueColumns(ordinals);
     List<Column> positions =
         isOrdered ? List.of(context.ids.createColumn("position", SqlType.BIGINT)) : List.of();
     List<List<Expression>> rows = new ArrayList<>();
     for (List<Term> terms : values.rows()) {
-      List<Expression> row = new ArrayList<>(terms.size() + 1);
-      for (int index = 0; index < terms.size(); index++) {
-        row.add(target.bindValue(expressions, ordinals.get(index), terms.get(index)));
-      }
-      context.parameters.completeAssignments();
+      List<Expression> row = bindValueRow(terms, ordinals);
       if (isOrdered) {
         row.add(new Constant(SqlType.BIGINT, (long) rows.size()));
       }
@@ -253,6 +258,24 @@ final class WriteBinder {
         columns.stream().map(Column::name).toList(),
         List.copyOf(columns),
         positions.stream().map(position -> new SortKey(position, false, false)).toList());
+  }
+
+  List<Column> createValueColumns(List<Integer> ordinals) {
+    return ordinals.stream()
+        .map(table.columns()::get)
+        .map(column -> context.ids.createColumn(column.name(), column.type()))
+        .toList();
+  }
+
+  /** Returns a mutable list of {@code terms} in the types of the columns at {@code ordinals}. */
+  List<Expression> bindValueRow(List<Term> terms, List<Integer> ordinals) {
+    ExpressionBinder expressions = scope.enterClause(Clause.VALUES);
+    List<Expression> row = new ArrayList<>(terms.size() + 1);
+    for (int index = 0; index < terms.size(); index++) {
+      row.add(target.bindValue(expressions, ordinals.get(index), terms.get(index)));
+    }
+    context.parameters.completeAssignments();
+    return row;
   }
 
   private boolean hasConflictKey(Statement.OnConflict onConflict) {
@@ -497,7 +520,12 @@ final class WriteBinder {
         context.declaredValues.add(values.getLast());
       }
     }
-    names.addAll(items.getNames());
+    List<String> returningNames = new ArrayList<>(items.getNames());
+    if (statementIndex != null) {
+      values.add(statementIndex);
+      returningNames.add(statementIndex.name());
+    }
+    names.addAll(returningNames);
     Relation rows =
         new Relation(
             commonTables.addDefinitions(builder.getPlan()), List.copyOf(names), values, List.of());
@@ -506,7 +534,7 @@ final class WriteBinder {
         table,
         Binder.createQuery(context, rows),
         !deletedRow.isEmpty(),
-        items.getNames(),
+        List.copyOf(returningNames),
         isWritten != null,
         keepsPrimaryKey);
   }

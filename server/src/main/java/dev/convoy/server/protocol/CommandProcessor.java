@@ -18,21 +18,14 @@ import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.TypeKind;
-import dev.convoy.types.format.BinaryFormat;
-import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.format.Strings;
-import dev.convoy.types.format.TextFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CommandProcessor implements ClientChannel, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandProcessor.class);
+  private static final long MIN_BULK_LOAD_BYTES = 4 << 20;
 
   /**
    * A Parse message whose names are not resolved yet, because the execution that follows it does
@@ -59,9 +53,13 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final MessageMemory messageMemory;
   private final SessionScheduler scheduler;
   private final MessageDecoder decoder;
+  private final ParameterDecoder parameterDecoder;
+  private final PipelineLookahead lookahead;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
   private boolean isReadyForQuery;
+  // The input since the last Sync, or since the start of a bulk load in the open transaction.
+  private long pipelineByteCount;
   private @Nullable PendingParse pendingParse;
   // The text of the current Query or Parse message.
   private @Nullable String currentSql;
@@ -81,6 +79,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     session = new Session(node, activity, settings, this);
     watcher = new CommandWatcher(reader, writer, session);
     decoder = new MessageDecoder(session, scheduler);
+    parameterDecoder = new ParameterDecoder(session, decoder);
+    lookahead = new PipelineLookahead(reader, messageMemory, session, scheduler, parameterDecoder);
   }
 
   /** Returns when the client terminates the session. */
@@ -94,14 +94,15 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
         terminator.enterIdleState(session.getTransactionStatus());
         isReadyForQuery = false;
       }
-      char type = reader.peekType();
+      char type = lookahead.peekType();
       if (!terminator.tryLeaveIdleState() || type == 'X') {
         return;
       }
-      if ((isSkippingToSync && type != 'S') || type == 'd' || type == 'c' || type == 'f') {
+      Message queued = lookahead.pollMessage();
+      if ((!isSkippingToSync || type == 'S') && "dcf".indexOf(type) < 0) {
+        processMessage(queued == null ? readMessage(type) : queued);
+      } else if (queued == null) {
         reader.skipMessage();
-      } else {
-        processMessage(readMessage(type));
       }
       writer.flushIfFull();
     }
@@ -134,7 +135,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   /** A client awaits no reply before it has sent Sync or Flush, so the next message will come. */
   private char peekNextType() throws IOException {
     watcher.setInputInUse(true);
-    char type = reader.peekType();
+    char type = lookahead.peekType();
     watcher.setInputInUse(false);
     return type;
   }
@@ -150,6 +151,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   private void processMessage(Message message) throws IOException {
+    pipelineByteCount += message.getByteCount();
     if (pendingParse != null
         && "BDE".indexOf(message.getType()) < 0
         && !tryCommand(this::analyzePendingParse)
@@ -229,6 +231,10 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     session.finishCommand();
     messageMemory.releaseAll();
     watcher.finishBatch();
+    if (pipelineByteCount < MIN_BULK_LOAD_BYTES
+        || session.getTransactionStatus() == TransactionStatus.IDLE) {
+      pipelineByteCount = 0;
+    }
     for (Setting setting : Setting.REPORTED) {
       String value = session.getSettings().getValue(setting);
       if (!value.equals(reportedValues.put(setting, value))) {
@@ -269,17 +275,16 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     }
     String sql = decoder.decodeField(message, message::readString);
     currentSql = sql;
-    List<ParsedStatement> statements = session.parseStatements(sql);
+    List<ParsedStatement> statements = lookahead.parseStatements(sql);
     if (statements.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
-    List<Integer> oids =
-        Stream.generate(message::readInt).limit(message.readUnsignedShort()).toList();
+
     PreparedQuery query =
         new PreparedQuery(
             statements.isEmpty() ? null : statements.getFirst(),
-            oids.stream().map(PostgresTypes::getType).toList());
+            ParameterDecoder.readTypes(message));
     query.setDefinitionContext(session.getFormatContext());
     session.checkAllowed(query);
     boolean isAnalysisDeferred = query.isAnalyzedAtParse() && "BD".indexOf(peekNextType()) >= 0;
@@ -301,7 +306,14 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     session.checkAllowed(query);
     Portal portal;
     try {
-      List<Constant> parameters = readParameters(message, query);
+      List<Constant> parameters =
+          parameterDecoder.readValues(
+              message,
+              query,
+              () -> {
+                var _ = session.describeQuery(query);
+              },
+              failure -> session.logRejectedQuery(query, failure));
       messageMemory.reserveArrays(parameters);
       portal = new Portal(query, parameters, message.readFormats());
       session.getObjects().addPortal(portalName, portal);
@@ -317,44 +329,6 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       pendingParse = null;
     }
     writer.writeEmpty('2');
-  }
-
-  private List<Constant> readParameters(Message message, PreparedQuery query) {
-    List<Boolean> formats =
-        Message.expandFormats(message.readFormats(), message.readUnsignedShort());
-    if (formats.size() != query.getParameterCount()) {
-      throw new SqlException(
-          SqlState.PROTOCOL_VIOLATION,
-          "bind message supplies %d parameters, but the prepared statement requires %d"
-              .formatted(formats.size(), query.getParameterCount()));
-    }
-    if (query.hasRepeatedUntypedParameter()) {
-      var _ = session.describeQuery(query);
-    }
-    List<Constant> parameters = new ArrayList<>();
-    for (boolean isBinary : formats) {
-      int length = message.readInt();
-      if (length != -1
-          && isBinary
-          && query.getParameterType(parameters.size()).kind() == TypeKind.UNKNOWN) {
-        var _ = session.describeQuery(query);
-      }
-      try {
-        parameters.add(
-            decoder.decodeValue(
-                message,
-                query.getParameterType(parameters.size()),
-                () ->
-                    decodeParameter(
-                        query.getParameterType(parameters.size()),
-                        length == -1 ? null : message.readBytes(length),
-                        isBinary)));
-      } catch (SqlException failure) {
-        session.logRejectedQuery(query, failure);
-        throw failure;
-      }
-    }
-    return parameters;
   }
 
   private void describeObject(Message message) {
@@ -395,9 +369,17 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
             ? Successor.UNKNOWN
             : switch (peekNextType()) {
               case 'S' -> Successor.SYNC;
-              case 'B', 'P' -> Successor.STATEMENT;
+              case 'B', 'P' ->
+                  pipelineByteCount < MIN_BULK_LOAD_BYTES
+                      ? Successor.STATEMENT
+                      : Successor.BULK_STATEMENT;
               default -> Successor.UNKNOWN;
             };
+    watcher.setInputInUse(true);
+    portal.setFollowingWrites(
+        lookahead.predictFollowingWrites(
+            successor.isStatement() && portal.getQuery().isRowWrite()));
+    watcher.setInputInUse(false);
     try {
       runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, successor, false);
     } catch (RuntimeException | VirtualMachineError failure) {
@@ -476,20 +458,5 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       session.getObjects().closePortal(Strings.truncateName(message.readString()));
     }
     writer.writeEmpty('3');
-  }
-
-  private Constant decodeParameter(SqlType type, byte @Nullable [] bytes, boolean isBinary) {
-    if (bytes == null) {
-      return new Constant(type, null);
-    }
-    if (isBinary && type.getScalarType().equals(SqlType.NAME)) {
-      return session.parseValue(
-          type,
-          TextFormat.format(
-              type, BinaryFormat.parseUntruncated(type, bytes), session.getFormatContext()));
-    }
-    return isBinary
-        ? new Constant(type, BinaryFormat.parse(type, bytes))
-        : session.parseValue(type, Message.decodeText(bytes));
   }
 }

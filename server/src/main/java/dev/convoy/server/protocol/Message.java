@@ -27,6 +27,11 @@ final class Message {
     return message;
   }
 
+  /** Returns this message with its own read position, at the start. */
+  Message duplicate() {
+    return new Message(type, body.array());
+  }
+
   char getType() {
     return type;
   }

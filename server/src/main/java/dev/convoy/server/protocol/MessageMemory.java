@@ -2,6 +2,7 @@ package dev.convoy.server.protocol;
 
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.SqlException;
 import java.util.List;
 
 /** Reserves memory for the largest message of a connection since it was last ready for a query. */
@@ -22,6 +23,16 @@ final class MessageMemory {
   /** Call before reading a body of {@code byteCount} bytes. Raises 53200. */
   void reserveBody(int byteCount) {
     reserveAtLeast((long) COPY_COUNT * byteCount);
+  }
+
+  /** As {@link #reserveBody}, but returns false in place of the error. */
+  boolean tryReserveBody(int byteCount) {
+    try {
+      reserveBody(byteCount);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   /** Raises 53200. */

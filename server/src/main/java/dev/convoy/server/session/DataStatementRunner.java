@@ -95,9 +95,7 @@ final class DataStatementRunner {
               (StatementResult.Rows)
                   runBound(context.bindStatement(statement, parameters), context));
     }
-    if (statement instanceof Statement.Insert insert
-        && insert.onConflict() == null
-        && (successor == Successor.STATEMENT || batch.isInBatch())) {
+    if (statement instanceof Statement.Insert insert && batch.accepts(insert, successor)) {
       StatementResult result = batch.bufferInsert(insert, parameters, trace, successor);
       if (result != null) {
         return result;

@@ -20,7 +20,10 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A run of pipelined INSERT statements, which share one round of replication. */
+/**
+ * The INSERT statements of a bulk load. They are acknowledged while their rows are buffered, so
+ * that the shards get whole segments: a transaction can hold only a limited amount of small writes.
+ */
 final class InsertBatch {
   private final NodeServices node;
   private final SessionActivity activity;
@@ -72,7 +75,7 @@ final class InsertBatch {
     transactions.markWrites();
     batchContext = locked.context();
     StatementResult result = new RowWriter(locked.context()).runWrite(write);
-    if (successor != Successor.STATEMENT) {
+    if (!successor.isStatement()) {
       return result.closeOnFailure(() -> flushBatch(trace));
     }
     if (batchTraces.size() == QueryLog.MAX_RECENT_COUNT) {
@@ -118,6 +121,13 @@ final class InsertBatch {
     batchContext = null;
     batchTraces.forEach(trace -> node.queryLog().getLocalLog().failFinishedTrace(trace, failure));
     batchTraces.clear();
+  }
+
+  /** Returns whether {@code statement} starts or continues a bulk load. */
+  boolean accepts(Statement statement, Successor successor) {
+    return statement instanceof Statement.Insert insert
+        && insert.onConflict() == null
+        && (successor == Successor.BULK_STATEMENT || isInBatch());
   }
 
   boolean isInBatch() {

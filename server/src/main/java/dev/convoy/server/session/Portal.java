@@ -39,6 +39,7 @@ public final class Portal implements AutoCloseable {
   private @Nullable SessionMemory memory;
   private long reservedRowBytes;
   private State state = State.READY;
+  private List<Portal> followingWrites = List.of();
   private @Nullable StatementTrace trace;
 
   /**
@@ -61,6 +62,17 @@ public final class Portal implements AutoCloseable {
 
   List<Constant> getParameters() {
     return parameters;
+  }
+
+  /** Announces that {@code writes} run directly after this portal, unless an error comes first. */
+  public void setFollowingWrites(List<Portal> writes) {
+    followingWrites = writes;
+  }
+
+  List<Portal> removeFollowingWrites() {
+    List<Portal> writes = followingWrites;
+    followingWrites = List.of();
+    return writes;
   }
 
   /** Returns null until the statement has been started. */

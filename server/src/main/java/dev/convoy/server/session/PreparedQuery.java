@@ -64,6 +64,15 @@ public final class PreparedQuery {
                         && !seenNumbers.add(number));
   }
 
+  /** Returns whether the statement is INSERT, UPDATE or DELETE. */
+  public boolean isRowWrite() {
+    return parsed != null
+        && switch (parsed.statement()) {
+          case Statement.Insert _, Statement.Update _, Statement.Delete _ -> true;
+          default -> false;
+        };
+  }
+
   /** Returns whether PostgreSQL resolves the statement's names when it is prepared. */
   public boolean isAnalyzedAtParse() {
     return parsed != null

@@ -62,6 +62,7 @@ public final class Session implements AutoCloseable {
   private final ControlStatementRunner controlRunner;
   private final PreparedStatementRunner preparedRunner;
   private final CursorRunner cursorRunner;
+  private final WriteSetRunner writeSets;
 
   public Session(
       NodeServices node, SessionActivity activity, Settings settings, ClientChannel client) {
@@ -86,6 +87,7 @@ public final class Session implements AutoCloseable {
     controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
     preparedRunner = new PreparedStatementRunner(this, objects);
     cursorRunner = new CursorRunner(this, objects, transactions);
+    writeSets = new WriteSetRunner(activity, transactions, contexts, retrier, preparedRunner);
   }
 
   public SessionActivity getActivity() {
@@ -208,6 +210,10 @@ public final class Session implements AutoCloseable {
       return Optional.empty();
     }
     if (portal.getResult() == null) {
+      if (writeSets.peekResult() instanceof StatementResult.Rows rows) {
+        portal.getQuery().recordDescription(rows.columns());
+        return Optional.of(rows.columns());
+      }
       return describeQuery(portal.getQuery());
     }
     checkAllowed(portal.getQuery());
@@ -302,6 +308,7 @@ public final class Session implements AutoCloseable {
   public void handleFailure(SqlException failure) {
     activity.failRunningTrace(failure);
     batch.discardBatch(failure);
+    writeSets.discardResults();
     objects.deactivatePortals(true);
     objects.closePortal("");
     transactions.fail();
@@ -371,6 +378,10 @@ public final class Session implements AutoCloseable {
   private StatementResult runStatement(Portal portal, StatementTrace trace, Successor successor) {
     if (!(requireNonNull(portal.getQuery().getParsed()).statement() instanceof Statement.Insert)) {
       batch.flushBatch(trace);
+    }
+    StatementResult setResult = writeSets.tryRunInSet(portal, trace, successor);
+    if (setResult != null) {
+      return setResult;
     }
     ParsedStatement parsed = preparedRunner.getExecutableStatement(portal.getQuery());
     List<Constant> parameters = portal.getParameters();

@@ -86,7 +86,7 @@ public record StatementContext(
       Statement.Bindable statement,
       List<Constant> parameters,
       Set<CatalogContents.Name> readNames) {
-    long startNanos = System.nanoTime();
+
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
     DamageChecker damageChecker = new DamageChecker(snapshot.getContents());
     ReadListener listener =
@@ -95,16 +95,20 @@ public record StatementContext(
           damageChecker.handleRead(schema, name, enclosingView);
           readNames.add(new CatalogContents.Name(schema, name));
         };
-    BoundStatement bound =
-        callInSlices(
-            () ->
-                new Binder(getCatalog(), settings.getSearchPath(), evaluation, getSystemFunctions())
-                    .bind(statement, parameters, listener));
+    BoundStatement bound = callBinding(() -> createBinder().bind(statement, parameters, listener));
     checker.checkChanges(bound);
     damageChecker.checkChanges(bound);
     trace.setParameters(parameters);
-    trace.addNanos(Phase.PLANNING, System.nanoTime() - startNanos);
     return bound;
+  }
+
+  public Binder createBinder() {
+    return new Binder(getCatalog(), settings.getSearchPath(), evaluation, getSystemFunctions());
+  }
+
+  /** As {@link #callInSlices}, and counts the time as planning. */
+  public <T> T callBinding(Supplier<T> binding) {
+    return trace.measurePhase(Phase.PLANNING, () -> callInSlices(binding));
   }
 
   /** See {@link TableLocks#acquireLock}. A cancellation of the statement ends the wait. */

@@ -1,0 +1,140 @@
+package dev.convoy.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.StringReader;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+/** Batches and COPY beside other transactions, and errors between the statements of a batch. */
+class BatchConflictTest {
+  private static final String UPSERT =
+      "INSERT INTO batch_loads AS t (id) VALUES (?) ON CONFLICT (id) DO UPDATE SET n = t.n + 1";
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private SqlClient client;
+  private SqlClient other;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    client = new SqlClient(cluster.connect(1));
+    other = new SqlClient(cluster.connect(2));
+    client.execute("CREATE TABLE batch_loads (id integer PRIMARY KEY, n integer DEFAULT 1)");
+    client.execute("INSERT INTO batch_loads VALUES (2, 10)");
+  }
+
+  @AfterEach
+  void dropTable() throws SQLException {
+    client.close();
+    other.execute("ROLLBACK; DROP TABLE batch_loads");
+    other.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      TRUNCATE batch_loads | INSERT INTO batch_loads (id) VALUES (?) | 3 | 3
+      DELETE FROM batch_loads | INSERT INTO batch_loads (id) VALUES (?) | 3 | 3
+      DELETE FROM batch_loads; ALTER TABLE batch_loads ADD x float8 DEFAULT random() | INSERT INTO batch_loads (id) VALUES (?) | 3 | 3
+      TRUNCATE batch_loads | COPY | 3 | 3
+      DELETE FROM batch_loads | COPY | 3 | 3
+      DELETE FROM batch_loads; ALTER TABLE batch_loads ADD x float8 DEFAULT random() | COPY | 3 | 3
+      UPDATE batch_loads SET n = 20 | UPSERT | 3 | 23
+      INSERT INTO batch_loads VALUES (3, 20) | UPSERT | 3 | 33
+      UPDATE batch_loads SET n = 20 | UPDATE batch_loads SET n = n + 1 WHERE id = ? | 1 | 21
+      UPDATE batch_loads SET n = 20 | DELETE FROM batch_loads WHERE id = ? AND n = 10 | 0 | 20
+      """)
+  void waitsForAnOpenTransaction(
+      String otherSql, String sql, long expectedRowCount, String expectedSum) throws Exception {
+    other.execute("BEGIN; " + otherSql);
+    FutureTask<Long> write =
+        startTask(
+            () ->
+                sql.equals("COPY")
+                    ? client
+                        .connection()
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY batch_loads (id) FROM STDIN", new StringReader("1\n2\n3\n"))
+                    : runBatch(client, sql.equals("UPSERT") ? UPSERT : sql, 3));
+    assertThatThrownBy(() -> write.get(300, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    other.execute("COMMIT");
+    assertThat(write.get()).isEqualTo(expectedRowCount);
+    assertThat(other.queryValue("SELECT sum(n) FROM batch_loads")).isEqualTo(expectedSum);
+  }
+
+  @Test
+  void commitsConcurrentBatchesWithOneKeyOrder() throws Exception {
+    List<FutureTask<Long>> writers =
+        List.of(client, other).stream()
+            .map(
+                writer ->
+                    startTask(
+                        () -> {
+                          long rowCount = 0;
+                          for (int round = 0; round < 5; round++) {
+                            writer.execute("BEGIN");
+                            rowCount += runBatch(writer, UPSERT, 20);
+                            writer.execute("COMMIT");
+                          }
+                          return rowCount;
+                        }))
+            .toList();
+    for (FutureTask<Long> writer : writers) {
+      assertThat(writer.get()).isEqualTo(100);
+    }
+    assertThat(other.queryValue("SELECT sum(n) FROM batch_loads")).isEqualTo("210");
+  }
+
+  @Test
+  void storesNothingAfterAnErrorBetweenTheWrites() throws Exception {
+    try (PipelineClient pipeline = new PipelineClient(cluster.getSqlPort(1), "convoy")) {
+      List<String> names = List.of("first", "second", "second", "skipped");
+      for (int index = 0; index < names.size(); index++) {
+        pipeline.sendParse(
+            names.get(index), "INSERT INTO batch_loads VALUES (1" + index + ")", List.of());
+        pipeline.sendExecution(names.get(index), List.of());
+      }
+      assertThat(pipeline.synchronize())
+          .containsExactly("C INSERT 0 1|", "C INSERT 0 1|", "E 42P05", "Z I");
+      pipeline.sendParse("skipped", "DELETE FROM batch_loads", List.of());
+      pipeline.sendExecution("skipped", List.of());
+      assertThat(pipeline.synchronize()).containsExactly("C DELETE 1|", "Z I");
+    }
+  }
+
+  private static FutureTask<Long> startTask(Callable<Long> action) {
+    FutureTask<Long> task = new FutureTask<>(action);
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
+  /** Runs {@code sql} for each id from 1 to {@code lastId}, and returns the total row count. */
+  private static long runBatch(SqlClient writer, String sql, int lastId) throws SQLException {
+    try (PreparedStatement statement = writer.connection().prepareStatement(sql)) {
+      for (int id = 1; id <= lastId; id++) {
+        statement.setInt(1, id);
+        statement.addBatch();
+      }
+      return LongStream.of(statement.executeLargeBatch()).sum();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.SelectItem;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a <em>write set</em>: statements of one {@link Form} that read no rows but those that they
+ * write, and that write different rows. They commute, so one write has the effect of running them
+ * in order.
+ */
+public abstract class WriteSetBinder {
+  /** The clauses that the statements of a set share. They determine the privileges and locks. */
+  public record Form(
+      BoundStatement.WriteKind kind,
+      FromItem.Table target,
+      List<String> columnNames,
+      Statement.@Nullable OnConflict onConflict,
+      List<SelectItem> returning) {
+    /** Returns null if the syntax of {@code statement} excludes it from every set. */
+    public static @Nullable Form tryCreate(Statement statement) {
+      return switch (statement) {
+        case Statement.Insert insert
+            when insert.onConflict() == null
+                && insert.with().isEmpty()
+                && InsertSetBinder.findValueRows(insert) != null ->
+            new Form(
+                BoundStatement.WriteKind.INSERT,
+                insert.target(),
+                insert.columnNames(),
+                insert.onConflict(),
+                insert.returning());
+        default -> null;
+      };
+    }
+  }
+
+  final BindingContext context;
+  final Form form;
+  final WriteBinder writes;
+  private final boolean hasSharedReturning;
+  private int statementCount;
+
+  WriteSetBinder(BindingContext context, Form form) {
+    this.context = context;
+    this.form = form;
+    writes = new WriteBinder(context, List.of(), form.target());
+    hasSharedReturning =
+        SyntaxTrees.streamNodes(form.returning(), Record.class)
+            .noneMatch(node -> node instanceof Query || node instanceof Term.Parameter);
+  }
+
+  static WriteSetBinder create(BindingContext context, Form form) {
+    return new InsertSetBinder(context, form);
+  }
+
+  public final int getStatementCount() {
+    return statementCount;
+  }
+
+  /**
+   * Adds {@code statement}, which has this set's form. Returns false, and leaves the set as it was,
+   * if it is invalid or may not commute with the others. No statement may be added after that.
+   */
+  public final boolean tryAddStatement(Statement statement, List<Constant> parameters) {
+    context.parameters.setValues(parameters);
+    try {
+      if (!hasSharedReturning || !tryBindStatement(statement)) {
+        return false;
+      }
+    } catch (SqlException _) {
+      // The statement raises the error again when it runs by itself.
+      return false;
+    } finally {
+      context.sideEffectCount = 0;
+    }
+    statementCount++;
+    return true;
+  }
+
+  /**
+   * Returns the write of all added statements. Its last RETURNING value is an additional one: the
+   * index of the statement that writes the row.
+   */
+  public abstract BoundStatement.Write createWrite();
+
+  abstract boolean tryBindStatement(Statement statement);
+
+  /** Returns whether the current statement's {@code values} have no subquery and no side effect. */
+  final boolean isSelfContained(List<Expression> values) {
+    return context.sideEffectCount == 0
+        && values.stream()
+            .allMatch(
+                value ->
+                    value instanceof Constant
+                        || !context.deferredValues.containsDeferredValue(value));
+  }
+}

@@ -1,0 +1,179 @@
+package dev.convoy.server.protocol;
+
+import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.runtime.SessionScheduler;
+import dev.convoy.server.session.Portal;
+import dev.convoy.server.session.PreparedQuery;
+import dev.convoy.server.session.Session;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.format.Strings;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the messages that follow a pipelined write, and predicts the writes that they execute. It
+ * does not change the session: each message is still processed in its turn, or skipped after an
+ * error.
+ */
+final class PipelineLookahead {
+  private static final int MAX_BYTE_COUNT = 512 << 10;
+  private static final int MAX_MESSAGE_COUNT = 8192;
+
+  private final MessageReader reader;
+  private final MessageMemory memory;
+  private final Session session;
+  private final SessionScheduler scheduler;
+  private final ParameterDecoder parameterDecoder;
+  private final Deque<Message> messages = new ArrayDeque<>();
+  private final Map<String, ParsedStatement> statementsBySql = new HashMap<>();
+  // The statements that the queued Parse messages will define.
+  private final Map<String, PreparedQuery> queriesByName = new HashMap<>();
+  private List<Portal> writes = new ArrayList<>();
+  private int nextWriteIndex;
+  private @Nullable Portal unexecutedPortal;
+
+  PipelineLookahead(
+      MessageReader reader,
+      MessageMemory memory,
+      Session session,
+      SessionScheduler scheduler,
+      ParameterDecoder parameterDecoder) {
+    this.reader = reader;
+    this.memory = memory;
+    this.session = session;
+    this.scheduler = scheduler;
+    this.parameterDecoder = parameterDecoder;
+  }
+
+  /** Waits for the next unprocessed message, and returns its type. */
+  char peekType() throws IOException {
+    return messages.isEmpty() ? reader.peekType() : messages.getFirst().getType();
+  }
+
+  /** Returns null unless the next unprocessed message has been read ahead. */
+  @Nullable Message pollMessage() {
+    if (messages.isEmpty()) {
+      discardPredictions();
+    }
+    return messages.pollFirst();
+  }
+
+  /** As {@link Session#parseStatements}, but does not parse a text that was read ahead again. */
+  List<ParsedStatement> parseStatements(String sql) {
+    ParsedStatement parsed = statementsBySql.get(sql);
+    return parsed == null ? session.parseStatements(sql) : List.of(parsed);
+  }
+
+  /**
+   * Call once for each Execute message. Returns the writes of the Execute messages that directly
+   * follow it. Waits for further messages only if {@code canReadAhead}.
+   */
+  List<Portal> predictFollowingWrites(boolean canReadAhead) throws IOException {
+    if (messages.isEmpty()) {
+      discardPredictions();
+      if (canReadAhead) {
+        readMessages();
+      }
+    } else {
+      nextWriteIndex++;
+    }
+    return writes.subList(nextWriteIndex, writes.size());
+  }
+
+  private void discardPredictions() {
+    statementsBySql.clear();
+    queriesByName.clear();
+    writes = new ArrayList<>();
+    nextWriteIndex = 0;
+    unexecutedPortal = null;
+  }
+
+  /** A client awaits no reply before it has sent Sync or Flush, so the next message will come. */
+  private void readMessages() throws IOException {
+    int byteCount = 0;
+    while (messages.size() < MAX_MESSAGE_COUNT && "PBDE".indexOf(reader.peekType()) >= 0) {
+      byteCount += reader.peekBodyLength();
+      if (byteCount > MAX_BYTE_COUNT || !memory.tryReserveBody(byteCount)) {
+        return;
+      }
+      messages.addLast(reader.readMessage(MAX_BYTE_COUNT));
+      if (!tryPredictMessage(messages.getLast().duplicate())) {
+        return;
+      }
+    }
+  }
+
+  /** Returns false unless {@code message} is a valid part of a write in the unnamed portal. */
+  private boolean tryPredictMessage(Message message) {
+    try {
+      return switch (message.getType()) {
+        case 'P' -> unexecutedPortal == null && tryPredictParse(message);
+        case 'B' -> unexecutedPortal == null && tryPredictBind(message);
+        case 'D' ->
+            message.readCharacter() == 'S'
+                || (unexecutedPortal != null && message.readString().isEmpty());
+        default -> tryPredictExecute(message);
+      };
+    } catch (SqlException | StackOverflowError _) {
+      // The message raises the error again in its turn.
+      return false;
+    }
+  }
+
+  private boolean tryPredictParse(Message message) {
+    String name = Strings.truncateName(message.readString());
+    ParsedStatement parsed = statementsBySql.computeIfAbsent(message.readString(), this::tryParse);
+    if (parsed == null) {
+      return false;
+    }
+    PreparedQuery query = new PreparedQuery(parsed, ParameterDecoder.readTypes(message));
+    queriesByName.put(name, query);
+    return query.isRowWrite();
+  }
+
+  /** Returns null unless {@code sql} is one statement whose names need no truncation. */
+  private @Nullable ParsedStatement tryParse(String sql) {
+    List<ParsedStatement> statements =
+        scheduler.callInSlices(() -> {}, () -> SqlParser.parseStatements(sql));
+    return statements.size() == 1 && statements.getFirst().longNames().isEmpty()
+        ? statements.getFirst()
+        : null;
+  }
+
+  private boolean tryPredictBind(Message message) {
+    if (!message.readString().isEmpty()) {
+      return false;
+    }
+    PreparedQuery query =
+        queriesByName.computeIfAbsent(
+            Strings.truncateName(message.readString()), session.getObjects()::getPreparedQuery);
+    if (!query.isRowWrite()) {
+      return false;
+    }
+    Runnable typeInference =
+        () -> {
+          throw SqlException.createUnsupported(
+              "inferring the parameter types of a later statement");
+        };
+    unexecutedPortal =
+        new Portal(
+            query, parameterDecoder.readValues(message, query, typeInference, _ -> {}), List.of());
+    return true;
+  }
+
+  private boolean tryPredictExecute(Message message) {
+    if (unexecutedPortal == null || !message.readString().isEmpty()) {
+      return false;
+    }
+    writes.add(unexecutedPortal);
+    unexecutedPortal = null;
+    return true;
+  }
+}

@@ -1,0 +1,231 @@
+package dev.convoy.server.session;
+
+import com.google.common.collect.Iterables;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.WriteSetBinder;
+import dev.convoy.optimizer.binder.WriteSetBinder.Form;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.statement.RowWriter;
+import dev.convoy.server.statement.StatementContext;
+import dev.convoy.server.statement.StatementResult;
+import dev.convoy.types.ConflictReason;
+import dev.convoy.types.SqlException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a pipelined write together with the writes that follow it, as one {@linkplain WriteSetBinder
+ * write set} for each table, and keeps the result of each until its turn. Any error before that
+ * turn fails the transaction, so the write of a skipped statement never commits.
+ *
+ * <p>A set that fails is rolled back and run in smaller parts, until one statement raises the error
+ * by itself.
+ */
+final class WriteSetRunner {
+  private static final int MAX_TABLE_COUNT = 8;
+  private static final int SPLIT_FACTOR = 4;
+
+  /** The classes of SQLSTATE that a single statement, or the size of a set, can cause. */
+  private static final Set<String> STATEMENT_ERROR_CLASSES =
+      Set.of("0A", "21", "22", "23", "3F", "40", "42", "53", "54");
+
+  /** {@code setIndex} is the index of the statement's form in {@link Candidates#forms}. */
+  private record Member(Statement.Bindable statement, List<Constant> parameters, int setIndex) {}
+
+  private record Candidates(List<Form> forms, List<Member> members) {}
+
+  private final SessionActivity activity;
+  private final TransactionState transactions;
+  private final StatementContexts contexts;
+  private final WriteRetrier retrier;
+  private final PreparedStatementRunner preparedRunner;
+  private final Deque<WriteOutcome> outcomes = new ArrayDeque<>();
+  // These three limit the wasted attempts, until the predicted writes have all run.
+  private int maxMemberCount = Integer.MAX_VALUE;
+  private int backoffLength;
+  private int remainingBackoffCount;
+
+  WriteSetRunner(
+      SessionActivity activity,
+      TransactionState transactions,
+      StatementContexts contexts,
+      WriteRetrier retrier,
+      PreparedStatementRunner preparedRunner) {
+    this.activity = activity;
+    this.transactions = transactions;
+    this.contexts = contexts;
+    this.retrier = retrier;
+    this.preparedRunner = preparedRunner;
+  }
+
+  /** Returns the result of {@code portal}, or null if its statement must run by itself. */
+  @Nullable StatementResult tryRunInSet(Portal portal, StatementTrace trace, Successor successor) {
+    List<Portal> followingWrites = portal.removeFollowingWrites();
+    if (followingWrites.isEmpty()) {
+      resetLimits();
+    } else if (outcomes.isEmpty()
+        && !retrier
+            .batch()
+            .accepts(
+                preparedRunner.getExecutableStatement(portal.getQuery()).statement(), successor)
+        && remainingBackoffCount-- <= 0) {
+      runLargestSets(Iterables.concat(List.of(portal), followingWrites), trace);
+    }
+    WriteOutcome outcome = outcomes.pollFirst();
+    if (outcome == null) {
+      return null;
+    }
+    trace.setRowCount(outcome.rowCount());
+    return outcome.result();
+  }
+
+  /** Returns the result of the next statement, if that has run in a set. */
+  @Nullable StatementResult peekResult() {
+    return outcomes.isEmpty() ? null : outcomes.getFirst().result();
+  }
+
+  /** Call when the transaction fails. */
+  void discardResults() {
+    outcomes.clear();
+    resetLimits();
+  }
+
+  private void resetLimits() {
+    maxMemberCount = Integer.MAX_VALUE;
+    backoffLength = 0;
+    remainingBackoffCount = 0;
+  }
+
+  private void runLargestSets(Iterable<Portal> portals, StatementTrace trace) {
+    for (Candidates candidates = selectCandidates(portals);
+        candidates.members().size() > 1;
+        candidates = selectCandidates(portals)) {
+      contexts.checkNotReadOnly();
+      retrier.batch().flushBatch(trace);
+      Transaction.Savepoint savepoint = transactions.getTransaction().createSavepoint();
+      try {
+        runWithRetries(candidates, trace);
+        backoffLength = outcomes.isEmpty() ? 2 * backoffLength + 1 : 0;
+        remainingBackoffCount = backoffLength / 2;
+        return;
+      } catch (SqlException failure) {
+        outcomes.clear();
+        if (!canSplitAfter(failure)) {
+          throw failure;
+        }
+        transactions.getTransaction().rollbackToSavepoint(savepoint);
+        transactions.getTransaction().releaseLocksAfter(savepoint);
+        // A set locks its rows in no order, so only single statements prove a deadlock.
+        maxMemberCount =
+            failure.getConflictReason() == ConflictReason.DEADLOCK
+                ? 1
+                : candidates.members().size() / SPLIT_FACTOR;
+      }
+    }
+  }
+
+  private boolean canSplitAfter(SqlException failure) {
+    return activity.getCanceller().getReason() == null
+        && STATEMENT_ERROR_CLASSES.contains(failure.getState().getCode().substring(0, 2))
+        && failure.getConflictReason() != ConflictReason.TRANSACTION_INVALID;
+  }
+
+  /** Returns the longest prefix of {@code portals} that has one form for each table name. */
+  private Candidates selectCandidates(Iterable<Portal> portals) {
+    List<Form> forms = new ArrayList<>();
+    List<Member> members = new ArrayList<>();
+    for (Portal portal : Iterables.limit(portals, maxMemberCount)) {
+      Statement statement = preparedRunner.getExecutableStatement(portal.getQuery()).statement();
+      Form form = Form.tryCreate(statement);
+      if (form == null) {
+        break;
+      }
+      int setIndex = forms.indexOf(form);
+      if (setIndex < 0) {
+        String tableName = form.target().name().name();
+        if (forms.size() == MAX_TABLE_COUNT
+            || forms.stream().anyMatch(other -> other.target().name().name().equals(tableName))) {
+          break;
+        }
+        setIndex = forms.size();
+        forms.add(form);
+      }
+      members.add(new Member((Statement.Bindable) statement, portal.getParameters(), setIndex));
+    }
+    return new Candidates(forms, members);
+  }
+
+  private void runWithRetries(Candidates candidates, StatementTrace trace) {
+    var _ =
+        retrier.runWrite(
+            candidates.members().getFirst().statement(),
+            trace,
+            Successor.STATEMENT,
+            context -> {
+              outcomes.clear();
+              return StatementResult.runCommand("", () -> runAttempt(candidates, context));
+            });
+  }
+
+  /** The first statement of each set checks the privileges and takes the locks for all. */
+  private void runAttempt(Candidates candidates, StatementContext firstContext) {
+    List<LockedStatement> locked = new ArrayList<>();
+    try {
+      StatementContext context = firstContext;
+      for (Member member : candidates.members()) {
+        if (member.setIndex() == locked.size()) {
+          locked.add(
+              LockedStatement.bindAndLock(
+                  member.statement(),
+                  member.parameters(),
+                  context,
+                  () -> contexts.openContext(firstContext.trace())));
+          context = locked.getLast().context();
+        }
+      }
+      runSets(candidates, locked, context);
+    } finally {
+      locked.forEach(LockedStatement::close);
+    }
+  }
+
+  /** Runs the longest prefix of {@code candidates} that commutes, unless that is one statement. */
+  private void runSets(
+      Candidates candidates, List<LockedStatement> locked, StatementContext context) {
+    List<WriteSetBinder> binders =
+        candidates.forms().stream().map(context.createBinder()::createWriteSetBinder).toList();
+    List<Member> members =
+        context.callBinding(
+            () ->
+                candidates.members().stream()
+                    .takeWhile(
+                        member ->
+                            binders
+                                .get(member.setIndex())
+                                .tryAddStatement(member.statement(), member.parameters()))
+                    .toList());
+    if (members.size() < 2) {
+      return;
+    }
+    List<Iterator<WriteOutcome>> outcomesBySet = new ArrayList<>();
+    for (WriteSetBinder binder : binders) {
+      if (binder.getStatementCount() > 0) {
+        BoundStatement.Write write = context.callBinding(binder::createWrite);
+        StatementResult.Rows rows = (StatementResult.Rows) new RowWriter(context).runWrite(write);
+        outcomesBySet.add(WriteOutcome.splitRows(rows, binder.getStatementCount()).iterator());
+      }
+    }
+    context.transaction().flush();
+    locked.subList(0, outcomesBySet.size()).forEach(LockedStatement::recordReads);
+    members.forEach(member -> outcomes.addLast(outcomesBySet.get(member.setIndex()).next()));
+  }
+}
