@@ -48,6 +48,7 @@
 
 - [The commit protocol and its cost](transactions/commit_protocol.md)
 - [Large updates beside small ones](transactions/large_updates.md)
+- [Table locks in place of guesses about copies](transactions/table_locks.md)
 
 ## Recovery
 
@@ -77,8 +78,8 @@
 
 - [The size of the catalog](catalog/catalog_size.md)
 - [The catalog types across an upgrade](catalog/catalog_types_across_an_upgrade.md)
-- [An OID is not reused](catalog/oids_are_not_reused.md)
 - [Real OID types, and where their names come from](catalog/oid_types_and_object_names.md)
+- [An OID is not reused](catalog/oids_are_not_reused.md)
 - [Table privileges and role limits](catalog/privileges.md)
 - [A typed catalog, keyed by relation id](catalog/typed_catalog_with_relation_ids.md)
 
