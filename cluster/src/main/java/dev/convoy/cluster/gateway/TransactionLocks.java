@@ -67,8 +67,7 @@ final class TransactionLocks implements TableLocks {
       boolean needsSnapshot = isSnapshotOld && context.discardUnusedSnapshot();
       // The snapshot still has the rows of a source that has been redefined.
       if (context.isRepeatableRead() && lock.mode() != LockMode.ACCESS_SHARE) {
-        requireUnchangedDefinition(
-            relation, lock.mode().isLocal() ? gateway.getLatestSchema() : gateway.readSchema());
+        requireUsableDefinition(relation, lock.mode());
       }
       synchronized (this) {
         heldLocks.put(lock, acquisition.getRequest());
@@ -80,9 +79,12 @@ final class TransactionLocks implements TableLocks {
     }
   }
 
-  private static void requireUnchangedDefinition(
-      RelationDescriptor relation, CatalogContents latestSchema) {
-    if (!latestSchema.findRelation(relation.relationId()).equals(Optional.of(relation))) {
+  /** A write may use an outdated definition if it stores the same rows as with the latest one. */
+  private void requireUsableDefinition(RelationDescriptor relation, LockMode mode) {
+    CatalogContents latestSchema = mode.isLocal() ? gateway.getLatestSchema() : gateway.readSchema();
+    RelationDescriptor latest = latestSchema.findRelation(relation.relationId()).orElse(null);
+    boolean storesSameRows = mode.isLocal() && latest instanceof RelationDescriptor.Table latestTable && relation instanceof RelationDescriptor.Table table && latestTable.descriptor().addsOnlyNullColumns(table.descriptor());
+    if (!relation.equals(latest) && !storesSameRows) {
       throw SqlException.createConflict(
           ConflictReason.TRANSACTION_INVALID,
           CatalogContents.createConcurrentChangeFailure(relation.name()).getMessage(),
