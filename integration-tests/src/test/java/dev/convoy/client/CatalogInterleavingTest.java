@@ -19,10 +19,10 @@ import org.junit.jupiter.api.Test;
  * Runs each schema, privilege and role statement in an open transaction beside each other one, and
  * compares the resulting catalog with the serial orders of those that committed.
  *
- * <p>No session sees or waits for another's uncommitted changes. So interleavings differ only in
- * where the other transactions commit: before the open one's snapshot, between that and its
- * statement, or between its statement and its commit. Those in which the open one commits first are
- * covered by the pair in the other order.
+ * <p>No session sees another's uncommitted changes, and a lock timeout ends each wait for them. So
+ * interleavings differ only in where the other transactions commit: before the open one's snapshot,
+ * between that and its statement, or between its statement and its commit. Those in which the open
+ * one commits first are covered by the pair in the other order.
  */
 class CatalogInterleavingTest {
   private static final String ADMINISTRATOR = "convoy";
@@ -181,7 +181,9 @@ class CatalogInterleavingTest {
       session.execute("ROLLBACK");
       return false;
     }
+    setLockTimeout(1);
     runChanges(others.subList(interleaving.statementIndex(), others.size()), committed);
+    setLockTimeout(0);
     // The node first checks a commit against the last schema that it has read.
     otherSessions.get(ADMINISTRATOR).execute("SELECT 1");
     return tryStatement(session, "COMMIT");
@@ -206,6 +208,12 @@ class CatalogInterleavingTest {
     return false;
   }
 
+  private void setLockTimeout(int milliseconds) throws SQLException {
+    for (SqlClient session : otherSessions.values()) {
+      session.execute("SET lock_timeout = " + milliseconds);
+    }
+  }
+
   private void resetCatalog() throws SQLException {
     otherSessions.get(ADMINISTRATOR).execute(SETUP);
   }
@@ -228,7 +236,7 @@ class CatalogInterleavingTest {
       session.execute(sql);
       return true;
     } catch (SQLException failure) {
-      if (!failure.getSQLState().matches("40001|42501|42P01|42P07|42701|42703|2BP01|0A000")) {
+      if (!failure.getSQLState().matches("40001|55P03|42501|42P01|42P07|42701|42703|2BP01|0A000")) {
         throw failure;
       }
       return false;

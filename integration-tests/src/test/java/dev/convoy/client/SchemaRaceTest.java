@@ -2,6 +2,7 @@ package dev.convoy.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
@@ -69,8 +70,8 @@ class SchemaRaceTest {
 
   @Test
   void reassignsOnlyTheTableThatTheRoleOwned() throws SQLException {
-    otherAnna.execute(BEGIN_SNAPSHOT);
     administrator.execute("DROP TABLE salaries");
+    otherAnna.execute(BEGIN_SNAPSHOT);
     anna.execute("CREATE TABLE salaries (id integer)");
     otherAnna.execute("REASSIGN OWNED BY anna TO anna");
     anna.execute("DROP TABLE salaries");
@@ -239,8 +240,11 @@ class SchemaRaceTest {
   }
 
   @Test
-  void failsTheSecondOfAViewAndAChangeOfItsTable() throws SQLException {
+  void serializesAViewAndAChangeOfItsTable() throws SQLException {
     String createView = "CREATE VIEW report AS TABLE rates";
+    String reset =
+        "DROP TABLE IF EXISTS rates, old_rates CASCADE; CREATE TABLE rates (id integer, price integer)";
+    String definitions = "SELECT kind, name, definition FROM convoy.definitions ORDER BY 1, 2";
     for (String change :
         List.of(
             "ALTER TABLE rates ADD secret integer",
@@ -248,33 +252,49 @@ class SchemaRaceTest {
             "ALTER TABLE rates RENAME TO old_rates; CREATE TABLE rates (id integer, price integer)",
             "DROP TABLE rates")) {
       for (List<String> order : List.of(List.of(createView, change), List.of(change, createView))) {
-        administrator.execute(
-            "DROP TABLE IF EXISTS rates, old_rates CASCADE; CREATE TABLE rates (id integer, price integer)");
+        administrator.execute(reset + ";" + order.getFirst());
+        String serialState =
+            PendingStatement.start(administrator, order.getLast(), otherAdministrator)
+                .awaitSqlState();
+        List<String> serialDefinitions = administrator.queryRows(definitions);
+        administrator.execute(reset);
         otherAdministrator.execute("BEGIN; " + order.getFirst());
-        administrator.execute(order.getLast());
-        otherAdministrator.assertFails("40001", "COMMIT");
+        assertThat(
+                PendingStatement.runAfterWait(
+                    administrator, order.getLast(), otherAdministrator, "COMMIT"))
+            .isEqualTo(serialState);
+        assertThat(administrator.queryRows(definitions)).isEqualTo(serialDefinitions);
       }
     }
   }
 
   @Test
-  void failsTheReadOfAnUncommittedViewWhoseTableHasChanged() throws SQLException {
+  void keepsTheTableOfAnUncommittedView() throws SQLException {
     otherAdministrator.execute("BEGIN; CREATE VIEW report AS TABLE salaries");
-    administrator.execute("ALTER TABLE salaries DROP amount, ADD bonus integer");
-    otherAdministrator.assertFails("40001", "TABLE report");
+    PendingStatement change =
+        PendingStatement.assertWaits(
+            administrator,
+            "ALTER TABLE salaries DROP amount, ADD bonus integer",
+            otherAdministrator);
+    assertThat(otherAdministrator.queryValue("TABLE report")).isEqualTo("1|10");
+    otherAdministrator.execute("ROLLBACK");
+    change.awaitSuccess();
   }
 
   @Test
-  void failsAStatementThatWouldMissTheWritesOfItsTransaction() throws SQLException {
+  void delaysAChangeThatWouldHideTheWritesOfATransaction() throws SQLException {
     for (String change :
         List.of(
             "ALTER TABLE salaries ALTER amount SET NOT NULL",
             "TRUNCATE salaries",
             "DROP TABLE salaries; CREATE TABLE salaries (id integer, amount integer)")) {
       otherAdministrator.execute("BEGIN; SAVEPOINT start; INSERT INTO salaries VALUES (2, 20)");
-      administrator.execute(change);
-      otherAdministrator.assertFails("40001", "TABLE salaries");
-      otherAdministrator.execute("ROLLBACK TO start; TABLE salaries; COMMIT");
+      PendingStatement pending =
+          PendingStatement.assertWaits(administrator, change, otherAdministrator);
+      assertThat(otherAdministrator.queryRows("TABLE salaries")).contains("2|20");
+      otherAdministrator.execute("ROLLBACK TO start");
+      pending.awaitSuccess();
+      otherAdministrator.execute("TABLE salaries; COMMIT");
     }
   }
 

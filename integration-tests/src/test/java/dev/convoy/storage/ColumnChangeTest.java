@@ -1,8 +1,8 @@
 package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.QueryOutcome;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Adds and drops columns beside writes. PostgreSQL runs the committed statements one after another.
@@ -74,41 +74,79 @@ final class ColumnChangeTest {
 
   @Test
   void rewritesTableForWideDefault() throws SQLException {
-    SqlClient writer = new SqlClient(second);
-    writer.execute("BEGIN; INSERT INTO altered VALUES ('open', -2, 2, 2)");
-    executeOnBoth("ALTER TABLE altered ADD terms text DEFAULT repeat('x', 5000)");
-    assertThatThrownBy(() -> writer.execute("COMMIT"))
-        .isInstanceOfSatisfying(
-            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
+    alterBesideWrites(
+        "INSERT INTO altered VALUES ('open', -2, 2, 2)",
+        "ALTER TABLE altered ADD terms text DEFAULT repeat('x', 5000)");
     assertSameAnswer("SELECT sum(length(terms)) FROM altered");
+    // Only a rewrite fails for a row that its snapshot lacks.
+    SqlClient rewriter = new SqlClient(second);
+    rewriter.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    executeOnBoth("DELETE FROM altered WHERE id = 1");
+    rewriter.assertFails(
+        "40001", "ALTER TABLE altered ADD notice text DEFAULT repeat('x', 5000); COMMIT");
   }
 
   @Test
   void commitsWritesThatBeganBeforeChange() throws SQLException {
-    String writes =
-        "INSERT INTO altered VALUES ('open', -2, 2, 2); UPDATE altered SET amount = 0 WHERE id > 1000";
-    new SqlClient(second).execute("BEGIN; " + writes);
-    new SqlClient(reference).execute(writes);
-    executeOnBoth("ALTER TABLE altered ADD flag boolean NOT NULL DEFAULT true, DROP note");
+    alterBesideWrites(
+        "INSERT INTO altered VALUES ('open', -2, 2, 2); UPDATE altered SET amount = 0 WHERE id > 1000",
+        "ALTER TABLE altered ADD flag boolean NOT NULL DEFAULT true, DROP note");
     executeOnBoth("ALTER TABLE altered RENAME kind TO category");
     executeOnBoth("UPDATE altered SET flag = false WHERE id BETWEEN 1 AND 50");
-    new SqlClient(second).execute("COMMIT");
     assertSameAnswer("SELECT * FROM altered");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"COMMIT", "SELECT extra FROM altered"})
-  void discardsColumnOfTransactionThatLosesToAnotherChange(String failingSql) throws SQLException {
-    SqlClient loser = new SqlClient(second);
-    loser.execute(
+  @Test
+  void discardsColumnOfTransactionThatRollsBack() throws SQLException {
+    SqlClient holder = new SqlClient(second);
+    holder.execute(
         "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE altered ADD extra text DEFAULT 'lost'; UPDATE altered SET extra = 'x' WHERE id < 50");
-    executeOnBoth("ALTER TABLE altered ADD extra integer DEFAULT 4");
+    holder.execute("INSERT INTO altered (id, extra) SELECT -g, 'y' FROM generate_series(2, 50) g");
+    assertSameAnswer("SELECT * FROM altered");
+    executeAfterWait("ALTER TABLE altered ADD extra integer DEFAULT 4", "ROLLBACK");
     executeOnBoth("UPDATE altered SET extra = 5 WHERE id BETWEEN 100 AND 150");
     executeOnBoth("ANALYZE altered");
-    loser.execute("INSERT INTO altered (id, extra) SELECT -g, 'y' FROM generate_series(2, 50) g");
     assertSameAnswer("SELECT * FROM altered");
-    assertThat(QueryOutcome.execute(second, failingSql).getSqlState()).isEqualTo("40001");
+  }
+
+  /** A write may use an old definition only if the new one would give it the same rows. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ADD extra text | true",
+        "ADD extra integer DEFAULT 1; ALTER TABLE altered ALTER extra DROP DEFAULT | false",
+        "ADD extra integer, ALTER extra SET DEFAULT 1 | false",
+        "ALTER kind SET DEFAULT 1 | false",
+        "DROP amount, ADD amount integer | false"
+      })
+  void writesInASnapshotThatPrecedesAChange(String change, boolean isAccepted) throws SQLException {
+    String writes =
+        "INSERT INTO altered (id, amount) VALUES (-2, 2); UPDATE altered SET amount = 0 WHERE id > 1000; COMMIT";
+    SqlClient writer = new SqlClient(second);
+    writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    executeOnBoth("ALTER TABLE altered " + change);
+    if (isAccepted) {
+      writer.execute(writes);
+      new SqlClient(reference).execute(writes);
+    } else {
+      writer.assertFails("40001", writes);
+    }
     assertSameAnswer("SELECT * FROM altered");
+  }
+
+  private void alterBesideWrites(String writes, String change) throws SQLException {
+    new SqlClient(second).execute("BEGIN; " + writes);
+    new SqlClient(reference).execute(writes);
+    executeAfterWait(change, "COMMIT");
+  }
+
+  private void executeAfterWait(String sql, String releaseSql) throws SQLException {
+    assertThat(
+            PendingStatement.runAfterWait(
+                new SqlClient(first), sql, new SqlClient(second), releaseSql))
+        .isEqualTo("00000");
+    new SqlClient(reference).execute(sql);
   }
 
   private void executeOnBoth(String sql) throws SQLException {

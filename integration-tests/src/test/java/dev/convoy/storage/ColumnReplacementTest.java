@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
@@ -10,12 +11,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of a column or an index, and rewrites, beside an insert. */
 @Timeout(300)
 final class ColumnReplacementTest {
-  private static final String INSERT = "INSERT INTO widened VALUES (2, 20);";
+  private static final String INSERT = "INSERT INTO widened (id, amount) VALUES (2, 20);";
   private static final String ADD = "ALTER TABLE widened ADD wide bigint;";
   private static final String COPY = ADD + "UPDATE widened SET wide = amount;";
   private static final String DROP = "ALTER TABLE widened DROP amount;";
@@ -42,63 +44,64 @@ final class ColumnReplacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
+  @CsvSource(
+      delimiter = '|',
+      value = {
         COPY + "|" + SWAP,
-        COPY + SWAP + "|",
+        COPY + SWAP + "| ''",
         COPY + "|" + SWAP + "ALTER TABLE widened ADD sample float8 DEFAULT random();",
         COPY + "| ALTER TABLE widened ALTER amount SET NOT NULL;" + SWAP,
-        ADD + "UPDATE widened SET wide = id | ALTER TABLE widened DROP id;",
-        ADD + "UPDATE widened SET wide = amount WHERE id > 1 |" + SWAP,
+        COPY
+            + "| ALTER TABLE widened RENAME amount TO old; ALTER TABLE widened RENAME wide TO amount;",
         ADD + "TABLE widened | UPDATE widened SET wide = 10 WHERE id = 1;" + SWAP,
         ADD
             + "MERGE INTO widened USING (SELECT 1) one ON true WHEN MATCHED THEN UPDATE SET wide = amount |"
             + SWAP,
-        "CREATE TABLE widened_copy AS TABLE widened |" + DROP,
-        "TABLE widened; CREATE TABLE widened_copy AS SELECT 10 |" + DROP,
-        "TABLE widened;" + DROP + ADD + "| UPDATE widened SET wide = 10 WHERE id = 1;"
+        "TABLE widened;" + ADD + SWAP + "| UPDATE widened SET amount = 10 WHERE id = 1;",
+        COPY + "SAVEPOINT copied;" + DROP + "| ROLLBACK TO copied;",
+        "ALTER TABLE widened ADD sample float8 DEFAULT random() | ''",
+        "ALTER TABLE widened ALTER amount SET NOT NULL | TABLE widened;"
       })
-  void failsTheDropOfAColumnWhoseCopyLacksAValue(String statements) throws SQLException {
-    assertCommitFails(statements);
-    assertThat(writer.queryRows(AMOUNTS)).containsExactlyInAnyOrder("10", "20");
-    replacer.execute("BEGIN;" + statements.replace('|', ';') + "COMMIT");
-  }
-
-  @Test
-  void failsAnInsertThatWasOpenDuringTheReplacement() throws SQLException {
-    writer.execute("BEGIN;" + INSERT);
-    replacer.execute(COPY + SWAP);
-    writer.assertFails("40001", "COMMIT");
-    writer.execute(INSERT);
+  void delaysAnInsertUntilTheColumnIsReplaced(String firstSql, String lastSql) throws SQLException {
+    replacer.execute("BEGIN;" + firstSql);
+    assertThat(PendingStatement.runAfterWait(writer, INSERT, replacer, lastSql + "COMMIT"))
+        .isEqualTo("00000");
     assertThat(writer.queryRows(AMOUNTS)).containsExactlyInAnyOrder("10", "20");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        COPY,
-        DROP + ADD + "UPDATE widened SET wide = id",
-        COPY + "SAVEPOINT copied;" + DROP + "ROLLBACK TO copied",
-        "SAVEPOINT start;" + COPY + "ROLLBACK TO start;" + DROP,
-        "TABLE widened; DELETE FROM widened WHERE id = 3;"
-            + DROP
-            + "CREATE TABLE widened_copy AS SELECT 1"
+        "CREATE TABLE widened_copy AS TABLE widened",
+        "TABLE widened; CREATE TABLE widened_copy AS SELECT 10",
+        "UPDATE widened SET id = amount WHERE id > 1"
       })
-  void commitsUnlessADropFollowsACopy(String statements) throws SQLException {
-    replacer.execute("BEGIN;" + statements);
-    writer.execute(INSERT);
-    replacer.execute("COMMIT");
-    assertThat(writer.queryRows("SELECT id FROM widened")).containsExactlyInAnyOrder("1", "2");
+  void failsTheDropOfAColumnWhoseCopyLacksAValue(String copy) throws SQLException {
+    assertFailsAfterInsert(copy, DROP);
+    replacer.execute("ROLLBACK; BEGIN;" + copy + ";" + DROP + "COMMIT");
   }
 
   @Test
-  void failsAQueryOfARewriteThatLacksACommittedRow() throws SQLException {
-    replacer.execute("BEGIN; SAVEPOINT start; ALTER TABLE widened ALTER amount SET NOT NULL");
-    assertThat(replacer.queryRows(AMOUNTS)).containsExactly("10");
-    writer.execute(INSERT);
-    replacer.assertFails("40001", AMOUNTS);
-    replacer.execute("ROLLBACK TO start");
-    assertThat(replacer.queryRows(AMOUNTS)).containsExactlyInAnyOrder("10", "20");
+  void copiesAnInsertThatWasOpenDuringTheReplacement() throws SQLException {
+    writer.execute("BEGIN;" + INSERT);
+    assertThat(PendingStatement.runAfterWait(replacer, COPY + SWAP, writer, "COMMIT"))
+        .isEqualTo("00000");
+    assertThat(writer.queryRows(AMOUNTS)).containsExactlyInAnyOrder("10", "20");
+  }
+
+  @Test
+  void refusesAWaitingValueForADroppedColumn() throws SQLException {
+    replacer.execute("BEGIN; TABLE widened;" + DROP + "CREATE TABLE widened_copy AS SELECT 10");
+    assertThat(PendingStatement.runAfterWait(writer, INSERT, replacer, "COMMIT"))
+        .isEqualTo("42703");
+    assertThat(writer.queryRows("TABLE widened")).containsExactly("1");
+  }
+
+  @Test
+  void failsARewriteThatLacksACommittedRow() throws SQLException {
+    assertFailsAfterInsert(
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1",
+        "ALTER TABLE widened ALTER amount SET NOT NULL; COMMIT");
   }
 
   @ParameterizedTest
@@ -109,33 +112,35 @@ final class ColumnReplacementTest {
       })
   void failsAReplacementByAStaleCopyOfAnIndex(String copy) throws SQLException {
     writer.execute("CREATE INDEX widened_amounts ON widened (amount) INCLUDE (id)");
-    assertCommitFails(copy + "| DROP TABLE widened; ALTER TABLE widened_copy RENAME TO widened;");
-    assertThat(writer.queryRows(AMOUNTS)).containsExactlyInAnyOrder("10", "20");
+    assertFailsAfterInsert(
+        copy, "DROP TABLE widened; ALTER TABLE widened_copy RENAME TO widened; COMMIT");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {ADD, DROP, DROP + "ALTER TABLE widened ADD amount integer"})
   void failsASwapThatWouldUndoAColumnChange(String change) throws SQLException {
-    replacer.execute("BEGIN; CREATE TABLE widened_copy AS TABLE widened");
+    replacer.execute("BEGIN; TABLE widened");
     writer.execute(change);
-    replacer.execute("DROP TABLE widened; ALTER TABLE widened_copy RENAME TO widened");
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", "DROP TABLE widened");
   }
 
   @Test
-  void failsASwapAfterAColumnDropThatWouldUndoAnAddedColumn() throws SQLException {
+  void delaysAnAddedColumnUntilTheSwapCommits() throws SQLException {
     replacer.execute("BEGIN; CREATE TABLE widened_copy AS TABLE widened");
-    writer.execute(ADD);
-    replacer.execute(DROP + "DROP TABLE widened; ALTER TABLE widened_copy RENAME TO widened");
-    replacer.assertFails("40001", "COMMIT");
+    assertThat(
+            PendingStatement.runAfterWait(
+                writer,
+                ADD,
+                replacer,
+                DROP + "DROP TABLE widened; ALTER TABLE widened_copy RENAME TO widened; COMMIT"))
+        .isEqualTo("00000");
+    assertThat(writer.queryRows("SELECT amount, wide FROM widened")).containsExactly("10|null");
   }
 
-  /** Runs {@code statements} in a transaction, with a concurrent insert at its {@code |}. */
-  private void assertCommitFails(String statements) throws SQLException {
-    int index = statements.indexOf('|');
-    replacer.execute("BEGIN;" + statements.substring(0, index));
+  private void assertFailsAfterInsert(String firstSql, String failingSql) throws SQLException {
+    replacer.execute("BEGIN;" + firstSql);
     writer.execute(INSERT);
-    replacer.execute(statements.substring(index + 1));
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", failingSql);
+    assertThat(writer.queryRows(AMOUNTS)).containsExactlyInAnyOrder("10", "20");
   }
 }

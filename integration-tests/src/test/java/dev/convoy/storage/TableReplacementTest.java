@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
-/** Of a write and the replacement of its table by a copy, at most one commits. */
+/** A write and the replacement of its table wait for each other, or the replacement fails. */
 @Timeout(300)
 final class TableReplacementTest {
   private static final String COPY = "CREATE TABLE replaced_copy AS TABLE replaced;";
@@ -62,11 +63,9 @@ final class TableReplacementTest {
         RENAME_OLD
             + "CREATE TABLE replaced (id integer); MERGE INTO replaced USING replaced_old AS source ON source.id = replaced.id WHEN NOT MATCHED THEN INSERT VALUES (source.id)"
       })
-  void failsAReplacementThatLacksACommittedRow(String replacement) throws SQLException {
+  void delaysAWriteUntilTheReplacementCommits(String replacement) throws SQLException {
     replacer.execute("BEGIN;" + replacement);
-    writer.execute(INSERT);
-    replacer.assertFails("40001", "COMMIT");
-    replacer.execute("BEGIN;" + replacement + "; COMMIT");
+    commitBesideWaiter(INSERT, "");
     assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
   }
 
@@ -75,18 +74,21 @@ final class TableReplacementTest {
   void failsAReplacementAfterADeleteBetweenCopyAndRename(String isolation) throws SQLException {
     replacer.execute("BEGIN ISOLATION LEVEL " + isolation + ";" + COPY);
     writer.execute("DELETE FROM replaced");
-    replacer.execute(RENAME_OLD + RENAME_COPY);
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", RENAME_OLD + RENAME_COPY);
     assertThat(writer.queryRows("TABLE replaced")).isEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"COMMIT", "TABLE replaced"})
-  void failsAWriteThatWasOpenDuringTheReplacement(String nextStatement) throws SQLException {
+  @CsvSource({"'', 40001", "LOCK replaced;, 00000"})
+  void keepsAWriteThatWasOpenDuringTheReplacement(String lock, String expectedState)
+      throws SQLException {
     writer.execute("BEGIN;" + INSERT);
-    replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
-    writer.assertFails("40001", nextStatement);
-    assertThat(replacer.queryRows("TABLE replaced_old")).containsExactly("1");
+    PendingStatement replacement =
+        PendingStatement.assertWaits(replacer, lock + COPY + RENAME_OLD + RENAME_COPY, writer);
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+    writer.execute("COMMIT");
+    assertThat(replacement.awaitSqlState()).isEqualTo(expectedState);
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
   }
 
   @ParameterizedTest
@@ -99,26 +101,20 @@ final class TableReplacementTest {
         "SAVEPOINT start; TABLE replaced; ROLLBACK TO start; TRUNCATE replaced",
         "DELETE FROM replaced RETURNING id; DROP TABLE replaced;" + CREATE
       })
-  void failsAReplacementByRowsThatPassedThroughTheClient(String statements) throws SQLException {
+  void delaysAWriteWhileRowsPassThroughTheClient(String statements) throws SQLException {
     replacer.execute("BEGIN;" + statements);
-    writer.execute(INSERT);
-    replacer.execute("INSERT INTO replaced VALUES (1)");
-    replacer.assertFails("40001", "COMMIT");
-
-    replacer.execute("BEGIN;" + statements + "; INSERT INTO replaced VALUES (1), (2); COMMIT");
+    commitBesideWaiter(INSERT, "INSERT INTO replaced VALUES (1);");
     assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test
-  void failsAReplacementByCopyToAndCopyFrom() throws SQLException, IOException {
+  void failsATruncateAfterAStaleCopyTo() throws SQLException, IOException {
     CopyManager copies = replacer.connection().unwrap(PGConnection.class).getCopyAPI();
     StringWriter rows = new StringWriter();
     replacer.execute("BEGIN");
     copies.copyOut("COPY replaced TO STDOUT", rows);
     writer.execute(INSERT);
-    replacer.execute("TRUNCATE replaced");
-    copies.copyIn("COPY replaced FROM STDIN", new StringReader(rows.toString()));
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", "TRUNCATE replaced");
   }
 
   @ParameterizedTest
@@ -134,18 +130,17 @@ final class TableReplacementTest {
     replacer.execute("BEGIN; TABLE replaced");
     writer.execute(INSERT);
     writer.execute(change);
-    replacer.execute(LOAD_COPY + SWAP);
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", LOAD_COPY + SWAP);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {INSERT, INSERT + REWRITE})
   void failsACopyWhoseSourceAnotherSessionRenamed(String change) throws SQLException {
-    replacer.execute("BEGIN;" + COPY);
+    replacer.execute("BEGIN; TABLE replaced;" + LOAD_COPY);
     writer.execute(change + "ALTER TABLE replaced RENAME TO replaced_moved");
-    replacer.execute(
+    replacer.assertFails(
+        "40001",
         "ALTER TABLE replaced_moved RENAME TO replaced_old; ALTER TABLE replaced_copy RENAME TO replaced_moved");
-    replacer.assertFails("40001", "COMMIT");
   }
 
   @ParameterizedTest
@@ -156,8 +151,7 @@ final class TableReplacementTest {
     replacer.execute("BEGIN; TABLE replaced");
     writer.execute(INSERT);
     copies.copyIn("COPY replaced_copy FROM STDIN", new StringReader(""));
-    replacer.execute(replacement);
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", replacement);
   }
 
   @ParameterizedTest
@@ -175,8 +169,7 @@ final class TableReplacementTest {
   void failsAReplacementAfterAStaleQuery(String replacement) throws SQLException {
     replacer.execute("BEGIN; TABLE replaced");
     writer.execute(INSERT);
-    replacer.execute(replacement);
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", replacement);
   }
 
   @ParameterizedTest
@@ -201,11 +194,12 @@ final class TableReplacementTest {
       })
   void failsAReplacementThatADeletePrepared(String replacement) throws SQLException {
     writer.execute(LOAD_COPY + "INSERT INTO replaced_copy VALUES (2), (3)");
-    replacer.execute("BEGIN;" + replacement);
+    int index = replacement.indexOf(';');
+    replacer.execute("BEGIN;" + replacement.substring(0, index));
     writer.execute(INSERT);
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", replacement.substring(index + 1));
     assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
-    replacer.execute("BEGIN;" + replacement + "; COMMIT");
+    replacer.execute("ROLLBACK; BEGIN;" + replacement + "; COMMIT");
   }
 
   @ParameterizedTest
@@ -219,14 +213,10 @@ final class TableReplacementTest {
       throws SQLException {
     writer.execute("ANALYZE replaced");
     writer.execute(deletion);
-    replacer.execute("BEGIN; TABLE replaced;" + replacement);
+    replacer.execute("BEGIN; TABLE replaced");
     writer.execute(INSERT);
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", replacement);
     assertThat(writer.queryRows("TABLE replaced")).containsExactly("2");
-
-    replacer.execute("BEGIN; TABLE replaced;" + replacement);
-    writer.execute(INSERT);
-    replacer.execute("COMMIT");
   }
 
   @ParameterizedTest
@@ -241,8 +231,7 @@ final class TableReplacementTest {
 
     replacer.execute("BEGIN; TABLE replaced_moved;" + COPY);
     writer.execute(INSERT + "TRUNCATE replaced_moved");
-    replacer.execute(SWAP);
-    replacer.assertFails("40001", "COMMIT");
+    replacer.assertFails("40001", SWAP);
   }
 
   @ParameterizedTest
@@ -253,21 +242,19 @@ final class TableReplacementTest {
             + CREATE,
         "INSERT INTO replaced_moved TABLE replaced; DROP TABLE replaced"
       })
-  void failsACopyWhoseSourceMovedToAnExistingName(String change) throws SQLException {
+  void delaysTheMoveOfASourceToAnExistingName(String change) throws SQLException {
     writer.execute("CREATE TABLE replaced_moved (id integer)");
     replacer.execute("BEGIN;" + COPY);
-    writer.execute(INSERT + change);
-    replacer.execute(
-        "DROP TABLE replaced_moved; ALTER TABLE replaced_copy RENAME TO replaced_moved");
-    replacer.assertFails("40001", "COMMIT");
+    commitBesideWaiter(INSERT + change, "");
+    assertThat(writer.queryRows("TABLE replaced_moved")).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test
-  void commitsARotationAfterAStaleQuery() throws SQLException {
-    replacer.execute("BEGIN; SELECT count(*) FROM replaced");
-    writer.execute(INSERT);
-    replacer.execute(RENAME_OLD + CREATE + LOAD_COPY + "COMMIT");
-    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "2");
+  void commitsARotationAfterALockedQuery() throws SQLException {
+    replacer.execute("BEGIN; LOCK replaced; SELECT count(*) FROM replaced");
+    commitBesideWaiter(INSERT, RENAME_OLD + CREATE);
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactly("1");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactly("2");
   }
 
   @ParameterizedTest
@@ -275,47 +262,55 @@ final class TableReplacementTest {
   void commitsACopyWithoutASchemaChange(String concurrentChange) throws SQLException {
     writer.execute(CREATE_COPY);
     replacer.execute("BEGIN; TABLE replaced; INSERT INTO replaced_copy TABLE replaced");
-    writer.execute(INSERT + concurrentChange);
-    replacer.execute("TABLE replaced; COMMIT");
+    writer.execute(INSERT);
+    commitBesideWaiter(concurrentChange, "TABLE replaced;");
     assertThat(writer.queryRows("TABLE replaced_copy")).containsExactly("1");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void failsAnOpenWriteAfterARenameAndAReplacement(boolean isRenamedFirst) throws SQLException {
+  @Test
+  void copiesAnOpenWriteAfterARename() throws SQLException {
     writer.execute("BEGIN;" + INSERT);
-    if (!isRenamedFirst) {
-      replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
-    }
-    replacer.execute("ALTER TABLE replaced RENAME TO replaced_moved");
-    if (isRenamedFirst) {
-      replacer.execute(
-          "CREATE TABLE replaced_copy AS TABLE replaced_moved; ALTER TABLE replaced_moved RENAME TO replaced_old;"
-              + "ALTER TABLE replaced_copy RENAME TO replaced_moved");
-    }
-    writer.assertFails("40001", "COMMIT");
-    writer.execute("BEGIN; INSERT INTO replaced_old VALUES (3); COMMIT");
-    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "3");
+    PendingStatement replacement =
+        PendingStatement.assertWaits(
+            replacer, RENAME_OLD + "CREATE TABLE replaced AS TABLE replaced_old", writer);
+    writer.execute("COMMIT");
+    replacement.awaitSuccess();
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "2");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM replaced WHERE id > 1",
+        "SELECT id FROM replaced JOIN replaced AS other USING (id)",
+        "DECLARE source CURSOR FOR TABLE replaced; FETCH ALL source; CLOSE source",
+        "SAVEPOINT start; TABLE replaced; ROLLBACK TO start",
+        "DELETE FROM replaced RETURNING id"
+      })
+  void failsATruncateAfterAStaleRead(String read) throws SQLException {
+    replacer.execute("BEGIN;" + read);
+    writer.execute(INSERT);
+    replacer.assertFails("40001", "TRUNCATE replaced");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test
-  void commitsATruncateIfNoWriteFollowsTheRead() throws SQLException {
-    replacer.execute("BEGIN; CREATE TABLE replaced_copy AS SELECT 1 AS id; TABLE replaced");
-    writer.execute(INSERT);
-    replacer.execute("TRUNCATE replaced; COMMIT");
-    assertThat(writer.queryRows("TABLE replaced")).isEmpty();
+  void keepsAColumnThatIsAddedAfterLike() throws SQLException {
+    replacer.execute("BEGIN; CREATE TABLE replaced_copy (LIKE replaced)");
+    commitBesideWaiter(
+        "ALTER TABLE replaced ADD cost integer",
+        "INSERT INTO replaced_copy TABLE replaced;" + SWAP);
+    assertThat(writer.queryRows("SELECT id, cost FROM replaced")).containsExactly("1|null");
   }
 
   @Test
   void treatsAViewThatTakesTheNameAsAReplacement() throws SQLException {
-    String replacement = COPY + RENAME_OLD + "CREATE VIEW replaced AS TABLE replaced_copy";
-    replacer.execute("BEGIN;" + replacement);
-    writer.execute(INSERT);
-    replacer.assertFails("40001", "COMMIT");
-    writer.execute("BEGIN;" + INSERT);
-    replacer.execute(replacement);
-    writer.assertFails("40001", "COMMIT");
-    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+    replacer.execute("BEGIN;" + COPY + RENAME_OLD + "CREATE VIEW replaced AS TABLE replaced_copy");
+    PendingStatement insert = PendingStatement.assertWaits(writer, INSERT, replacer);
+    replacer.execute("COMMIT");
+    assertThat(insert.awaitSqlState()).isEqualTo("0A000");
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactly("1");
   }
 
   @Test
@@ -337,19 +332,11 @@ final class TableReplacementTest {
             + "CREATE TABLE replaced (id integer)",
         "UPDATE replaced SET id = 1;" + RENAME_OLD + "CREATE TABLE replaced (id integer)"
       })
-  void commitsARenameUnlessACopyReplacesTheTable(String statements) throws SQLException {
+  void passesAWaitingWriteToTheTableThatTakesTheName(String statements) throws SQLException {
     replacer.execute("BEGIN;" + statements);
-    writer.execute(INSERT);
-    replacer.execute("COMMIT");
-    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "2");
-  }
-
-  @Test
-  void commitsAWriteToATableThatWasOnlyRenamed() throws SQLException {
-    writer.execute("BEGIN;" + INSERT);
-    replacer.execute(RENAME_OLD);
-    writer.execute("COMMIT");
-    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "2");
+    commitBesideWaiter(INSERT, "CREATE TABLE IF NOT EXISTS replaced (id integer);");
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactly("1");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactly("2");
   }
 
   @Test
@@ -358,5 +345,11 @@ final class TableReplacementTest {
     replacer.execute(COPY + RENAME_OLD + RENAME_COPY);
     writer.execute(INSERT + "INSERT INTO replaced_old VALUES (3); COMMIT");
     assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  /** Asserts that {@code waitingSql} waits, and succeeds after {@code lastSql} and the commit. */
+  private void commitBesideWaiter(String waitingSql, String lastSql) throws SQLException {
+    assertThat(PendingStatement.runAfterWait(writer, waitingSql, replacer, lastSql + "COMMIT"))
+        .isEqualTo("00000");
   }
 }

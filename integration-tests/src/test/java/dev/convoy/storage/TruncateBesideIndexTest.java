@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
@@ -35,9 +36,14 @@ class TruncateBesideIndexTest {
       loader.execute(
           "BEGIN ISOLATION LEVEL %s; SAVEPOINT start; TRUNCATE reloaded_rates; INSERT INTO reloaded_rates VALUES (0, 2, 2)"
               .formatted(isolationLevel));
-      indexer.execute("CREATE INDEX reloaded_by_lane ON reloaded_rates (lane) INCLUDE (id)");
+      PendingStatement creation =
+          PendingStatement.assertWaits(
+              indexer,
+              "CREATE INDEX reloaded_by_lane ON reloaded_rates (lane) INCLUDE (id)",
+              loader);
       loader.execute(laterSql);
       loader.execute("INSERT INTO reloaded_rates (id, lane) VALUES (3, 3); COMMIT");
+      creation.awaitSuccess();
       String readyCount =
           "SELECT count(*) FROM convoy.indexes WHERE table_name = 'reloaded_rates' AND is_ready";
       while (!indexer.queryValue(readyCount).equals("2")) {

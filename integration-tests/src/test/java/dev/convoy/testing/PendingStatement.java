@@ -38,6 +38,17 @@ public record PendingStatement(String processId, Future<Long> result) {
     return statement;
   }
 
+  /**
+   * Asserts that {@code sql} waits, lets {@code holder} run {@code releaseSql}, and returns the
+   * SQLSTATE of {@code sql}.
+   */
+  public static String runAfterWait(
+      SqlClient client, String sql, SqlClient holder, String releaseSql) throws SQLException {
+    PendingStatement statement = assertWaits(client, sql, holder);
+    holder.execute(releaseSql);
+    return statement.awaitSqlState();
+  }
+
   public boolean isWaiting(SqlClient observer) throws SQLException {
     return observer.queryRows("SELECT pid FROM pg_locks WHERE NOT granted").contains(processId);
   }

@@ -81,9 +81,14 @@ final class TransactionLocks implements TableLocks {
 
   /** A write may use an outdated definition if it stores the same rows as with the latest one. */
   private void requireUsableDefinition(RelationDescriptor relation, LockMode mode) {
-    CatalogContents latestSchema = mode.isLocal() ? gateway.getLatestSchema() : gateway.readSchema();
+    CatalogContents latestSchema =
+        mode.isLocal() ? gateway.getLatestSchema() : gateway.readSchema();
     RelationDescriptor latest = latestSchema.findRelation(relation.relationId()).orElse(null);
-    boolean storesSameRows = mode.isLocal() && latest instanceof RelationDescriptor.Table latestTable && relation instanceof RelationDescriptor.Table table && latestTable.descriptor().addsOnlyNullColumns(table.descriptor());
+    boolean storesSameRows =
+        mode.isLocal()
+            && latest instanceof RelationDescriptor.Table latestTable
+            && relation instanceof RelationDescriptor.Table table
+            && latestTable.descriptor().addsOnlyNullColumns(table.descriptor());
     if (!relation.equals(latest) && !storesSameRows) {
       throw SqlException.createConflict(
           ConflictReason.TRANSACTION_INVALID,
