@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.bench.client.ParallelTasks;
+import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.DriverManager;
@@ -161,12 +162,14 @@ class SessionTest {
   }
 
   @Test
-  void refusesToRewriteATableThatWasWrittenMeanwhile() throws SQLException {
+  void delaysAWriteUntilItsTableIsRewritten() throws SQLException {
     first.execute("BEGIN; ALTER TABLE session_accounts ADD COLUMN noise float8 DEFAULT random()");
-    second.execute("INSERT INTO session_accounts VALUES (3, 30)");
-    first.assertFails("40001", "COMMIT");
-    assertThat(first.queryRows("SELECT * FROM session_accounts ORDER BY id"))
-        .containsExactly("1|10", "2|20", "3|30");
+    PendingStatement insert =
+        PendingStatement.assertWaits(second, "INSERT INTO session_accounts VALUES (3, 30)", first);
+    first.execute("COMMIT");
+    insert.awaitSuccess();
+    assertThat(first.queryRows("SELECT id, balance, noise < 1 FROM session_accounts ORDER BY id"))
+        .containsExactly("1|10|t", "2|20|t", "3|30|t");
   }
 
   @Test
@@ -255,7 +258,7 @@ class SessionTest {
         List.of(
             "SET work_mem = '1GB'",
             "SHOW log_min_duration_statement",
-            "TABLE pg_locks",
+            "TABLE pg_prepared_xacts",
             "SELECT relfrozenxid FROM pg_class",
             "SET tenant.id = 1",
             "SELECT current_time(0)",
@@ -276,7 +279,7 @@ class SessionTest {
     }
     first.assertFails("42703", "SELECT relfrozenxid FROM session_accounts");
     first.assertFails("42704", "SET work_memory = '1GB'");
-    first.assertFails("42P01", "TABLE public.pg_locks");
+    first.assertFails("42P01", "TABLE public.pg_prepared_xacts");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.SqlClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -62,13 +63,30 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
     client.execute("BEGIN ISOLATION LEVEL " + isolationLevel);
     client.execute(createInsert(30_000, 40_000));
     client.execute("UPDATE indexed_events SET amount = amount + 1 WHERE id % 50 = 0");
-    other.execute(CREATE_INDEXES + "; DROP INDEX events_dropped");
+    executeSeparately(other, CREATE_INDEXES + "; DROP INDEX events_dropped");
     other.execute("DELETE FROM indexed_events WHERE id % 50 = 2");
     client.execute("DELETE FROM indexed_events WHERE id % 50 = 1");
     client.execute(
         "SAVEPOINT discarded; DELETE FROM indexed_events WHERE id % 50 = 3; ROLLBACK TO discarded");
     client.execute("COMMIT");
     assertThat(other.queryValue("SELECT count(*) FROM indexed_events")).isEqualTo("29001");
+    assertThat(other.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void delaysATransactionOfIndexStatementsUntilAWriterCommits(String isolationLevel)
+      throws SQLException {
+    client.execute(createInsert(1, 20_000));
+    other.execute("CREATE INDEX events_dropped ON indexed_events (amount)");
+    client.execute("BEGIN ISOLATION LEVEL " + isolationLevel);
+    client.execute(createInsert(30_000, 40_000));
+    PendingStatement indexChanges =
+        PendingStatement.assertWaits(other, CREATE_INDEXES + "; DROP INDEX events_dropped", client);
+    client.execute("UPDATE indexed_events SET amount = amount + 1 WHERE id % 50 = 0");
+    client.execute("DELETE FROM indexed_events WHERE id % 50 = 1; COMMIT");
+    indexChanges.awaitSuccess();
+    assertThat(other.queryValue("SELECT count(*) FROM indexed_events")).isEqualTo("29401");
     assertThat(other.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
   }
 
@@ -126,8 +144,9 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
     client.execute("ROLLBACK");
   }
 
-  @Test
-  void buildsIndexesWithoutFailingConcurrentWrites() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void buildsIndexesWithoutFailingConcurrentWrites(boolean isOneTransaction) throws Exception {
     client.execute(createInsert(1, 60_000));
     AtomicBoolean isDone = new AtomicBoolean();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -137,7 +156,11 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
               .toList();
       try {
         for (int round = 0; round < 4; round++) {
-          client.execute(CREATE_INDEXES);
+          if (isOneTransaction) {
+            client.execute(CREATE_INDEXES);
+          } else {
+            executeSeparately(client, CREATE_INDEXES);
+          }
           assertThat(client.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
           assertThat(other.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
           client.execute("DROP INDEX events_by_kind, events_by_label");
@@ -291,6 +314,13 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
     client.assertFails("0A000", "ALTER TABLE indexed_events RENAME amount TO total");
     client.assertFails("42809", "DROP INDEX indexed_events");
     client.assertFails("42501", "DELETE FROM convoy_index.events_by_kind");
+  }
+
+  /** Runs each statement of {@code sql} as a transaction, so that none locks out a writer. */
+  private static void executeSeparately(SqlClient session, String sql) throws SQLException {
+    for (String statement : sql.split(";", -1)) {
+      session.execute(statement);
+    }
   }
 
   /** Returns the number of transactions. Each writer has rows of its own. */
