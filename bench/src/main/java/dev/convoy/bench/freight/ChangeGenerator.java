@@ -130,8 +130,10 @@ final class ChangeGenerator {
         recency < 0.9
             ? data.getFirstId(data.getDay(getEndId(insertCount) - 1) + 1 - (recency < 0.6 ? 7 : 30))
             : 1;
+    // The invoice of a shipment is inserted at the end of its cycle.
+    long endId = getEndId(insertCount - insertCount % INSERT_CYCLE_LENGTH);
     while (true) {
-      long shipmentId = random.nextLong(firstId, getEndId(insertCount));
+      long shipmentId = random.nextLong(firstId, endId);
       if (shipmentId > data.getShipmentCount()) {
         // Only this driver's inserts are known to have committed.
         long shipmentIndex = (shipmentId - data.getShipmentCount() - 1) / part.count();

@@ -66,6 +66,27 @@ class ChangeGeneratorTest {
   }
 
   @Test
+  void changesNoInvoiceBeforeItsInsertHasCommitted() {
+    ChangeGenerator generator = new ChangeGenerator(new DataSet(1000, 10, 1), DriverPart.WHOLE);
+    List<RowChange> changes =
+        LongStream.range(0, 2000)
+            .mapToObj(
+                seed ->
+                    new Event.ChangeIntent(
+                        seed << 32, 50, DriverPart.WHOLE, seed % 50, seed % 50, 0))
+            .flatMap(
+                intent ->
+                    generator.createChanges(intent).stream()
+                        .filter(
+                            change ->
+                                change.table() == FactTable.INVOICES
+                                    && Long.parseLong(change.fields().get(1))
+                                        > 10_000 + intent.committedInsertCount() / 5 * 4))
+            .toList();
+    assertThat(changes).isNotEmpty().allMatch(change -> change.kind() == RowChange.Kind.INSERT);
+  }
+
+  @Test
   void knowsNoStateBetweenAnUnknownOutcomeAndItsRepetition() {
     List<Event> events =
         new ArrayList<>(List.of(new Event.ChangeIntent(1, 5, DriverPart.WHOLE, 0, 0, 9)));
