@@ -82,6 +82,14 @@ class SchemaRaceTest {
   }
 
   @Test
+  void failsTheReassignmentOfATableThatIsReplacedSinceTheSnapshot() throws SQLException {
+    otherAnna.execute(BEGIN_SNAPSHOT);
+    administrator.execute("DROP TABLE salaries");
+    anna.execute("CREATE TABLE salaries (id integer)");
+    otherAnna.assertFails("40001", "REASSIGN OWNED BY anna TO anna");
+  }
+
+  @Test
   void dropsOnlyTheTableThatTheRoleOwned() throws SQLException {
     otherAnna.execute(BEGIN_SNAPSHOT);
     administrator.execute("ALTER TABLE salaries RENAME TO old_salaries");

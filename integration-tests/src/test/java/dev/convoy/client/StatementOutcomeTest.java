@@ -3,6 +3,7 @@ package dev.convoy.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.PendingStatement;
 import dev.convoy.testing.SqlClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -190,6 +191,23 @@ class StatementOutcomeTest extends WireProtocolFixture {
     sendStatement("INSERT INTO outcomes (id) VALUES (4)");
     assertThat(synchronize()).doesNotContain("E");
     assertThat(other.queryValue("SELECT amount FROM outcomes WHERE id = 4")).isEqualTo("25");
+  }
+
+  @Test
+  void delaysASchemaChangeUntilAPipelineOfWritesEnds() throws Exception {
+    startPipeline("INSERT INTO outcomes VALUES (3)");
+    try (SqlClient observer = new SqlClient(cluster.connect(2))) {
+      PendingStatement change =
+          PendingStatement.assertWaits(
+              other, "ALTER TABLE outcomes ALTER COLUMN amount SET DEFAULT 25", observer);
+      sendStatement("INSERT INTO outcomes (id) VALUES (4)");
+      assertThat(synchronize()).doesNotContain("E");
+      change.awaitSuccess();
+    }
+    runQuery("INSERT INTO outcomes (id) VALUES (5)");
+    assertThat(
+            other.queryRows("SELECT id, amount IS NOT DISTINCT FROM 25 FROM outcomes WHERE id > 2"))
+        .containsExactlyInAnyOrder("3|f", "4|f", "5|t");
   }
 
   @Test

@@ -97,6 +97,18 @@ final class ColumnChangeTest {
   }
 
   @Test
+  void discardsColumnOfTransactionThatLosesToAnotherChange() throws SQLException {
+    SqlClient loser = new SqlClient(second);
+    loser.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    executeOnBoth("ALTER TABLE altered ADD extra integer DEFAULT 4");
+    executeOnBoth("UPDATE altered SET extra = 5 WHERE id BETWEEN 100 AND 150");
+    loser.assertFails(
+        "40001",
+        "ALTER TABLE altered ADD extra text DEFAULT 'lost'; UPDATE altered SET extra = 'x' WHERE id < 50; COMMIT");
+    assertSameAnswer("SELECT * FROM altered");
+  }
+
+  @Test
   void discardsColumnOfTransactionThatRollsBack() throws SQLException {
     SqlClient holder = new SqlClient(second);
     holder.execute(

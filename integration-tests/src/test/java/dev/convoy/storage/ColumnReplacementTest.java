@@ -49,6 +49,7 @@ final class ColumnReplacementTest {
       value = {
         COPY + "|" + SWAP,
         COPY + SWAP + "| ''",
+        COPY + "| ''",
         COPY + "|" + SWAP + "ALTER TABLE widened ADD sample float8 DEFAULT random();",
         COPY + "| ALTER TABLE widened ALTER amount SET NOT NULL;" + SWAP,
         COPY
@@ -90,11 +91,29 @@ final class ColumnReplacementTest {
   }
 
   @Test
-  void refusesAWaitingValueForADroppedColumn() throws SQLException {
-    replacer.execute("BEGIN; TABLE widened;" + DROP + "CREATE TABLE widened_copy AS SELECT 10");
+  void delaysAnInsertDuringACopyOfNoRows() throws SQLException {
+    replacer.execute("BEGIN;" + ADD + "UPDATE widened SET wide = amount WHERE id > 1");
+    assertThat(PendingStatement.runAfterWait(writer, INSERT, replacer, SWAP + "COMMIT"))
+        .isEqualTo("00000");
+    assertThat(writer.queryRows("TABLE widened")).containsExactlyInAnyOrder("1|null", "2|20");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE widened;" + DROP + "CREATE TABLE widened_copy AS SELECT 10, 1",
+    "TABLE widened; DELETE FROM widened WHERE id = 3;"
+        + DROP
+        + "CREATE TABLE widened_copy AS SELECT 1, 1",
+    "SAVEPOINT start;" + COPY + "ROLLBACK TO start;" + DROP + ", 1",
+    DROP + ADD + "UPDATE widened SET wide = id, 1|1",
+    ADD + "UPDATE widened SET wide = id; ALTER TABLE widened DROP id, 10|1"
+  })
+  void refusesAWaitingValueForADroppedColumn(String statements, String expectedRow)
+      throws SQLException {
+    replacer.execute("BEGIN;" + statements);
     assertThat(PendingStatement.runAfterWait(writer, INSERT, replacer, "COMMIT"))
         .isEqualTo("42703");
-    assertThat(writer.queryRows("TABLE widened")).containsExactly("1");
+    assertThat(writer.queryRows("TABLE widened")).containsExactly(expectedRow);
   }
 
   @Test

@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -31,6 +33,12 @@ final class TableReplacementTest {
   private static final String LOAD_COPY = CREATE_COPY + "INSERT INTO replaced_copy VALUES (1);";
   private static final String SWAP = "DROP TABLE replaced;" + RENAME_COPY;
   private static final String REWRITE = "ALTER TABLE replaced ALTER id SET NOT NULL;";
+  static final List<String> MOVES =
+      List.of(
+          REWRITE
+              + "DROP TABLE replaced_moved; ALTER TABLE replaced RENAME TO replaced_moved;"
+              + CREATE,
+          "INSERT INTO replaced_moved TABLE replaced; DROP TABLE replaced");
 
   private SqlClient replacer;
   private SqlClient writer;
@@ -104,6 +112,20 @@ final class TableReplacementTest {
   void delaysAWriteWhileRowsPassThroughTheClient(String statements) throws SQLException {
     replacer.execute("BEGIN;" + statements);
     commitBesideWaiter(INSERT, "INSERT INTO replaced VALUES (1);");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void delaysAWriteDuringAReplacementByCopyToAndCopyFrom() throws SQLException, IOException {
+    CopyManager copies = replacer.connection().unwrap(PGConnection.class).getCopyAPI();
+    StringWriter rows = new StringWriter();
+    replacer.execute("BEGIN; LOCK replaced");
+    copies.copyOut("COPY replaced TO STDOUT", rows);
+    PendingStatement insert = PendingStatement.assertWaits(writer, INSERT, replacer);
+    replacer.execute("TRUNCATE replaced");
+    copies.copyIn("COPY replaced FROM STDIN", new StringReader(rows.toString()));
+    replacer.execute("COMMIT");
+    insert.awaitSuccess();
     assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
   }
 
@@ -217,6 +239,10 @@ final class TableReplacementTest {
     writer.execute(INSERT);
     replacer.assertFails("40001", replacement);
     assertThat(writer.queryRows("TABLE replaced")).containsExactly("2");
+
+    replacer.execute("ROLLBACK; BEGIN; TABLE replaced;" + replacement);
+    commitBesideWaiter("INSERT INTO replaced VALUES (3)", "");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactly("3");
   }
 
   @ParameterizedTest
@@ -235,18 +261,48 @@ final class TableReplacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        REWRITE
-            + "DROP TABLE replaced_moved; ALTER TABLE replaced RENAME TO replaced_moved;"
-            + CREATE,
-        "INSERT INTO replaced_moved TABLE replaced; DROP TABLE replaced"
-      })
+  @FieldSource("MOVES")
   void delaysTheMoveOfASourceToAnExistingName(String change) throws SQLException {
     writer.execute("CREATE TABLE replaced_moved (id integer)");
     replacer.execute("BEGIN;" + COPY);
     commitBesideWaiter(INSERT + change, "");
     assertThat(writer.queryRows("TABLE replaced_moved")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @ParameterizedTest
+  @FieldSource("MOVES")
+  void serializesAMoveAndACopyToTheSameName(String change) throws SQLException {
+    writer.execute("CREATE TABLE replaced_moved (id integer)");
+    replacer.execute("BEGIN;" + COPY);
+    PendingStatement move = PendingStatement.assertWaits(writer, INSERT + change, replacer);
+    try (SqlClient observer = new SqlClient(TestCluster.getShared().connect(3))) {
+      PendingStatement swap =
+          PendingStatement.start(
+              replacer,
+              "DROP TABLE replaced_moved; ALTER TABLE replaced_copy RENAME TO replaced_moved; COMMIT",
+              observer);
+      // Only a move that has locked replaced_moved before its wait is in a deadlock.
+      assertThat(List.of(move.awaitSqlState(), swap.awaitSqlState()))
+          .containsExactlyInAnyOrder("00000", change.startsWith(REWRITE) ? "00000" : "40001");
+      assertThat(observer.queryRows("TABLE replaced_moved ORDER BY id"))
+          .isEqualTo(move.awaitSqlState().equals("00000") ? List.of("1", "2") : List.of("1"));
+    }
+  }
+
+  @Test
+  void failsARotationAfterAStaleQuery() throws SQLException {
+    replacer.execute("BEGIN; SELECT count(*) FROM replaced");
+    writer.execute(INSERT);
+    replacer.assertFails("40001", RENAME_OLD + CREATE + LOAD_COPY + "COMMIT");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void delaysARenameUntilAnOpenWriteCommits() throws SQLException {
+    writer.execute("BEGIN;" + INSERT);
+    assertThat(PendingStatement.runAfterWait(replacer, RENAME_OLD, writer, "COMMIT"))
+        .isEqualTo("00000");
+    assertThat(writer.queryRows("TABLE replaced_old")).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test
@@ -283,6 +339,7 @@ final class TableReplacementTest {
   @ValueSource(
       strings = {
         "SELECT id FROM replaced WHERE id > 1",
+        "CREATE TABLE replaced_copy AS SELECT 1 AS id; TABLE replaced",
         "SELECT id FROM replaced JOIN replaced AS other USING (id)",
         "DECLARE source CURSOR FOR TABLE replaced; FETCH ALL source; CLOSE source",
         "SAVEPOINT start; TABLE replaced; ROLLBACK TO start",
@@ -302,6 +359,15 @@ final class TableReplacementTest {
         "ALTER TABLE replaced ADD cost integer",
         "INSERT INTO replaced_copy TABLE replaced;" + SWAP);
     assertThat(writer.queryRows("SELECT id, cost FROM replaced")).containsExactly("1|null");
+  }
+
+  @Test
+  void failsAReplacementByAViewThatLacksAnOpenWrite() throws SQLException {
+    String replacement = COPY + RENAME_OLD + "CREATE VIEW replaced AS TABLE replaced_copy";
+    writer.execute("BEGIN;" + INSERT);
+    assertThat(PendingStatement.runAfterWait(replacer, replacement, writer, "COMMIT"))
+        .isEqualTo("40001");
+    assertThat(writer.queryRows("TABLE replaced")).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test
