@@ -2,6 +2,7 @@ package dev.convoy.cluster;
 
 import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.lock.RelationLock;
+import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.Optional;
 
 /** The locks of one transaction on tables and views. They last until it ends. */
@@ -23,6 +24,11 @@ public interface TableLocks {
    * @param cancellationCheck ends the wait by throwing
    */
   Outcome acquireLock(RelationLock lock, boolean isNoWait, Runnable cancellationCheck);
+
+  /**
+   * Returns the latest definition of a table that is locked for writes, if the snapshot lacks it.
+   */
+  Optional<TableDescriptor> findLaterDefinition(long tableId);
 
   /** Releases a lock that the current statement has acquired and has not used. */
   void releaseLock(RelationLock lock);

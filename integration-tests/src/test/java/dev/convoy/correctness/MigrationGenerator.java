@@ -62,6 +62,7 @@ final class MigrationGenerator {
   private static final List<Step> LOCKING_STEPS =
       List.of(
           createStep("LOCK $t"),
+          createStep("CREATE INDEX $t_index$n ON $t (amount)"),
           createStep("LOCK $t IN SHARE MODE"),
           createStep("LOCK $t IN EXCLUSIVE MODE"),
           createStep("ALTER TABLE $t ADD note$n text", Effect.CHANGE));

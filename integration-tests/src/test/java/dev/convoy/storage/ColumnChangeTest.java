@@ -127,6 +127,11 @@ final class ColumnChangeTest {
       delimiter = '|',
       value = {
         "ADD extra text | true",
+        "ADD extra integer NOT NULL DEFAULT 7 | true",
+        "DROP kind | true",
+        "DROP amount | false",
+        "DROP note | false",
+        "ADD extra timestamptz DEFAULT now() | false",
         "ADD extra integer DEFAULT 1; ALTER TABLE altered ALTER extra DROP DEFAULT | false",
         "ADD extra integer, ALTER extra SET DEFAULT 1 | false",
         "ALTER kind SET DEFAULT 1 | false",
@@ -134,7 +139,7 @@ final class ColumnChangeTest {
       })
   void writesInASnapshotThatPrecedesAChange(String change, boolean isAccepted) throws SQLException {
     String writes =
-        "INSERT INTO altered (id, amount) VALUES (-2, 2); UPDATE altered SET amount = 0 WHERE id > 1000; COMMIT";
+        "INSERT INTO altered (id, amount) VALUES (-2, 2); INSERT INTO altered VALUES ('n', -3); UPDATE altered SET amount = 0 WHERE id > 1000; COMMIT";
     SqlClient writer = new SqlClient(second);
     writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     executeOnBoth("ALTER TABLE altered " + change);
@@ -144,7 +149,7 @@ final class ColumnChangeTest {
     } else {
       writer.assertFails("40001", writes);
     }
-    assertSameAnswer("SELECT * FROM altered");
+    assertSameAnswer(isAccepted ? "SELECT * FROM altered" : "SELECT id FROM altered");
   }
 
   private void alterBesideWrites(String writes, String change) throws SQLException {

@@ -10,13 +10,16 @@ import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +34,8 @@ final class TransactionLocks implements TableLocks {
 
   /** In the order of acquisition. Only the transaction's thread changes it, under its monitor. */
   private final SequencedMap<RelationLock, LockRequest> heldLocks = new LinkedHashMap<>();
+
+  private final Map<Long, TableDescriptor> laterDefinitionsByTableId = new HashMap<>();
 
   TransactionLocks(Gateway gateway, TransactionContext context) {
     this.gateway = gateway;
@@ -79,22 +84,31 @@ final class TransactionLocks implements TableLocks {
     }
   }
 
-  /** A write may use an outdated definition if it stores the same rows as with the latest one. */
+  /** Under a local lock, each write checks whether it depends on the changed columns. */
   private void requireUsableDefinition(RelationDescriptor relation, LockMode mode) {
     CatalogContents latestSchema =
         mode.isLocal() ? gateway.getLatestSchema() : gateway.readSchema();
     RelationDescriptor latest = latestSchema.findRelation(relation.relationId()).orElse(null);
-    boolean storesSameRows =
-        mode.isLocal()
-            && latest instanceof RelationDescriptor.Table latestTable
-            && relation instanceof RelationDescriptor.Table table
-            && latestTable.descriptor().addsOnlyNullColumns(table.descriptor());
-    if (!relation.equals(latest) && !storesSameRows) {
+    if (relation.equals(latest)) {
+      return;
+    }
+    if (mode.isLocal()
+        && latest instanceof RelationDescriptor.Table latestTable
+        && relation instanceof RelationDescriptor.Table table
+        && latestTable.descriptor().tableId() == table.descriptor().tableId()
+        && latest.name().equals(relation.name())) {
+      laterDefinitionsByTableId.put(table.descriptor().tableId(), latestTable.descriptor());
+    } else {
       throw SqlException.createConflict(
           ConflictReason.TRANSACTION_INVALID,
           CatalogContents.createConcurrentChangeFailure(relation.name()).getMessage(),
           null);
     }
+  }
+
+  @Override
+  public Optional<TableDescriptor> findLaterDefinition(long tableId) {
+    return Optional.ofNullable(laterDefinitionsByTableId.get(tableId));
   }
 
   @Override

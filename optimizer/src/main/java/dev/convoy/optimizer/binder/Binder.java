@@ -6,6 +6,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Constant;
@@ -120,6 +121,12 @@ public final class Binder {
       throw SqlException.createUnsupported("a subquery in an EXECUTE parameter");
     }
     return new Constant(type, ConstantEvaluator.evaluate(value, evaluation));
+  }
+
+  /** Returns the default of {@code column}, as a constant if all rows get the same value. */
+  public Expression bindDefault(ColumnDescriptor column) {
+    BindingContext context = createContext(Parameters.createValues(List.of()));
+    return context.factory.foldConstants(TargetTable.bindDefault(context, column));
   }
 
   /** Resolves a parameter type of PREPARE, which ignores a length, precision and scale. */

@@ -4,7 +4,6 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.Tag;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,27 +92,6 @@ public record TableDescriptor(
     return history == null
         ? previousOrdinal
         : history.storedOrdinals().indexOf(previous.getStoredOrdinal(previousOrdinal));
-  }
-
-  /**
-   * Returns whether this adds to {@code previous} only columns that are NULL unless a write sets
-   * them.
-   */
-  public boolean addsOnlyNullColumns(TableDescriptor previous) {
-    int count = previous.columns.size();
-    return tableId == previous.tableId
-        && name.equals(previous.name)
-        && IntStream.range(0, count)
-            .allMatch(
-                ordinal ->
-                    findOrdinal(previous, ordinal) == ordinal
-                        && columns.get(ordinal).equals(previous.columns.get(ordinal)))
-        && IntStream.range(count, columns.size())
-            .allMatch(
-                ordinal ->
-                    columns.get(ordinal).isNullable()
-                        && columns.get(ordinal).defaultSql() == null
-                        && getHistory().getInitialValue(getStoredOrdinal(ordinal)) == null);
   }
 
   public List<SqlType> getColumnTypes() {

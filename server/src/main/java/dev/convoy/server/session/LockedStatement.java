@@ -7,6 +7,7 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.statement.OutdatedWriteChecker;
 import dev.convoy.server.statement.RequiredLocks;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.SqlException;
@@ -80,9 +81,11 @@ record LockedStatement(
       context.transaction().getLocks().releaseLock(obsolete);
       acquiredLocks.remove(obsolete);
     }
-    return acquireLocks(required, locks, acquiredLocks)
-        ? new LockedStatement(bound, context, readNames)
-        : null;
+    if (!acquireLocks(required, locks, acquiredLocks)) {
+      return null;
+    }
+    new OutdatedWriteChecker(context, statement).checkWrite(bound);
+    return new LockedStatement(bound, context, readNames);
   }
 
   /** Returns whether the snapshot is still valid. */
