@@ -62,6 +62,14 @@ class RandomPipelineTest {
           "UPDATE # SET id = {id}" + BY_KEY,
           "UPDATE # SET n = (SELECT count(*) FROM pipeline_stops WHERE n > 20)" + BY_KEY,
           "DELETE FROM #" + BY_KEY,
+          "UPDATE # SET n = n + 1 WHERE n < {n} AND (id, zone) IN ("
+              + "({id}, {zone}), ".repeat(8)
+              + "(2, 'a'))",
+          "DELETE FROM # WHERE "
+              + "zone = {zone} AND id = {id} OR ".repeat(8)
+              + "id = {id} AND zone = 'a'",
+          INSERT + ", ({id}, 'a', 1, 1, 'two') ON CONFLICT DO NOTHING",
+          INSERT + ", ({id}, 'a', 1, 1, 'two') ON CONFLICT (id, zone) DO UPDATE SET n = t.n + 1",
           "DELETE FROM # WHERE (id, zone) = ({id}, {zone}) AND cost > {cost}",
           "DELETE FROM # WHERE (id, zone) IN (({id}, {zone}), ({id}, {zone}))");
 

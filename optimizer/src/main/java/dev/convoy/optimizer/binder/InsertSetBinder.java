@@ -6,16 +6,17 @@ import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.ImmutableLists;
-import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds INSERT ... VALUES statements as one that has all their rows. */
+/**
+ * Binds INSERT ... VALUES statements as one that has all their rows. With ON CONFLICT, their keys
+ * must differ.
+ */
 final class InsertSetBinder extends WriteSetBinder {
   // Each row ends with the index of its statement.
   private final List<List<Expression>> rows = new ArrayList<>();
@@ -49,14 +50,21 @@ final class InsertSetBinder extends WriteSetBinder {
     List<List<Expression>> newRows = new ArrayList<>();
     for (List<Term> terms : values.rows()) {
       List<Expression> row = writes.bindValueRow(terms, ordinals);
-      if (!isSelfContained(row)) {
+      if (!isSelfContained(row) || (form.onConflict() != null && !tryAddKey(row))) {
         return false;
       }
-      row.add(new Constant(SqlType.BIGINT, (long) getStatementCount()));
+      row.add(StatementValues.createIndexConstant(getStatementCount()));
       newRows.add(List.copyOf(row));
     }
     rows.addAll(newRows);
     return true;
+  }
+
+  private boolean tryAddKey(List<Expression> row) {
+    List<Integer> keyOrdinals = writes.table.primaryKey();
+    return ordinals.containsAll(keyOrdinals)
+        && keys.tryAddKey(
+            keyOrdinals.stream().map(ordinal -> row.get(ordinals.indexOf(ordinal))).toList());
   }
 
   @Override

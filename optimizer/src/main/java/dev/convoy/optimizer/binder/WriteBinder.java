@@ -13,8 +13,6 @@ import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Comparison;
-import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -26,6 +24,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.WindowFrame;
@@ -47,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * insert.
  */
 final class WriteBinder {
+  private static final int MIN_JOINED_KEY_COUNT = 8;
+
   private final BindingContext context;
   private final CommonTables commonTables;
   final Scope scope;
@@ -87,7 +88,8 @@ final class WriteBinder {
     List<Column> row = computeRow(builder, source.values());
 
     if (onConflict != null && hasConflictKey(onConflict)) {
-      return bindUpsert(returning, onConflict, builder, row, source.order());
+      return bindUpsert(
+          returning, onConflict, builder, row, source.order(), hasDistinctConstantKeys(source));
     }
     return createWrite(
         BoundStatement.WriteKind.INSERT,
@@ -108,22 +110,14 @@ final class WriteBinder {
       Statement.OnConflict onConflict,
       PlanBuilder builder,
       List<Column> proposedRow,
-      List<SortKey> order) {
+      List<SortKey> order,
+      boolean hasDistinctKeys) {
     List<Column> nullChecks = computeNullChecks(builder, proposedRow);
     Scan existing = FromBinder.createScan(context, table, true);
     List<Column> key = table.primaryKey().stream().map(proposedRow::get).toList();
-    Expression isSameKey =
-        Expressions.createConjunction(
-            table.primaryKey().stream()
-                .map(
-                    ordinal ->
-                        new Comparison(
-                            ComparisonOperator.EQUAL,
-                            proposedRow.get(ordinal),
-                            existing.columns().get(ordinal)))
-                .toList());
+    Expression isSameKey = new PrimaryKeySet(context, table).createMatch(key, getRow(existing));
     boolean updatesRows = !onConflict.assignments().isEmpty();
-    if (!updatesRows) {
+    if (!updatesRows && !hasDistinctKeys) {
       // As sort keys, the checks are evaluated for the discarded duplicates too.
       List<SortKey> checkedOrder =
           ImmutableLists.concatenate(
@@ -131,7 +125,8 @@ final class WriteBinder {
       builder.setPlan(
           new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), checkedOrder, 1));
     }
-    boolean hasUniqueKey = context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
+    boolean hasUniqueKey =
+        hasDistinctKeys || context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
     builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
     Expression isNew = new IsNull(existing.columns().getLast());
     Scope conflictScope =
@@ -200,6 +195,20 @@ final class WriteBinder {
     return checks.isEmpty()
         ? List.of()
         : List.of(builder.computeColumn(new Coalesce(List.copyOf(checks))));
+  }
+
+  private boolean hasDistinctConstantKeys(Relation source) {
+    if (!(source.plan() instanceof Values values)) {
+      return false;
+    }
+    List<Integer> indexes =
+        table.primaryKey().stream()
+            .map(ordinal -> values.columns().indexOf(source.values().get(ordinal)))
+            .toList();
+    PrimaryKeySet keys = new PrimaryKeySet(context, table);
+    return !indexes.contains(-1)
+        && values.rows().stream()
+            .allMatch(row -> keys.tryAddKey(indexes.stream().map(row::get).toList()));
   }
 
   /** Returns whole rows in the table's column types. */
@@ -413,7 +422,9 @@ final class WriteBinder {
                 new FromBinder.Source(scan, createNamespace(targetName, getRow(scan)), List.of()),
                 from);
     PlanBuilder builder = new PlanBuilder(context, source.plan());
-    builder.addFilter(
+    addCondition(
+        builder,
+        scan,
         scope
             .withNamespace(source.namespace())
             .enterClause(Clause.WHERE)
@@ -422,6 +433,37 @@ final class WriteBinder {
       builder.setPlan(new TopNPerKey(builder.getPlan(), getRowKeyColumns(scan), List.of(), 1));
     }
     return new FromBinder.Source(builder.getPlan(), source.namespace(), List.of());
+  }
+
+  /**
+   * A long list of composite keys becomes a join, whose cost per row does not grow with the list.
+   */
+  private void addCondition(PlanBuilder builder, Scan scan, Expression condition) {
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Expression conjunct : Expressions.getConjuncts(condition)) {
+      PrimaryKeySet keys = new PrimaryKeySet(context, table);
+      List<List<Expression>> keyRows =
+          conjunct instanceof Or(List<Expression> matches)
+                  && matches.size() >= MIN_JOINED_KEY_COUNT
+                  && !Expressions.hasSideEffect(condition)
+              ? keys.extractKeyList(matches, getRow(scan))
+              : List.of();
+      if (keyRows.isEmpty()) {
+        conjuncts.add(conjunct);
+      } else {
+        List<Column> key = createValueColumns(table.primaryKey());
+        builder.setPlan(
+            new Join(
+                JoinKind.INNER,
+                builder.getPlan(),
+                new Values(key, keyRows),
+                keys.createMatch(key, getRow(scan)),
+                null));
+      }
+    }
+    if (!conjuncts.isEmpty()) {
+      builder.addFilter(Expressions.createConjunction(conjuncts));
+    }
   }
 
   List<Column> getRow(Scan scan) {

@@ -28,15 +28,27 @@ public abstract class WriteSetBinder {
     public static @Nullable Form tryCreate(Statement statement) {
       return switch (statement) {
         case Statement.Insert insert
-            when insert.onConflict() == null
-                && insert.with().isEmpty()
-                && InsertSetBinder.findValueRows(insert) != null ->
+            when insert.with().isEmpty() && InsertSetBinder.findValueRows(insert) != null ->
             new Form(
                 BoundStatement.WriteKind.INSERT,
                 insert.target(),
                 insert.columnNames(),
                 insert.onConflict(),
                 insert.returning());
+        case Statement.Update update when update.with().isEmpty() && update.from().isEmpty() ->
+            new Form(
+                BoundStatement.WriteKind.UPDATE,
+                update.target(),
+                List.of(),
+                null,
+                update.returning());
+        case Statement.Delete delete when delete.with().isEmpty() && delete.using().isEmpty() ->
+            new Form(
+                BoundStatement.WriteKind.DELETE,
+                delete.target(),
+                List.of(),
+                null,
+                delete.returning());
         default -> null;
       };
     }
@@ -45,20 +57,24 @@ public abstract class WriteSetBinder {
   final BindingContext context;
   final Form form;
   final WriteBinder writes;
-  private final boolean hasSharedReturning;
+  final PrimaryKeySet keys;
+  private final boolean isFormSelfContained;
   private int statementCount;
 
   WriteSetBinder(BindingContext context, Form form) {
     this.context = context;
     this.form = form;
     writes = new WriteBinder(context, List.of(), form.target());
-    hasSharedReturning =
-        SyntaxTrees.streamNodes(form.returning(), Record.class)
+    keys = new PrimaryKeySet(context, writes.table);
+    isFormSelfContained =
+        SyntaxTrees.streamNodes(form, Record.class)
             .noneMatch(node -> node instanceof Query || node instanceof Term.Parameter);
   }
 
   static WriteSetBinder create(BindingContext context, Form form) {
-    return new InsertSetBinder(context, form);
+    return form.kind() == BoundStatement.WriteKind.INSERT
+        ? new InsertSetBinder(context, form)
+        : new KeyedSetBinder(context, form);
   }
 
   public final int getStatementCount() {
@@ -72,7 +88,7 @@ public abstract class WriteSetBinder {
   public final boolean tryAddStatement(Statement statement, List<Constant> parameters) {
     context.parameters.setValues(parameters);
     try {
-      if (!hasSharedReturning || !tryBindStatement(statement)) {
+      if (!isFormSelfContained || !tryBindStatement(statement)) {
         return false;
       }
     } catch (SqlException _) {

@@ -198,6 +198,13 @@ final class WriteSetRunner {
     }
   }
 
+  /** A later statement may propose the key that ON CONFLICT DO UPDATE has assigned. */
+  private static boolean changesConflictingKeys(BoundStatement bound) {
+    return bound instanceof BoundStatement.Write write
+        && write.hasConflictClause()
+        && !write.keepsPrimaryKey();
+  }
+
   /** Runs the longest prefix of {@code candidates} that commutes, unless that is one statement. */
   private void runSets(
       Candidates candidates, List<LockedStatement> locked, StatementContext context) {
@@ -209,9 +216,10 @@ final class WriteSetRunner {
                 candidates.members().stream()
                     .takeWhile(
                         member ->
-                            binders
-                                .get(member.setIndex())
-                                .tryAddStatement(member.statement(), member.parameters()))
+                            !changesConflictingKeys(locked.get(member.setIndex()).bound())
+                                && binders
+                                    .get(member.setIndex())
+                                    .tryAddStatement(member.statement(), member.parameters()))
                     .toList());
     if (members.size() < 2) {
       return;

@@ -10,8 +10,8 @@ import java.util.stream.LongStream;
 
 /**
  * Merges INSERT statements, so that a shard's share of their rows is no small write, of which a
- * transaction can hold only 64 MB. The server combines pipelined statements, except for those with
- * a conflict clause, which therefore must be longer.
+ * transaction can hold only 64 MB. The server combines large pipelined statements, except for those
+ * with a conflict clause, which therefore must be longer.
  */
 final class InsertPipeline implements AutoCloseable {
   private static final int STATEMENT_LENGTH = 1 << 20;
