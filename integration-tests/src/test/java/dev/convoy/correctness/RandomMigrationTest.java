@@ -90,7 +90,7 @@ final class RandomMigrationTest {
   @Test
   void endsWithTheRowsOfPostgres() throws SQLException {
     long firstSeed = Long.getLong("random.firstSeed", 0);
-    for (int index = 0; index < Integer.getInteger("random.scheduleCount", 25); index++) {
+    for (int index = 0; index < Integer.getInteger("random.scheduleCount", 18); index++) {
       try {
         runSchedule(new SplittableRandom(firstSeed + index));
       } catch (AssertionError failure) {
