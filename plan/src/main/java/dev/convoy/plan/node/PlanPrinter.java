@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a plan as an indented tree, for tests and debugging. A shared subtree is written once. */
 public final class PlanPrinter {
+  private static final int MAX_PRINTED_ROW_COUNT = 20;
+
   private final StringBuilder text = new StringBuilder();
   private final Set<PlanNode> printed = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Function<Column, String> columnNames;
@@ -70,7 +72,10 @@ public final class PlanPrinter {
       case Values values ->
           formatList(values.columns())
               + " "
-              + values.rows().stream().map(this::formatList).toList();
+              + values.rows().stream().limit(MAX_PRINTED_ROW_COUNT).map(this::formatList).toList()
+              + (values.rows().size() > MAX_PRINTED_ROW_COUNT
+                  ? " of " + values.rows().size() + " rows"
+                  : "");
       case Filter filter -> format(filter.predicate());
       case Project project ->
           project.assignments().stream()

@@ -304,18 +304,20 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
         session.getObjects().getPreparedQuery(Strings.truncateName(message.readString()));
     analyzePendingParseUnless(query);
     session.checkAllowed(query);
-    Portal portal;
+    Portal portal = lookahead.tryCreatePortal(message, query);
     try {
-      List<Constant> parameters =
-          parameterDecoder.readValues(
-              message,
-              query,
-              () -> {
-                var _ = session.describeQuery(query);
-              },
-              failure -> session.logRejectedQuery(query, failure));
-      messageMemory.reserveArrays(parameters);
-      portal = new Portal(query, parameters, message.readFormats());
+      if (portal == null) {
+        List<Constant> parameters =
+            parameterDecoder.readValues(
+                message,
+                query,
+                () -> {
+                  var _ = session.describeQuery(query);
+                },
+                failure -> session.logRejectedQuery(query, failure));
+        messageMemory.reserveArrays(parameters);
+        portal = new Portal(query, parameters, message.readFormats());
+      }
       session.getObjects().addPortal(portalName, portal);
     } catch (SqlException failure) {
 

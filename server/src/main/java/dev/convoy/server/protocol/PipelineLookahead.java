@@ -2,6 +2,7 @@ package dev.convoy.server.protocol;
 
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.session.Portal;
 import dev.convoy.server.session.PreparedQuery;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ final class PipelineLookahead {
   private static final int MAX_BYTE_COUNT = 512 << 10;
   private static final int MAX_MESSAGE_COUNT = 8192;
 
+  /** The fields of a Bind message that follow the names. */
+  private record Binding(List<Constant> parameters, List<Boolean> binaryColumns) {}
+
   private final MessageReader reader;
   private final MessageMemory memory;
   private final Session session;
@@ -33,6 +38,7 @@ final class PipelineLookahead {
   private final ParameterDecoder parameterDecoder;
   private final Deque<Message> messages = new ArrayDeque<>();
   private final Map<String, ParsedStatement> statementsBySql = new HashMap<>();
+  private final Map<Message, Binding> bindingsByMessage = new HashMap<>();
   // The statements that the queued Parse messages will define.
   private final Map<String, PreparedQuery> queriesByName = new HashMap<>();
   private List<Portal> writes = new ArrayList<>();
@@ -72,6 +78,25 @@ final class PipelineLookahead {
   }
 
   /**
+   * Returns null unless the Bind {@code message} was read ahead with the parameter types that
+   * {@code query} has now.
+   */
+  @Nullable Portal tryCreatePortal(Message message, PreparedQuery query) {
+    Binding binding = bindingsByMessage.get(message);
+    return binding != null
+            && IntStream.range(0, query.getParameterCount())
+                .allMatch(
+                    index ->
+                        binding
+                            .parameters()
+                            .get(index)
+                            .type()
+                            .equals(query.getParameterType(index)))
+        ? new Portal(query, binding.parameters(), binding.binaryColumns())
+        : null;
+  }
+
+  /**
    * Call once for each Execute message. Returns the writes of the Execute messages that directly
    * follow it. Waits for further messages only if {@code canReadAhead}.
    */
@@ -90,6 +115,7 @@ final class PipelineLookahead {
   private void discardPredictions() {
     statementsBySql.clear();
     queriesByName.clear();
+    bindingsByMessage.clear();
     writes = new ArrayList<>();
     nextWriteIndex = 0;
     unexecutedPortal = null;
@@ -162,9 +188,13 @@ final class PipelineLookahead {
           throw SqlException.createUnsupported(
               "inferring the parameter types of a later statement");
         };
-    unexecutedPortal =
-        new Portal(
-            query, parameterDecoder.readValues(message, query, typeInference, _ -> {}), List.of());
+    Binding binding =
+        new Binding(
+            parameterDecoder.readValues(message, query, typeInference, _ -> {}),
+            message.readFormats());
+    memory.reserveArrays(binding.parameters());
+    bindingsByMessage.put(messages.getLast(), binding);
+    unexecutedPortal = new Portal(query, binding.parameters(), binding.binaryColumns());
     return true;
   }
 

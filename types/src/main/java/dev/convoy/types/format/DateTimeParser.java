@@ -8,6 +8,7 @@ import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.TimeZones;
 import dev.convoy.types.time.Timestamps;
+import java.nio.charset.StandardCharsets;
 import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
@@ -125,7 +126,33 @@ final class DateTimeParser {
     return bytes[index] == '+' ? local - shift : local + shift;
   }
 
+  /** Parses the forms that drivers send, else returns {@link NumberText#NOT_PARSED}. */
+  private static long tryParseIso(SqlType type, byte[] bytes, ZoneId zone) {
+    if (type.kind() == TypeKind.TIMESTAMPTZ) {
+      return tryParseIsoTimestamp(bytes, 0, bytes.length, zone);
+    }
+    // The other types ignore an offset.
+    int offsetIndex = bytes.length - 3;
+    boolean hasOffset =
+        offsetIndex > ISO_DATE_LENGTH
+            && tryApplyOffset(0, bytes, offsetIndex, 3) != NumberText.NOT_PARSED;
+    if (type.kind() == TypeKind.TIMESTAMP) {
+      return tryParseIsoTimestamp(bytes, 0, hasOffset ? offsetIndex : bytes.length, null);
+    }
+    return bytes.length == ISO_DATE_LENGTH
+            || (hasOffset && offsetIndex == ISO_DATE_LENGTH + 1 && bytes[ISO_DATE_LENGTH] == ' ')
+        ? tryParseIsoDate(bytes, 0)
+        : NumberText.NOT_PARSED;
+  }
+
   static long parse(SqlType type, String text, EvaluationContext context) {
+    long isoValue =
+        text.length() > MAX_LENGTH || text.endsWith(".Z")
+            ? NumberText.NOT_PARSED
+            : tryParseIso(type, text.getBytes(StandardCharsets.UTF_8), context.getZone());
+    if (isoValue != NumberText.NOT_PARSED) {
+      return isoValue;
+    }
     String input = text.strip().toLowerCase(Locale.ROOT);
     ZoneId zone = context.getZone();
     long now = Timestamps.toLocal(context.transactionStartMicroseconds(), zone);
