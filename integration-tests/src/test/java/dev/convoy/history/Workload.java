@@ -68,7 +68,7 @@ final class Workload implements AutoCloseable {
       String oldTables =
           Sql.queryText(
               connection,
-              "SELECT tablename FROM pg_tables WHERE tablename ~ '^history_(accounts|entries|markers|counters|tokens|registers|batches|rewritten|upserts|stream|created_\\d+)$'");
+              "SELECT tablename FROM pg_tables WHERE tablename ~ '^history_(accounts|entries|markers|counters|tokens|registers|batches|rewritten|upserts|stream|migrated|created_\\d+)$'");
       if (!oldTables.isEmpty()) {
         Sql.executeStatement(
             connection,
@@ -229,6 +229,7 @@ final class Workload implements AutoCloseable {
       if (writeCounts.containsKey(Suite.KEYED)) {
         comparedIndexes.addAll(KeyedSql.INDEXES);
         lockProbes.add("UPDATE history_stream SET revision = revision + 1");
+        lockProbes.addAll(List.of("BEGIN", "LOCK TABLE history_migrated", "COMMIT"));
       }
       return client.ensureConnected()
           && comparedIndexes.stream()

@@ -185,13 +185,15 @@ final class WorkloadClient implements AutoCloseable {
       case BATCH -> checkReportedCount(writeId, write.insertBatch(), startTime);
       case PIPELINE -> checkReportedCount(writeId, write.sendPipeline(), startTime);
       case UPSERT -> checkReportedCount(writeId, write.upsertRegisters(random), startTime);
-      case SAVEPOINT_COPY, INSERT_BESIDE_REWRITE -> {
+      case SAVEPOINT_COPY, INSERT_BESIDE_REWRITE, INSERT_BESIDE_MIGRATION, TABLE_MIGRATION, COLUMN_MIGRATION, CLIENT_MIGRATION -> {
         isCommitSent = false;
         checkReportedCount(
             writeId,
-            kind == WriteKind.SAVEPOINT_COPY
-                ? write.copyAroundSavepoint()
-                : write.insertBesideRewrite(),
+            switch (kind) {
+ case SAVEPOINT_COPY -> write.copyAroundSavepoint();
+ case INSERT_BESIDE_REWRITE -> write.insertBesideRewrite();
+ default -> new LockedWrite(write.connection(), writeId).migrateAndInsert();
+},
             startTime);
         isCommitSent = true;
         executeStatement("COMMIT");
@@ -340,7 +342,7 @@ final class WorkloadClient implements AutoCloseable {
                 switch (suite) {
                   case BASIC -> WorkloadSql.createRead(firstId, lastId, streamsRows);
                   case EXTENDED -> ExtendedSql.createRead(firstId, lastId);
-                  case KEYED -> KeyedSql.createRead();
+                  case KEYED -> KeyedSql.createRead(firstId, lastId);
                 })) {
       while (rows.next()) {
         switch (rows.getInt(1)) {

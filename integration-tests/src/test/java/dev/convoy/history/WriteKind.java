@@ -32,15 +32,20 @@ enum WriteKind {
   SAVEPOINT_COPY(16),
   /** A transaction of two inserts into a table that another client keeps rewriting. */
   INSERT_BESIDE_REWRITE(8),
-  /** This and all later kinds are a {@link KeyedWrite}. */
+  /** This and the next six kinds are a {@link KeyedWrite}. */
   UPSERT_BATCH(1),
-  UPSERT_VALUES(64),
+  UPSERT_VALUES(128),
   UPDATE_BATCH(1),
-  UPDATE_FROM(64),
+  UPDATE_FROM(128),
   /** Negates primary keys, which moves rows to other shards. */
   KEY_CHANGE_BATCH(1),
-  MERGE(64),
-  REINSERT_BATCH(1);
+  MERGE(128),
+  REINSERT_BATCH(1),
+  /** This and all later kinds are a {@link LockedWrite}. */
+  INSERT_BESIDE_MIGRATION(2),
+  TABLE_MIGRATION(2),
+  COLUMN_MIGRATION(2),
+  CLIENT_MIGRATION(2);
 
   static final List<WriteKind> CYCLE =
       List.of(
@@ -66,15 +71,7 @@ enum WriteKind {
           SAVEPOINT_COPY,
           INSERT_BESIDE_REWRITE);
 
-  private static final List<WriteKind> KEYED_CYCLE =
-      List.of(
-          UPSERT_BATCH,
-          UPSERT_VALUES,
-          UPDATE_BATCH,
-          UPDATE_FROM,
-          KEY_CHANGE_BATCH,
-          MERGE,
-          REINSERT_BATCH);
+  private static final List<WriteKind> KEYED_CYCLE = List.of(UPSERT_BATCH, UPSERT_VALUES, TABLE_MIGRATION, INSERT_BESIDE_MIGRATION, UPDATE_BATCH, UPDATE_FROM, COLUMN_MIGRATION, INSERT_BESIDE_MIGRATION, KEY_CHANGE_BATCH, MERGE, CLIENT_MIGRATION, INSERT_BESIDE_MIGRATION, REINSERT_BATCH);
 
   /** Once in this many writes, a COPY and a CREATE TABLE take the place of an insert. */
   private static final int RARE_PERIOD = 200;
