@@ -22,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.TreeMap;
@@ -198,13 +197,14 @@ public final class Checkpoint implements AutoCloseable {
 
   private ManifestEntry encodeSegment(
       long id, String checksum, WriteStamp stamp, DeleteMarks marks) {
+    List<DeleteMarks.Mark> listed = marks.listUncompressedMarks();
     return new ManifestEntry.SegmentFile(
         id,
         checksum,
         getReference(stamp),
-        marks.positions(),
-        Arrays.stream(marks.stamps()).mapToLong(this::getReference).toArray(),
-        marks.layers().stream().map(this::encodeLayer).toList());
+        listed.stream().mapToInt(DeleteMarks.Mark::position).toArray(),
+        listed.stream().map(DeleteMarks.Mark::stamp).mapToLong(this::getReference).toArray(),
+        marks.getLayers().stream().map(this::encodeLayer).toList());
   }
 
   private ManifestEntry.MarkLayer encodeLayer(DeleteMarks.Layer layer) {

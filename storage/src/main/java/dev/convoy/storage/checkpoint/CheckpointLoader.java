@@ -36,6 +36,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Fills an empty {@link ReplicaState} from a checkpoint, whose segments it links. */
@@ -160,12 +161,9 @@ public final class CheckpointLoader {
   }
 
   private DeleteMarks decodeMarks(ManifestEntry.SegmentFile file) {
-    DeleteMarks marks =
-        new DeleteMarks(
-            file.markPositions(),
-            Arrays.stream(file.markStamps()).mapToObj(this::getStamp).toArray(WriteStamp[]::new),
-            file.markLayers().stream().map(this::decodeLayer).toList());
-    return marks.isEmpty() ? DeleteMarks.NONE : marks.compress();
+    return DeleteMarks.of(
+        IntStream.range(0, file.markPositions().length).mapToObj(i -> new DeleteMarks.Mark(file.markPositions()[i], getStamp(file.markStamps()[i]))).toList(),
+        file.markLayers().stream().map(this::decodeLayer).toList());
   }
 
   private DeleteMarks.Layer decodeLayer(ManifestEntry.MarkLayer layer) {

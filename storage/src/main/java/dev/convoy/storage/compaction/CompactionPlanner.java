@@ -194,7 +194,7 @@ public final class CompactionPlanner {
     int threshold =
         Math.min(
             rowCount, Math.max(MIN_COLLECTABLE_ROW_COUNT, rowCount / ROWS_PER_COLLECTABLE_ROW));
-    return stored.marks().count(stamp -> stamp.isCommittedThrough(state.horizon)) >= threshold;
+    return stored.countDeletesThrough(state.horizon) >= threshold;
   }
 
   /**

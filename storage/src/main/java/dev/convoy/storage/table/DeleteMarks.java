@@ -1,107 +1,175 @@
 package dev.convoy.storage.table;
 
-import static java.util.Objects.requireNonNull;
-
-import java.nio.IntBuffer;
+import dev.convoy.storage.Outcome;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The delete marks of one segment. Immutable. An aborted mark counts as absent, and a position has
- * at most one other mark. The marks of a statement that deletes many rows form a compressed
- * <em>layer</em>; the others are listed by ascending position.
+ * at most one other mark.
+ *
+ * <p>Many marks with one outcome form a compressed <em>layer</em>, as do all marks through the
+ * horizon. The others are listed in {@link MarkRun}s, oldest first, each over twice as large as the
+ * next. A mark is therefore copied a logarithmic number of times, and the marks after a recent
+ * version are mostly in small runs.
  */
-public record DeleteMarks(int[] positions, WriteStamp[] stamps, List<Layer> layers) {
-  public static final DeleteMarks NONE = new DeleteMarks(new int[0], new WriteStamp[0], List.of());
-
+public final class DeleteMarks {
   private static final int MIN_LAYER_SIZE = 64;
-  private static final int LISTED_MARK_BYTES = 40;
+  // A lookup visits every layer, so beyond this many they must be large.
+  private static final int MAX_SMALL_LAYER_COUNT = 16;
+  private static final int MIN_LARGE_LAYER_SIZE = 1024;
+  private static final int MIN_RUN_SIZE = 16;
   private static final int LAYER_OVERHEAD_BYTES = 256;
+  // A compression copies at most this many bytes of layers for each mark added since the last.
+  private static final int COPIED_BYTES_PER_MARK = 64;
+
+  public static final DeleteMarks NONE = new DeleteMarks(List.of(), List.of(), MIN_LAYER_SIZE);
+
+  private final List<MarkRun> runs;
+  private final List<Layer> layers;
+  // The number of further marks after which a compression is due.
+  private final long uncompressedCapacity;
+  private final long heapBytes;
 
   public record Layer(WriteStamp stamp, RoaringBitmap positions) {}
 
+  public record Mark(int position, WriteStamp stamp) {}
+
+  private DeleteMarks(List<MarkRun> runs, List<Layer> layers, long uncompressedCapacity) {
+    this.runs = List.copyOf(runs);
+    this.layers = List.copyOf(layers);
+    this.uncompressedCapacity = uncompressedCapacity;
+    long byteCount = estimateLayerBytes(layers);
+    for (MarkRun run : runs) {
+      byteCount += run.estimateHeapBytes();
+    }
+    heapBytes = byteCount;
+  }
+
+  /** Returns {@code marks}, which may have any order, and {@code layers}. */
+  public static DeleteMarks of(List<Mark> marks, List<Layer> layers) {
+    return compress(marks, layers, Outcome.ABORTED);
+  }
+
+  /** Returns the marks of an array with a stamp or null at each position. */
+  public static DeleteMarks collect(@Nullable WriteStamp[] stampsByPosition) {
+    List<Mark> marks = new ArrayList<>();
+    for (int position = 0; position < stampsByPosition.length; position++) {
+      WriteStamp stamp = stampsByPosition[position];
+      if (stamp != null) {
+        marks.add(new Mark(position, stamp));
+      }
+    }
+    return of(marks, List.of());
+  }
+
   public boolean isEmpty() {
-    return positions.length == 0 && layers.isEmpty();
+    return runs.isEmpty() && layers.isEmpty();
   }
 
   long estimateHeapBytes() {
-    long byteCount = (long) LISTED_MARK_BYTES * positions.length;
+    return heapBytes;
+  }
+
+  private static long estimateLayerBytes(List<Layer> layers) {
+    long byteCount = 0;
     for (Layer layer : layers) {
       byteCount += LAYER_OVERHEAD_BYTES + layer.positions().getLongSizeInBytes();
     }
     return byteCount;
   }
 
-  @Nullable WriteStamp findStamp(int position) {
+  public List<Layer> getLayers() {
+    return layers;
+  }
+
+  /** Returns the marks outside the layers, including aborted ones. */
+  public List<Mark> listUncompressedMarks() {
+    List<Mark> marks = new ArrayList<>();
+    for (MarkRun run : runs) {
+      for (int i = 0; i < run.getSize(); i++) {
+        marks.add(new Mark(run.getPosition(i), run.getStamp(i)));
+      }
+    }
+    return marks;
+  }
+
+  public @Nullable WriteStamp findStamp(int position) {
     for (Layer layer : layers) {
       if (!layer.stamp().isAborted() && layer.positions().contains(position)) {
         return layer.stamp();
       }
     }
-    int index = Arrays.binarySearch(positions, position);
-    return index < 0 || stamps[index].isAborted() ? null : stamps[index];
+    for (MarkRun run : runs) {
+      WriteStamp stamp = run.findStamp(position);
+      if (isPresent(stamp)) {
+        return stamp;
+      }
+    }
+    return null;
   }
 
-  public int count(Predicate<WriteStamp> isCounted) {
+  boolean hasAbortedMark() {
+    return runs.stream().anyMatch(MarkRun::hasAbortedMark) || layers.stream().anyMatch(layer -> layer.stamp().isAborted());
+  }
+
+  public int countMarks(DeleteFilter filter) {
     int count = 0;
-    for (WriteStamp stamp : stamps) {
-      count += isCounted.test(stamp) ? 1 : 0;
+    for (MarkRun run : runs) {
+      count += run.countMarks(filter);
     }
     for (Layer layer : layers) {
-      count += isCounted.test(layer.stamp()) ? layer.positions().getCardinality() : 0;
+      count += filter.test(layer.stamp()) ? layer.positions().getCardinality() : 0;
     }
     return count;
   }
 
-  /**
-   * Writes the ascending positions from {@code start} to before {@code end} whose mark passes
-   * {@code isIncluded}, less {@code start}, to {@code rows}. Returns their count.
-   */
-  public int findRows(int start, int end, Predicate<WriteStamp> isIncluded, int[] rows) {
-    int count = 0;
-    int firstIndex = Arrays.binarySearch(positions, start);
-    for (int i = firstIndex >= 0 ? firstIndex : -firstIndex - 1;
-        i < positions.length && positions[i] < end;
-        i++) {
-      if (isIncluded.test(stamps[i])) {
-        rows[count++] = positions[i] - start;
-      }
+  private void forEachPosition(int start, int end, DeleteFilter filter, IntConsumer visitor) {
+    for (MarkRun run : runs) {
+      run.forEachPosition(start, end, filter, visitor);
     }
-    if (layers.isEmpty()) {
-      return count;
-    }
-    IntBuffer output = IntBuffer.wrap(rows).position(count);
     for (Layer layer : layers) {
-      if (isIncluded.test(layer.stamp())) {
-        layer
-            .positions()
-            .forEachInRange(start, end - start, position -> output.put(position - start));
+      if (filter.test(layer.stamp())) {
+        layer.positions().forEachInRange(start, end - start, visitor::accept);
       }
     }
-    Arrays.sort(rows, 0, output.position());
-    return output.position();
   }
 
-  /** Returns the positions whose mark passes {@code isIncluded}. */
-  public RoaringBitmap collectPositions(Predicate<WriteStamp> isIncluded) {
-    RoaringBitmap included = new RoaringBitmap();
-    for (int i = 0; i < positions.length; i++) {
-      if (isIncluded.test(stamps[i])) {
-        included.add(positions[i]);
+  /**
+   * Writes the ascending positions from {@code start} to before {@code end} whose mark passes
+   * {@code filter}, less {@code start}, to {@code rows}. Returns their count.
+   */
+  public int findRows(int start, int end, DeleteFilter filter, int[] rows) {
+    if (isEmpty()) {
+      return 0;
+    }
+    long[] words = new long[Math.ceilDiv(end - start, Long.SIZE)];
+    forEachPosition(start, end, filter, position -> words[(position - start) >> 6] |= 1L << (position - start));
+    int count = 0;
+    for (int index = 0; index < words.length; index++) {
+      for (long word = words[index]; word != 0; word &= word - 1) {
+        rows[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(word);
       }
     }
+    return count;
+  }
+
+  /** Returns the positions whose mark passes {@code filter}. */
+  public RoaringBitmap collectPositions(DeleteFilter filter) {
+    RoaringBitmap included = new RoaringBitmap();
+    for (MarkRun run : runs) {
+      run.forEachPosition(0, Integer.MAX_VALUE, filter, included::add);
+    }
     for (Layer layer : layers) {
-      if (isIncluded.test(layer.stamp())) {
+      if (filter.test(layer.stamp())) {
         included.or(layer.positions());
       }
     }
@@ -111,9 +179,9 @@ public record DeleteMarks(int[] positions, WriteStamp[] stamps, List<Layer> laye
 
   /** Visits the stamp and the position of each mark that is not aborted, in any order. */
   public void forEachMark(ObjIntConsumer<WriteStamp> visitor) {
-    for (int i = 0; i < positions.length; i++) {
-      if (!stamps[i].isAborted()) {
-        visitor.accept(stamps[i], positions[i]);
+    for (Mark mark : listUncompressedMarks()) {
+      if (!mark.stamp().isAborted()) {
+        visitor.accept(mark.stamp(), mark.position());
       }
     }
     for (Layer layer : layers) {
@@ -123,101 +191,102 @@ public record DeleteMarks(int[] positions, WriteStamp[] stamps, List<Layer> laye
     }
   }
 
-  /** Returns these marks plus marks at the ascending {@code newPositions}, which have none. */
-  DeleteMarks add(int[] newPositions, WriteStamp stamp) {
-    // The new marks join no layer yet, because their prepare may still be rejected.
-    boolean isCompressionDue =
-        (positions.length + newPositions.length) / MIN_LAYER_SIZE
-            > positions.length / MIN_LAYER_SIZE;
-    DeleteMarks old = isCompressionDue ? compress() : this;
-    if (newPositions.length < MIN_LAYER_SIZE) {
-      return old.addListed(newPositions, stamp);
+  /**
+   * Returns these marks plus marks at the ascending {@code newPositions}, which have none. No
+   * snapshot or compaction may need to tell the versions through {@code horizon} apart.
+   */
+  DeleteMarks add(int[] newPositions, WriteStamp stamp, long horizon) {
+    // The new marks join no other layer yet, because their prepare may still be rejected.
+    DeleteMarks old = uncompressedCapacity <= 0 ? compress(horizon) : this;
+    long capacity = old.uncompressedCapacity - newPositions.length;
+    if (newPositions.length >= getMinLayerSize(old.layers.size() + 1)) {
+      List<Layer> newLayers = new ArrayList<>(old.layers);
+      newLayers.add(optimizeLayer(new Layer(stamp, RoaringBitmap.bitmapOf(newPositions))));
+      return new DeleteMarks(old.runs, newLayers, capacity);
     }
-    List<Layer> newLayers = new ArrayList<>(old.layers);
-    newLayers.add(createLayer(stamp, RoaringBitmap.bitmapOf(newPositions)));
-    return new DeleteMarks(old.positions, old.stamps, List.copyOf(newLayers));
+    MarkRun.Builder builder = new MarkRun.Builder(newPositions.length);
+    for (int position : newPositions) {
+      builder.addMark(position, stamp);
+    }
+    MarkRun run = builder.buildRun();
+    List<MarkRun> newRuns = new ArrayList<>(old.runs);
+    while (!newRuns.isEmpty() && newRuns.getLast().getSize() <= Math.max(MIN_RUN_SIZE, 2 * run.getSize())) {
+      run = newRuns.removeLast().mergeWith(run);
+    }
+    newRuns.add(run);
+    return new DeleteMarks(newRuns, old.layers, capacity);
   }
 
-  private DeleteMarks addListed(int[] newPositions, WriteStamp stamp) {
-    int[] mergedPositions = new int[positions.length + newPositions.length];
-    WriteStamp[] mergedStamps = new WriteStamp[mergedPositions.length];
-    int count = 0;
-    for (int old = 0, added = 0; old < positions.length || added < newPositions.length; ) {
-      if (old == positions.length
-          || (added < newPositions.length && newPositions[added] < positions[old])) {
-        mergedPositions[count] = newPositions[added++];
-        mergedStamps[count++] = stamp;
-      } else {
-        mergedPositions[count] = positions[old];
-        mergedStamps[count] = stamps[old];
-        count += stamps[old++].isAborted() ? 0 : 1;
-      }
-    }
-    return new DeleteMarks(
-        Arrays.copyOf(mergedPositions, count), Arrays.copyOf(mergedStamps, count), layers);
+  private static int getMinLayerSize(int layerCount) {
+    return layerCount <= MAX_SMALL_LAYER_COUNT ? MIN_LAYER_SIZE : MIN_LARGE_LAYER_SIZE;
   }
 
   /**
-   * Drops the aborted marks, and combines those with equal outcomes. No stamp may be decided
-   * meanwhile.
+   * Drops the aborted marks, and combines those with equal outcomes and those through {@code
+   * horizon}. No stamp may be decided meanwhile.
    */
-  public DeleteMarks compress() {
-    Map<WriteStamp.OutcomeKey, Integer> counts = new HashMap<>();
-    for (WriteStamp stamp : stamps) {
-      counts.merge(stamp.getOutcomeKey(), 1, Integer::sum);
-    }
-    Map<WriteStamp.OutcomeKey, Layer> merged = new LinkedHashMap<>();
-    Function<WriteStamp, RoaringBitmap> getLayer =
-        stamp ->
-            merged
-                .computeIfAbsent(stamp.getOutcomeKey(), _ -> new Layer(stamp, new RoaringBitmap()))
-                .positions();
-    for (Layer layer : layers) {
-      if (!layer.stamp().isAborted()) {
-        getLayer.apply(layer.stamp()).or(layer.positions());
-      }
-    }
-    IntStream.Builder listed = IntStream.builder();
-    for (int i = 0; i < positions.length; i++) {
-      if (stamps[i].isAborted()) {
-        continue;
-      }
-      WriteStamp.OutcomeKey key = stamps[i].getOutcomeKey();
-      if (merged.containsKey(key) || counts.getOrDefault(key, 0) >= MIN_LAYER_SIZE) {
-        getLayer.apply(stamps[i]).add(positions[i]);
-      } else {
-        listed.add(i);
-      }
-    }
-    int[] indexes = listed.build().toArray();
-    return new DeleteMarks(
-        Arrays.stream(indexes).map(i -> positions[i]).toArray(),
-        Arrays.stream(indexes).mapToObj(i -> stamps[i]).toArray(WriteStamp[]::new),
-        merged.values().stream()
-            .map(layer -> createLayer(layer.stamp(), layer.positions()))
-            .toList());
+  DeleteMarks compress(long horizon) {
+    return compress(listUncompressedMarks(), layers, horizon);
   }
 
-  private static Layer createLayer(WriteStamp stamp, RoaringBitmap positions) {
-    positions.runOptimize();
-    positions.trim();
-    return new Layer(stamp, positions);
+  private static DeleteMarks compress(List<Mark> marks, List<Layer> layers, long horizon) {
+    Map<WriteStamp.OutcomeKey, Layer> merged = createEmptyLayers(marks, layers, horizon);
+    List<Mark> listed = new ArrayList<>();
+    for (Layer layer : layers) {
+      Layer target = merged.get(layer.stamp().getOutcomeKey(horizon));
+      if (target != null) {
+        target.positions().or(layer.positions());
+      } else if (!layer.stamp().isAborted()) {
+        layer.positions().stream().forEach(position -> listed.add(new Mark(position, layer.stamp())));
+      }
+    }
+    for (Mark mark : marks) {
+      Layer target = merged.get(mark.stamp().getOutcomeKey(horizon));
+      if (target != null) {
+        target.positions().add(mark.position());
+      } else if (!mark.stamp().isAborted()) {
+        listed.add(mark);
+      }
+    }
+    if (listed.isEmpty() && merged.isEmpty()) {
+      return NONE;
+    }
+    listed.sort(Comparator.comparingInt(Mark::position));
+    MarkRun.Builder run = new MarkRun.Builder(listed.size());
+    listed.forEach(mark -> run.addMark(mark.position(), mark.stamp()));
+    List<Layer> newLayers = merged.values().stream().map(DeleteMarks::optimizeLayer).toList();
+    return new DeleteMarks(
+        listed.isEmpty() ? List.of() : List.of(run.buildRun()),
+        newLayers,
+        Math.max(MIN_LAYER_SIZE, listed.size() + estimateLayerBytes(newLayers) / COPIED_BYTES_PER_MARK));
+  }
+
+  /** Returns a layer for each outcome that has enough marks. */
+  private static Map<WriteStamp.OutcomeKey, Layer> createEmptyLayers(List<Mark> marks, List<Layer> layers, long horizon) {
+    Map<WriteStamp.OutcomeKey, Integer> counts = new HashMap<>();
+    Map<WriteStamp.OutcomeKey, Layer> created = new LinkedHashMap<>();
+    ObjIntConsumer<WriteStamp> countMarks =
+        (stamp, count) -> {
+          WriteStamp.OutcomeKey key = stamp.getOutcomeKey(horizon);
+          if (!stamp.isAborted() && counts.merge(key, count, Integer::sum) >= MIN_LAYER_SIZE) {
+            created.computeIfAbsent(
+                key, _ -> new Layer(stamp.isCommittedThrough(horizon) ? WriteStamp.ofOutcome(horizon) : stamp, new RoaringBitmap()));
+          }
+        };
+    layers.forEach(layer -> countMarks.accept(layer.stamp(), layer.positions().getCardinality()));
+    marks.forEach(mark -> countMarks.accept(mark.stamp(), 1));
+    int minSize = getMinLayerSize(created.size());
+    created.keySet().removeIf(key -> counts.getOrDefault(key, 0) < minSize);
+    return created;
+  }
+
+  private static Layer optimizeLayer(Layer layer) {
+    layer.positions().runOptimize();
+    layer.positions().trim();
+    return layer;
   }
 
   static boolean isPresent(@Nullable WriteStamp mark) {
     return mark != null && !mark.isAborted();
-  }
-
-  /** Returns the marks of an array with a stamp or null at each position. */
-  public static DeleteMarks collect(@Nullable WriteStamp[] stampsByPosition) {
-    int[] positions =
-        IntStream.range(0, stampsByPosition.length)
-            .filter(position -> isPresent(stampsByPosition[position]))
-            .toArray();
-    WriteStamp[] stamps =
-        Arrays.stream(positions)
-            .mapToObj(position -> requireNonNull(stampsByPosition[position]))
-            .toArray(WriteStamp[]::new);
-    return positions.length == 0 ? NONE : new DeleteMarks(positions, stamps, List.of()).compress();
   }
 }

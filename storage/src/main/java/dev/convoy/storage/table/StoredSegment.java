@@ -18,15 +18,19 @@ public record StoredSegment(
   /** Segments with about this many rows are not merged again. */
   public static final int SMALL_ROW_COUNT = 1 << 16;
 
+  public int countDeletesThrough(long version) {
+    return marks.countMarks(DeleteFilter.selectThrough(version));
+  }
+
   /** Returns whether the deletes of all rows have committed through {@code version}. */
   public boolean isDeletedThrough(long version) {
-    return marks.count(delete -> delete.isCommittedThrough(version)) == segment.getRowCount();
+    return countDeletesThrough(version) == segment.getRowCount();
   }
 
   /** Returns the file's size without the share of the rows deleted through {@code version}. */
   public long estimateSurvivingBytes(long version) {
     long rowCount = segment.getRowCount();
-    long survivorCount = rowCount - marks.count(delete -> delete.isCommittedThrough(version));
+    long survivorCount = rowCount - countDeletesThrough(version);
     return Math.ceilDiv(segment.getByteCount() * survivorCount, rowCount);
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import dev.convoy.storage.Outcome;
 import java.util.stream.Stream;
 
 /**
@@ -191,7 +192,7 @@ public final class StoredTable {
         + getSegments().stream()
             .mapToLong(
                 stored ->
-                    stored.segment().getRowCount() - stored.marks().count(DeleteMarks::isPresent))
+                    stored.segment().getRowCount() - stored.marks().countMarks(DeleteFilter.NOT_ABORTED))
             .sum();
   }
 
@@ -287,23 +288,23 @@ public final class StoredTable {
     replaceContents(
         List.of(),
         getSegmentIndex().findMarked().stream()
-            .filter(stored -> stored.marks().count(WriteStamp::isAborted) > 0)
-            .map(stored -> stored.withMarks(stored.marks().compress()))
+            .filter(stored -> stored.marks().hasAbortedMark())
+            .map(stored -> stored.withMarks(stored.marks().compress(Outcome.ABORTED)))
             .toList(),
         getRecentRows());
   }
 
   /**
    * Marks the rows at {@code locations}, which {@link RowLocations#find} returned since the last
-   * change.
+   * change. See {@link DeleteMarks#add} for {@code horizon}.
    */
-  public synchronized void markDeleted(RowLocations locations, WriteStamp stamp) {
+  public synchronized void markDeleted(RowLocations locations, WriteStamp stamp, long horizon) {
     for (int row : locations.recentRows()) {
       recentRows.markDeleted(row, stamp);
     }
     for (RowLocations.SegmentRows rows : locations.segmentRows()) {
       segments =
-          segments.put(rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp)));
+          segments.put(rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp, horizon)));
     }
   }
 }

@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 public record Visibility(
     long version,
     Predicate<WriteStamp> seesInsert,
-    Predicate<WriteStamp> seesDelete,
+    DeleteFilter seesDelete,
     boolean selectsDeletedRows) {
   /** Sees the rows that exist if every pending transaction commits. */
   public static final Visibility PROBABLE_ROWS =
-      new Visibility(WriteStamp.PENDING, stamp -> !stamp.isAborted(), stamp -> !stamp.isAborted());
+      new Visibility(WriteStamp.PENDING, stamp -> !stamp.isAborted(), DeleteFilter.NOT_ABORTED);
 
-  Visibility(long version, Predicate<WriteStamp> seesInsert, Predicate<WriteStamp> seesDelete) {
+  Visibility(long version, Predicate<WriteStamp> seesInsert, DeleteFilter seesDelete) {
     this(version, seesInsert, seesDelete, false);
   }
 
@@ -35,15 +35,10 @@ public record Visibility(
    * lack.
    */
   public static Visibility forSnapshot(ReadSnapshot snapshot, Set<TransactionId> committed) {
-    Predicate<WriteStamp> isVisible =
-        stamp -> {
-          if (!stamp.isPending()) {
-            return stamp.isCommittedThrough(snapshot.version());
-          }
-          return stamp.getTransaction().equals(snapshot.transaction())
+    DeleteFilter isVisible = DeleteFilter.selectThrough(snapshot.version(),
+        stamp -> stamp.getTransaction().equals(snapshot.transaction())
               ? stamp.getStatementNumber() < snapshot.statementNumber()
-              : committed.contains(stamp.getTransaction());
-        };
+              : committed.contains(stamp.getTransaction()));
     return switch (snapshot.changes()) {
       case null -> new Visibility(snapshot.version(), isVisible, isVisible);
       case RowChanges.OwnInserts _ ->
@@ -57,9 +52,8 @@ public record Visibility(
                 .filter(outcome -> outcome.version() <= baseVersion)
                 .map(Outcome::transaction)
                 .collect(Collectors.toSet());
-        Visibility base = forSnapshot(new ReadSnapshot(baseVersion, List.of()), baseCommits);
-        yield new Visibility(
-            snapshot.version(), isVisible, isVisible.and(base.seesDelete.negate()), true);
+        DeleteFilter isNew = new DeleteFilter(baseVersion, snapshot.version(), isVisible.includesPending().and(stamp -> !baseCommits.contains(stamp.getTransaction())));
+        yield new Visibility(snapshot.version(), isVisible, isNew, true);
       }
     };
   }
@@ -72,9 +66,7 @@ public record Visibility(
     return new Visibility(
         WriteStamp.PENDING,
         stamp -> !stamp.isAborted(),
-        stamp ->
-            stamp.isCommitted()
-                || (stamp.isPending() && stamp.getTransaction().equals(transaction)));
+        DeleteFilter.selectThrough(WriteStamp.PENDING, stamp -> stamp.getTransaction().equals(transaction)));
   }
 
   /** Returns this visibility without the pending inserts of {@code transaction}. */

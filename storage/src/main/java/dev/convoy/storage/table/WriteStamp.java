@@ -29,10 +29,11 @@ public final class WriteStamp {
     return version == MERGED.version ? MERGED : new WriteStamp(MERGED.transaction, 0, version);
   }
 
-  OutcomeKey getOutcomeKey() {
+  /** All commits through {@code horizon} get one key. */
+  OutcomeKey getOutcomeKey(long horizon) {
     return isPending()
         ? new OutcomeKey(transaction, statementNumber)
-        : new OutcomeKey(null, version);
+        : new OutcomeKey(null, isCommittedThrough(horizon) ? horizon : version);
   }
 
   public TransactionId getTransaction() {

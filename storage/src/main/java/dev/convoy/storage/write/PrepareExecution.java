@@ -202,7 +202,7 @@ final class PrepareExecution {
         ConflictChecks.checkDeletes(
             table, rowIds, locations, prepare.transaction(), this::handleLock);
     if (result instanceof CommandResult.Accepted) {
-      table.markDeleted(locations, stamp);
+      table.markDeleted(locations, stamp, state.getMarkHorizon());
     }
     return result;
   }

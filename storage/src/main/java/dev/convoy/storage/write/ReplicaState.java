@@ -83,6 +83,11 @@ public final class ReplicaState {
     this.files = files;
   }
 
+  /** Returns the version through which no snapshot or unfinished job tells deletes apart. */
+  long getMarkHorizon() {
+    return compactionJobs.isEmpty() ? horizon : compactionJobs.getFirst().horizon();
+  }
+
   public CommandResult apply(ShardCommand command) {
     switch (command) {
       case ShardCommand.Prepare prepare -> {

@@ -1,0 +1,151 @@
+package dev.convoy.storage.table;
+
+import dev.convoy.storage.Outcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delete marks by ascending position. Immutable. A mark that was committed when the run was built
+ * keeps only its version, so that its stamp can be freed.
+ */
+final class MarkRun {
+  private static final int OVERHEAD_BYTES = 96;
+
+  private final int size;
+  private final int[] positions;
+  // A commit version, or the complement of an index in pendingStamps.
+  private final long[] versions;
+  private final List<WriteStamp> pendingStamps;
+  private final long minVersion;
+  private final long maxVersion;
+
+  private MarkRun(Builder builder) {
+    size = builder.size;
+    positions = builder.positions;
+    versions = builder.versions;
+    pendingStamps = List.copyOf(builder.pendingStamps);
+    minVersion = builder.minVersion;
+    maxVersion = builder.maxVersion;
+  }
+
+  /** Takes marks by ascending position, and omits the aborted ones. */
+  static final class Builder {
+    private final int[] positions;
+    private final long[] versions;
+    private final List<WriteStamp> pendingStamps = new ArrayList<>();
+    private int size;
+    private long minVersion = Long.MAX_VALUE;
+    private long maxVersion = Long.MIN_VALUE;
+
+    Builder(int capacity) {
+      positions = new int[capacity];
+      versions = new long[capacity];
+    }
+
+    void addMark(int position, WriteStamp stamp) {
+      long version = stamp.getVersion();
+      if (version == WriteStamp.PENDING) {
+        positions[size] = position;
+        versions[size++] = ~pendingStamps.size();
+        pendingStamps.add(stamp);
+      } else if (version != Outcome.ABORTED) {
+        addCommittedMark(position, version);
+      }
+    }
+
+    private void addCommittedMark(int position, long version) {
+      positions[size] = position;
+      versions[size++] = version;
+      minVersion = Math.min(minVersion, version);
+      maxVersion = Math.max(maxVersion, version);
+    }
+
+    private void copyMark(MarkRun run, int index) {
+      if (run.versions[index] < 0) {
+        addMark(run.positions[index], run.getStamp(index));
+      } else {
+        addCommittedMark(run.positions[index], run.versions[index]);
+      }
+    }
+
+    MarkRun buildRun() {
+      return new MarkRun(this);
+    }
+  }
+
+  MarkRun mergeWith(MarkRun other) {
+    Builder merged = new Builder(size + other.size);
+    for (int left = 0, right = 0; left < size || right < other.size; ) {
+      if (right == other.size || (left < size && positions[left] < other.positions[right])) {
+        merged.copyMark(this, left++);
+      } else {
+        merged.copyMark(other, right++);
+      }
+    }
+    return merged.buildRun();
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  int getPosition(int index) {
+    return positions[index];
+  }
+
+  WriteStamp getStamp(int index) {
+    long version = versions[index];
+    return version < 0 ? pendingStamps.get((int) ~version) : WriteStamp.ofOutcome(version);
+  }
+
+  @Nullable WriteStamp findStamp(int position) {
+    int index = Arrays.binarySearch(positions, 0, size, position);
+    return index < 0 ? null : getStamp(index);
+  }
+
+  boolean hasAbortedMark() {
+    return pendingStamps.stream().anyMatch(WriteStamp::isAborted);
+  }
+
+  long estimateHeapBytes() {
+    return OVERHEAD_BYTES + (long) (Integer.BYTES + Long.BYTES) * positions.length + (long) Integer.BYTES * pendingStamps.size();
+  }
+
+  private boolean excludesAllCommits(DeleteFilter filter) {
+    return maxVersion <= filter.afterVersion() || minVersion > filter.throughVersion();
+  }
+
+  /** Visits the committed marks only if {@code filter} divides their versions. */
+  int countMarks(DeleteFilter filter) {
+    int count = 0;
+    for (WriteStamp stamp : pendingStamps) {
+      count += filter.test(stamp) ? 1 : 0;
+    }
+    if (excludesAllCommits(filter)) {
+      return count;
+    }
+    if (filter.includesVersion(minVersion) && filter.includesVersion(maxVersion)) {
+      return count + size - pendingStamps.size();
+    }
+    for (int i = 0; i < size; i++) {
+      count += versions[i] >= 0 && filter.includesVersion(versions[i]) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Visits the positions in {@code [start, end)} whose marks pass {@code filter}. */
+  void forEachPosition(int start, int end, DeleteFilter filter, IntConsumer visitor) {
+    if (pendingStamps.isEmpty() && excludesAllCommits(filter)) {
+      return;
+    }
+    int firstIndex = Arrays.binarySearch(positions, 0, size, start);
+    for (int i = firstIndex < 0 ? ~firstIndex : firstIndex; i < size && positions[i] < end; i++) {
+      if (versions[i] < 0 ? filter.test(getStamp(i)) : filter.includesVersion(versions[i])) {
+        visitor.accept(positions[i]);
+      }
+    }
+  }
+}
