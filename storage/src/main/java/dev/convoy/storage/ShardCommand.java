@@ -3,6 +3,8 @@ package dev.convoy.storage;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.io.Tag;
+import dev.convoy.types.io.Appended;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** An entry of a shard's log. Applying a command again has no further effect. */
@@ -108,6 +110,7 @@ public sealed interface ShardCommand {
    *
    * @param compactionNumber how many compactions precede this one; any other value makes it a no-op
    * @param clusteringOrdinal the column to cluster by, or -1 to choose it from the data
+   * @param splitValues ascending values of the table's order column, at which further output segments may start
    */
   @Tag("Compact")
   record Compact(
@@ -115,10 +118,23 @@ public sealed interface ShardCommand {
       long tableId,
       long[] segmentIds,
       long recentRowsVersion,
-      int clusteringOrdinal)
+      int clusteringOrdinal,
+      @Appended long @Nullable [] splitValues)
       implements ShardCommand {
+    public Compact(long compactionNumber, long tableId, long[] segmentIds, long recentRowsVersion, int clusteringOrdinal) {
+      this(compactionNumber, tableId, segmentIds, recentRowsVersion, clusteringOrdinal, null);
+    }
+
+    public boolean isFlush() {
+      return segmentIds.length == 0 || recentRowsVersion > 0;
+    }
+
+    public int getMaxOutputCount() {
+      return splitValues == null ? 1 : splitValues.length + 1;
+    }
+
     public Compact withNumber(long number) {
-      return new Compact(number, tableId, segmentIds, recentRowsVersion, clusteringOrdinal);
+      return new Compact(number, tableId, segmentIds, recentRowsVersion, clusteringOrdinal, splitValues);
     }
   }
 }

@@ -162,6 +162,7 @@ public final class ShardService {
     for (RunningReplica<ShardState> replica : running) {
       ReplicaStore store = replica.getState().getStore();
       store.scheduleCompaction();
+      store.updateWriteDelay();
       if (!replica.isLeader()) {
         continue;
       }
@@ -284,7 +285,16 @@ public final class ShardService {
     return Futures.createUnavailable("node " + localNodeId + " does not lead shard " + groupId);
   }
 
+  /** Delays an entry with rows while compaction is behind. */
   private CompletableFuture<ShardReply> append(ShardProtocol.Append request) {
+    Duration delay = getLeader(request.groupId()).getState().getStore().computeWriteDelay(request.entry().length);
+    return delay.isZero() || !request.hasInserts()
+        ? appendNow(request)
+        : CompletableFuture.completedFuture(request)
+            .thenComposeAsync(this::appendNow, CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  private CompletableFuture<ShardReply> appendNow(ShardProtocol.Append request) {
     RunningReplica<ShardState> leader = getLeader(request.groupId());
     if (request.hasInserts()) {
       requireDiskSpace(request.groupId(), leader);

@@ -62,9 +62,10 @@ public final class Compaction implements AutoCloseable {
   private long decodedBytes;
   // For each input, the index in rows of each position.
   private final List<int[]> rowsByPosition = new ArrayList<>();
-  private int[] outputPositions = new int[0];
-  private @Nullable Segment output;
-  private String outputChecksum = "";
+  private final List<Output> outputs = new ArrayList<>();
+
+  /** {@code sourceRows} has the index in {@link #rows} of each position. */
+  private record Output(Segment segment, String checksum, int[] sourceRows) {}
 
   public Compaction(CompactionJob job, StoredTable table, SegmentFiles files) {
     this.job = job;
@@ -155,11 +156,9 @@ public final class Compaction implements AutoCloseable {
     return inputs.stream().mapToLong(input -> input.estimateSurvivingBytes(job.horizon())).sum();
   }
 
-  /** Writes the output segment, unless no row survives. */
+  /** Writes the output segments, unless no row survives. */
   public void merge() {
-
-    long[] recentIds = ((LongVector) rows.getVector(types.size() - 2)).getValues();
-    ValueSet rowIdRanges = ValueSet.ofValues(Arrays.copyOf(recentIds, recentRows.length));
+    ValueSet rowIdRanges = collectRowIds(rows);
     if (recentRows.length == 0
         && inputs.stream().allMatch(input -> input.isDeletedThrough(job.horizon()))) {
       return;
@@ -179,17 +178,33 @@ public final class Compaction implements AutoCloseable {
     // space.
     long[] versions = ((LongVector) rows.getVector(types.size() - 1)).getValues();
     Arrays.setAll(versions, row -> versions[row] <= job.horizon() ? 0 : versions[row]);
-    RowLayout layout =
-        RowLayout.compute(descriptor, rows.toBatch(), job.command().clusteringOrdinal());
-    outputPositions = new int[rows.getRowCount()];
-    for (int position = 0; position < outputPositions.length; position++) {
-      outputPositions[layout.rows()[position]] = position;
+    Batch batch = rows.toBatch();
+    long[] splitValues = job.command().splitValues();
+    int orderOrdinal = Partitioning.findOrdinal(descriptor);
+    if (splitValues == null || orderOrdinal == RowLayout.NONE) {
+      writeOutput(batch, IntStream.range(0, batch.getRowCount()).toArray(), rowIdRanges);
+      return;
     }
+    for (int[] sourceRows : OutputSplitter.splitRows((LongVector) rows.getVector(orderOrdinal), splitValues)) {
+      BatchBuilder part = new BatchBuilder(types);
+      part.appendSelected(batch, sourceRows, 0, sourceRows.length);
+      writeOutput(part.toBatch(), sourceRows, collectRowIds(part));
+    }
+  }
+
+  private ValueSet collectRowIds(BatchBuilder source) {
+    return ValueSet.ofValues(Arrays.copyOf(((LongVector) source.getVector(types.size() - 2)).getValues(), source.getRowCount()));
+  }
+
+  private void writeOutput(Batch batch, int[] sourceRows, ValueSet rowIdRanges) {
+    RowLayout layout = RowLayout.compute(descriptor, batch, job.command().clusteringOrdinal());
     ByteWriter bytes = new ByteWriter();
-    SegmentWriter.writeSegment(
-        rows.toBatch(), layout, rowIdRanges.coarsen(MAX_ROW_ID_RANGE_COUNT), bytes);
-    outputChecksum = SegmentFiles.computeChecksum(bytes.getBuffer(), bytes.getSize());
-    output = files.create(bytes.getBuffer(), bytes.getSize());
+    SegmentWriter.writeSegment(batch, layout, rowIdRanges.coarsen(MAX_ROW_ID_RANGE_COUNT), bytes);
+    outputs.add(
+        new Output(
+            files.create(bytes.getBuffer(), bytes.getSize()),
+            SegmentFiles.computeChecksum(bytes.getBuffer(), bytes.getSize()),
+            Arrays.stream(layout.rows()).map(row -> sourceRows[row]).toArray()));
   }
 
   private boolean tryAppendSurvivors(StoredSegment input) {
@@ -227,31 +242,32 @@ public final class Compaction implements AutoCloseable {
   }
 
   /**
-   * Replaces the inputs by the output, which takes over their delete marks, including those added
+   * Replaces the inputs by the outputs, which take over their delete marks, including those added
    * since.
    */
   public void install() {
     RecentRows recent = table.getRecentRows();
-    List<StoredSegment> added =
-        output == null
-            ? List.of()
-            : List.of(
-                new StoredSegment(
-                    job.outputSegmentId(),
-                    output,
-                    outputChecksum,
-                    WriteStamp.MERGED,
-                    moveMarks(recent),
-                    System.nanoTime()));
+    List<StoredSegment> added = new ArrayList<>();
+    if (!outputs.isEmpty()) {
+      @Nullable WriteStamp[] stampsByRow = collectDeleteStamps(recent);
+      for (Output output : outputs) {
+        @Nullable WriteStamp[] stamps = new WriteStamp[output.sourceRows().length];
+        for (int position = 0; position < stamps.length; position++) {
+          stamps[position] = stampsByRow[output.sourceRows()[position]];
+        }
+        added.add(new StoredSegment(job.outputSegmentId() + added.size(), output.segment(), output.checksum(), WriteStamp.MERGED, DeleteMarks.collect(stamps), System.nanoTime()));
+      }
+    }
+    // A flush that runs beside a merge needs the indexes of the recent rows.
     table.replaceContents(
-        inputs, added, recent.copyUnflushedRows(job.command().recentRowsVersion(), recentEndRow));
-    output = null;
+        inputs, added, job.command().isFlush() ? recent.copyUnflushedRows(job.command().recentRowsVersion(), recentEndRow) : recent);
+    outputs.clear();
   }
 
-  private DeleteMarks moveMarks(RecentRows recent) {
-    @Nullable WriteStamp[] stampsByPosition = new WriteStamp[outputPositions.length];
+  private @Nullable WriteStamp[] collectDeleteStamps(RecentRows recent) {
+    @Nullable WriteStamp[] stampsByRow = new WriteStamp[rows.getRowCount()];
     for (int i = 0; i < recentRows.length; i++) {
-      stampsByPosition[outputPositions[i]] = recent.findDeleteStamp(recentRows[i]);
+      stampsByRow[i] = recent.findDeleteStamp(recentRows[i]);
     }
     Map<Long, DeleteMarks> currentMarks =
         findInputs().stream().collect(Collectors.toMap(StoredSegment::id, StoredSegment::marks));
@@ -261,18 +277,16 @@ public final class Compaction implements AutoCloseable {
           .forEachMark(
               (stamp, position) -> {
                 if (inputRows[position] != DROPPED) {
-                  stampsByPosition[outputPositions[inputRows[position]]] = stamp;
+                  stampsByRow[inputRows[position]] = stamp;
                 }
               });
     }
-    return DeleteMarks.collect(stampsByPosition);
+    return stampsByRow;
   }
 
   @Override
   public void close() {
-    if (output != null) {
-      files.delete(output);
-    }
+    outputs.forEach(output -> files.delete(output.segment()));
     pin.close();
   }
 }

@@ -1,5 +1,8 @@
 package dev.convoy.storage.compaction;
 
+import static dev.convoy.storage.compaction.MergeCandidate.SMALL_FILL;
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
@@ -9,18 +12,24 @@ import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.types.HeapShare;
-import dev.convoy.types.Interval;
-import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the next compaction of a table. Only the leader plans, so the choice may depend on its
+ * Chooses the next compactions of a table. Only the leader plans, so the choice may depend on its
  * clock.
  */
 public final class CompactionPlanner {
@@ -28,7 +37,7 @@ public final class CompactionPlanner {
   public static final int MAX_RUNNING_JOB_COUNT =
       Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
 
-  private static final int FLUSH_ROW_COUNT = 2048;
+  public static final int FLUSH_ROW_COUNT = 2048;
   private static final long FLUSH_BYTES = 2 << 20;
   // The limits of one job, which bound its memory, its duration and its extra disk space.
   private static final int MAX_MERGED_ROW_COUNT = 3 * StoredSegment.SMALL_ROW_COUNT;
@@ -36,12 +45,19 @@ public final class CompactionPlanner {
   private static final long MAX_MERGED_BYTES =
       Math.clamp(HeapShare.UNRESERVED.getBytes() / 4 / MAX_RUNNING_JOB_COUNT, 4 << 20, 32 << 20);
   private static final int MAX_INPUT_COUNT = 64;
-  // A segment is small while it has less than this share of either limit.
-  private static final double SMALL_FILL = 0.33;
 
-  // A segment is rewritten when one row in this many can be dropped.
-  private static final int ROWS_PER_COLLECTABLE_ROW = 50;
-  private static final int MIN_COLLECTABLE_ROW_COUNT = 64;
+  // A segment is rewritten when this share of its rows can be dropped, at 4 rows for each of them.
+  private static final int REQUIRED_REWRITE_PERCENT = 20;
+  // Scans gain from this share on, but a rewrite costs up to 49 rows for each, so its rate is fixed.
+  private static final int OPTIONAL_REWRITE_PERCENT = 2;
+
+  // Mixed segments are split once they would fill this share of a job.
+  private static final double SPLIT_FILL = 0.5;
+  // Every scan reads the mixed segments, so fewer of them may wait for a merge.
+  private static final int MIXED_TIER_SIZE = 4;
+  private static final int LOCAL_TIER_SIZE = 8;
+  // The required merges of one search fill about this many jobs.
+  private static final double MAX_PLANNED_FILL = 3;
 
   // Merges are urgent among the newest segments that would fill this many jobs, and for much-read
   // segments.
@@ -54,13 +70,21 @@ public final class CompactionPlanner {
   private final StoredTable table;
   private final ReplicaState state;
   private final long settledBeforeNanos;
-  private final long compactionNumber;
+  private final List<StoredSegment> committed;
+  // The readable ones of those, in the same order.
+  private final List<MergeCandidate> candidates;
+  private final Partitioning partitioning;
+  private final Map<Partitioning.Group, List<MergeCandidate>> groups;
 
-  /** Segments created before {@code settledBeforeNanos} are not expected to get more neighbours. */
+  /** Needs no lock. The caller numbers the planned merges. Segments created before {@code settledBeforeNanos} are not expected to get more neighbours. */
   public CompactionPlanner(StoredTable table, ReplicaState state, long settledBeforeNanos) {
     this.table = table;
     this.state = state;
-    compactionNumber = state.compactionCount;
+    // Newest first: those are read most, and merges lag behind a large load.
+    committed = table.getSegments().reversed().stream().filter(stored -> stored.stamp().isCommitted()).toList();
+    candidates = committed.stream().filter(stored -> !stored.segment().isCorrupt()).map(this::createCandidate).toList();
+    partitioning = new Partitioning(table.getDescriptor(), candidates);
+    groups = groupCandidates(candidates);
     this.settledBeforeNanos = settledBeforeNanos;
   }
 
@@ -72,7 +96,7 @@ public final class CompactionPlanner {
     Set<Long> flushedTableIds =
         state.compactionJobs.stream()
             .map(CompactionJob::command)
-            .filter(command -> command.segmentIds().length == 0)
+            .filter(ShardCommand.Compact::isFlush)
             .map(ShardCommand.Compact::tableId)
             .collect(Collectors.toSet());
     List<StoredTable> tables =
@@ -110,123 +134,171 @@ public final class CompactionPlanner {
 
   /** Returns a job that only frees disk space, and whose output has at most {@code maxBytes}. */
   public Optional<ShardCommand.Compact> planCleanup(long maxBytes, Set<Long> excludedIds) {
-    List<StoredSegment> committed =
-        listCommittedSegments().stream()
-            .filter(stored -> !excludedIds.contains(stored.id()))
-            .toList();
-    return findDeadSegments(committed)
-        .or(
-            () ->
-                findRewrite(
-                    committed.stream()
-                        .filter(
-                            stored ->
-                                !stored.segment().isCorrupt()
-                                    && stored.estimateSurvivingBytes(state.horizon) <= maxBytes)
-                        .toList()))
-        .map(this::createCommand);
+    return planDrop(excludedIds)
+        .or(() -> findRewrite(stored -> !excludedIds.contains(stored.id()) && stored.estimateSurvivingBytes(state.horizon) <= maxBytes)
+            .map(candidate -> createMerge(List.of(candidate))));
   }
 
-  /** Newest first: those are read most, and merges lag behind a large load. */
-  private List<StoredSegment> listCommittedSegments() {
-    return table.getSegments().reversed().stream()
-        .filter(stored -> stored.stamp().isCommitted())
-        .toList();
-  }
-
-  /** Dropping these reads and writes nothing, so one job takes many. */
-  private Optional<List<StoredSegment>> findDeadSegments(List<StoredSegment> committed) {
+  /** Dropping dead segments reads and writes nothing, so one job takes many. */
+  private Optional<ShardCommand.Compact> planDrop(Set<Long> excludedIds) {
     return Optional.of(
             committed.stream()
-                .filter(stored -> stored.isDeletedThrough(state.horizon))
+                .filter(stored -> stored.isDeletedThrough(state.horizon) && !excludedIds.contains(stored.id()))
                 .limit(MAX_INPUT_COUNT)
                 .toList())
-        .filter(dead -> !dead.isEmpty());
+        .filter(dead -> !dead.isEmpty())
+        .map(dead -> createCommand(dead, new long[0]));
   }
 
-  private Optional<List<StoredSegment>> findRewrite(List<StoredSegment> readable) {
-    return readable.stream().filter(this::hasManyCollectableRows).findFirst().map(List::of);
+  /** Returns the jobs that keep up with a stream of changes. They have no common input. */
+  public List<ShardCommand.Compact> planRequiredMerges() {
+    Optional<ShardCommand.Compact> drop = planDrop(Set.of());
+    if (drop.isPresent()) {
+      return List.of(drop.get());
+    }
+    List<ShardCommand.Compact> merges = new ArrayList<>();
+    List<MergeCandidate> rewrites = new ArrayList<>();
+    groups.forEach(
+        (group, members) ->
+            planGroupMerge(group, members)
+                .ifPresentOrElse(merges::add, () -> rewrites.addAll(members)));
+    rewrites.removeIf(candidate -> !candidate.hasCollectablePercent(REQUIRED_REWRITE_PERCENT));
+    rewrites.sort(Comparator.comparingInt(MergeCandidate::collectableRowCount).reversed());
+    Set<Long> plannedIds = new HashSet<>();
+    double plannedFill = 0;
+    for (MergeCandidate candidate : rewrites) {
+      if (plannedFill < MAX_PLANNED_FILL && !plannedIds.contains(candidate.stored().id())) {
+        merges.add(createRewrite(candidate, plannedIds));
+        Arrays.stream(merges.getLast().segmentIds()).forEach(plannedIds::add);
+        plannedFill += candidate.fill();
+      }
+    }
+    return merges;
+  }
+
+  private Optional<ShardCommand.Compact> planGroupMerge(Partitioning.Group group, List<MergeCandidate> members) {
+    if (group.isMixed() && sumFills(members) >= SPLIT_FILL) {
+      List<MergeCandidate> inputs = takeFitting(sortByFill(members.stream()).reversed());
+      long firstDay = inputs.stream().mapToLong(MergeCandidate::firstDay).min().orElseThrow();
+      return Optional.of(createSplit(inputs, firstDay));
+    }
+    // The segments of a load wait for their neighbours instead.
+    List<MergeCandidate> tier =
+        takeFitting(sortByFill(members.stream().filter(member -> member.isSmall() && (group.isMixed() || member.stored().isCompactionOutput()))));
+    // Each merge at least triples the size of a row's segment.
+    for (; tier.size() >= (group.isMixed() ? MIXED_TIER_SIZE : LOCAL_TIER_SIZE); tier.removeLast()) {
+      if (tier.getLast().fill() * 3 <= sumFills(tier)) {
+        return Optional.of(createMerge(tier));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<MergeCandidate> sortByFill(Stream<MergeCandidate> members) {
+    return members.sorted(Comparator.comparingDouble(MergeCandidate::fill)).toList();
+  }
+
+  private static double sumFills(List<MergeCandidate> members) {
+    return members.stream().mapToDouble(MergeCandidate::fill).sum();
+  }
+
+  /** Returns the first of {@code members}, and the following ones that fit into one job. */
+  private static List<MergeCandidate> takeFitting(List<MergeCandidate> members) {
+    List<MergeCandidate> inputs = new ArrayList<>();
+    double fill = 0;
+    for (MergeCandidate member : members) {
+      if (inputs.isEmpty() || (inputs.size() < MAX_INPUT_COUNT && fill + member.fill() <= 1)) {
+        inputs.add(member);
+        fill += member.getSurvivingFill();
+      }
+    }
+    return inputs;
+  }
+
+  /** Returns the rewrite that drops the most rows, of those that speed up scans. */
+  public Optional<ShardCommand.Compact> planOptionalRewrite() {
+    return findRewrite(_ -> true).map(candidate -> createRewrite(candidate, Set.of()));
+  }
+
+  private Optional<MergeCandidate> findRewrite(Predicate<StoredSegment> isIncluded) {
+    return candidates.stream()
+        .filter(candidate -> candidate.hasCollectablePercent(OPTIONAL_REWRITE_PERCENT) && isIncluded.test(candidate.stored()))
+        .max(Comparator.comparingInt(MergeCandidate::collectableRowCount));
+  }
+
+  /** A large segment takes in the small ones of its partition, which hold its updated rows. */
+  private ShardCommand.Compact createRewrite(MergeCandidate rewritten, Set<Long> excludedIds) {
+    Partitioning.Group group = partitioning.findGroup(rewritten);
+    if (rewritten.isSmall() || group.isMixed() || !partitioning.hasPartitions()) {
+      return createMerge(List.of(rewritten));
+    }
+    Stream<MergeCandidate> small =
+        requireNonNull(groups.get(group)).stream().filter(member -> member.isSmall() && !excludedIds.contains(member.stored().id()));
+    return createSplit(takeFitting(Stream.concat(Stream.of(rewritten), small).toList()), rewritten.lastDay());
   }
 
   /**
-   * Needs no lock. Old segments that are rarely read are merged only if {@code
+   * Returns a merge of small neighbours. Old segments that are rarely read are merged only if {@code
    * includesColdSegments}.
    */
-  public Optional<ShardCommand.Compact> planMerge(boolean includesColdSegments) {
-    List<StoredSegment> committed = listCommittedSegments();
-    Optional<List<StoredSegment>> dead = findDeadSegments(committed);
-    if (dead.isPresent()) {
-      return dead.map(this::createCommand);
-    }
-    List<StoredSegment> readable =
-        committed.stream().filter(stored -> !stored.segment().isCorrupt()).toList();
+  public Optional<ShardCommand.Compact> planNeighbourMerge(boolean includesColdSegments) {
     boolean includesAll = includesColdSegments || committed.size() > URGENT_SEGMENT_COUNT;
-    List<Candidate> small = new ArrayList<>();
+    List<MergeCandidate> small = new ArrayList<>();
     double newerFill = 0;
-    for (StoredSegment stored : readable) {
-      if (includesAll
-          || newerFill < URGENT_FILL
-          || stored.segment().getScanCount() >= URGENT_SCAN_COUNT) {
-        Candidate candidate = createCandidate(stored);
+    for (MergeCandidate candidate : candidates) {
+      if (includesAll || newerFill < URGENT_FILL || candidate.stored().segment().getScanCount() >= URGENT_SCAN_COUNT) {
         newerFill += candidate.fill();
-        if (candidate.fill() < SMALL_FILL) {
+        if (candidate.isSmall()) {
           small.add(candidate);
         }
       }
     }
-    return findNeighbours(small, true)
-        .or(() -> findNeighbours(small, false))
-        .or(() -> findRewrite(readable))
-        .map(this::createCommand);
+    Collection<List<MergeCandidate>> smallGroups = groupCandidates(small).values();
+    return Stream.of(true, false)
+        .flatMap(requiresContiguity -> smallGroups.stream().flatMap(members -> findNeighbours(members, requiresContiguity).stream()))
+        .findFirst()
+        .map(this::createMerge);
   }
 
-  private ShardCommand.Compact createCommand(List<StoredSegment> inputs) {
+  private Map<Partitioning.Group, List<MergeCandidate>> groupCandidates(List<MergeCandidate> members) {
+    return members.stream().collect(Collectors.groupingBy(partitioning::findGroup, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  private ShardCommand.Compact createMerge(List<MergeCandidate> inputs) {
+    return createSplit(inputs, Long.MAX_VALUE);
+  }
+
+  /** Returns a merge whose output is split at the partitions that start after {@code afterDay}. */
+  private ShardCommand.Compact createSplit(List<MergeCandidate> inputs, long afterDay) {
+    long lastDay = inputs.stream().mapToLong(MergeCandidate::lastDay).max().orElseThrow();
+    return createCommand(inputs.stream().map(MergeCandidate::stored).toList(), partitioning.listSplitValues(afterDay, lastDay));
+  }
+
+  private ShardCommand.Compact createCommand(List<StoredSegment> inputs, long[] splitValues) {
     return new ShardCommand.Compact(
-        compactionNumber,
+        0,
         table.getDescriptor().tableId(),
         inputs.stream().mapToLong(StoredSegment::id).sorted().toArray(),
         0,
-        RowLayout.NONE);
+        RowLayout.NONE,
+        splitValues.length == 0 ? null : splitValues);
   }
 
-  private boolean hasManyCollectableRows(StoredSegment stored) {
-    int rowCount = stored.segment().getRowCount();
-    int threshold =
-        Math.min(
-            rowCount, Math.max(MIN_COLLECTABLE_ROW_COUNT, rowCount / ROWS_PER_COLLECTABLE_ROW));
-    return stored.countDeletesThrough(state.horizon) >= threshold;
-  }
-
-  /**
-   * A segment that may be merged.
-   *
-   * @param fill its share of the limits of one job
-   * @param firstDay with {@code lastDay}, the range of the column that it is ordered by, in days if
-   *     that is a time
-   */
-  private record Candidate(StoredSegment stored, double fill, long firstDay, long lastDay) {}
-
-  private Candidate createCandidate(StoredSegment stored) {
+  private MergeCandidate createCandidate(StoredSegment stored) {
     Segment segment = stored.segment();
+    TableDescriptor descriptor = table.getDescriptor();
     double fill =
         Math.max(
             (double) segment.getRowCount() / MAX_MERGED_ROW_COUNT,
-            (double) segment.estimateDecodedBytes(table.getDescriptor()) / MAX_MERGED_BYTES);
+            (double) segment.estimateDecodedBytes(descriptor) / MAX_MERGED_BYTES);
     int ordinal = segment.getOrderOrdinal();
-    if (ordinal == RowLayout.NONE) {
-      return new Candidate(stored, fill, 0, 0);
-    }
-
-    TypeKind kind = table.getDescriptor().columns().get(ordinal).type().kind();
-    long unit =
-        kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ
-            ? Interval.MICROSECONDS_PER_DAY
-            : 1;
-    return new Candidate(
+    long unit = ordinal == RowLayout.NONE ? 1 : Partitioning.getUnitsPerDay(descriptor.columns().get(ordinal).type());
+    return new MergeCandidate(
         stored,
         fill,
         Math.floorDiv(segment.getOrderMinimum(), unit),
-        Math.floorDiv(segment.getOrderMaximum(), unit));
+        Math.floorDiv(segment.getOrderMaximum(), unit),
+        stored.countDeletesThrough(state.horizon));
   }
 
   /**
@@ -234,8 +306,8 @@ public final class CompactionPlanner {
    * two thirds of the result, so a row is rewritten a logarithmic number of times. If possible they
    * end between two days, because a divided day has shorter runs.
    */
-  private Optional<List<StoredSegment>> findNeighbours(
-      List<Candidate> small, boolean requiresContiguity) {
+  private Optional<List<MergeCandidate>> findNeighbours(
+      List<MergeCandidate> small, boolean requiresContiguity) {
     for (int start = 0; start < small.size(); start++) {
       double fill = 0;
       double largestFill = 0;
@@ -244,7 +316,7 @@ public final class CompactionPlanner {
       int end = start;
       int dayEnd = start;
       for (; end < small.size() && end - start < MAX_INPUT_COUNT; end++) {
-        Candidate next = small.get(end);
+        MergeCandidate next = small.get(end);
         if (next.lastDay() < firstDay && fill >= SMALL_FILL && largestFill * 3 <= fill * 2) {
           dayEnd = end;
         }
@@ -264,9 +336,7 @@ public final class CompactionPlanner {
         boolean dividesDay =
             end < small.size() && small.get(end).lastDay() >= firstDay && dayEnd > start;
         return Optional.of(
-            small.subList(start, dividesDay ? dayEnd : end).stream()
-                .map(Candidate::stored)
-                .toList());
+            small.subList(start, dividesDay ? dayEnd : end));
       }
     }
     return Optional.empty();

@@ -49,6 +49,11 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
+import java.util.Collections;
+import java.util.Comparator;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -70,10 +75,17 @@ public final class ReplicaStore implements AutoCloseable {
   /** The most heap that the committed recent rows of one replica should take. */
   public static final long MAX_RECENT_BYTES = 16 << 20;
 
-  private static final int MAX_REMOVAL_COUNT = 2048;
-  private static final int MAX_CLEANUP_COUNT = 8;
+  // For this many planning rounds after a flush, a fruitless search is repeated without a pause.
+  private static final int STREAM_ROUND_COUNT = 5;
+  // While every round flushes, only one in this many plans an optional rewrite.
+  private static final int OPTIONAL_REWRITE_ROUND_COUNT = 8;
 
-  // Beyond this multiple of the limit, commands wait for the logged flushes.
+  private static final int MAX_REMOVAL_COUNT = 2048;
+  private static final int MAX_REORDERED_JOB_COUNT = 512;
+  private static final int MAX_CLEANUP_COUNT = 8;
+  private static final int MAX_QUEUED_MERGE_COUNT = 64;
+
+  // Beyond this multiple of the limits on recent rows and queued merges, commands wait for jobs.
   private static final int STALL_FACTOR = 4;
 
   // Commands that wait for flushes run jobs themselves, possibly on all replicas at once.
@@ -86,8 +98,9 @@ public final class ReplicaStore implements AutoCloseable {
   private final Consumer<SqlException> corruptionListener;
   // Held by whatever changes the state or needs all of it.
   private final Object commandLock = new Object();
-  // Held while a job runs, and taken before commandLock.
-  private final Object compactionLock = new Object();
+  // By identity: a restored checkpoint can hold an equal job for other table objects.
+  private final Set<CompactionJob> runningJobs = Sets.newIdentityHashSet();
+  private final WriteThrottle throttle = new WriteThrottle();
   private volatile long recentByteLimit = MAX_RECENT_BYTES;
   private volatile boolean hasFullPeer;
   private volatile ReplicaState state;
@@ -96,7 +109,12 @@ public final class ReplicaStore implements AutoCloseable {
   private volatile double searchPause = 1;
   private volatile long coldSearchNanos =
       System.nanoTime() - ThreadLocalRandom.current().nextLong(COLD_MERGE_INTERVAL.toNanos());
-  private boolean isCompacting;
+  // The calls of planCompactions: their count, and the last ones that planned these jobs.
+  private final AtomicLong roundCount = new AtomicLong();
+  private volatile long flushRound = -STREAM_ROUND_COUNT;
+  private volatile long optionalRewriteRound;
+  // The tasks that the executor has not started.
+  private int waitingTaskCount;
   private boolean isClosed;
 
   /**
@@ -159,10 +177,16 @@ public final class ReplicaStore implements AutoCloseable {
     return state;
   }
 
+  private long countQueuedMerges() {
+    synchronized (commandLock) {
+      return state.compactionJobs.stream().filter(job -> !job.command().isFlush()).count();
+    }
+  }
+
   private void startLoggedCompaction() {
     boolean hasProgressed = true;
-    while (hasProgressed && getRecentBytes() > STALL_FACTOR * recentByteLimit) {
-      hasProgressed = tryRunCompaction();
+    while (hasProgressed && (getRecentBytes() > STALL_FACTOR * recentByteLimit || countQueuedMerges() > STALL_FACTOR * MAX_QUEUED_MERGE_COUNT)) {
+      hasProgressed = tryRunCompaction() || awaitRunningJob();
     }
     scheduleCompaction();
   }
@@ -331,8 +355,7 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
-   * Returns the compactions for the leader to log, in order: flushes, or one merge if no job is
-   * running here. While a member is short of disk space, jobs that free some follow the flushes.
+   * Returns the compactions for the leader to log, in order: flushes, then merges. While a member is short of disk space, jobs that free some come first.
    */
   public List<ShardCommand.Compact> planCompactions() {
     return planCompactions(SETTLING_TIME, COLD_MERGE_INTERVAL);
@@ -341,45 +364,56 @@ public final class ReplicaStore implements AutoCloseable {
   public List<ShardCommand.Compact> planCompactions(
       Duration settlingTime, Duration coldMergeInterval) {
     long now = System.nanoTime();
-    List<CompactionPlanner> planners;
+    ReplicaState current;
+    List<StoredTable> tables;
     List<ShardCommand.Compact> commands;
     List<CompactionJob> queuedJobs;
     long compactionCount;
     boolean isShortOfSpace = isShortOfSpace();
     boolean needsCleanup = isShortOfSpace || hasFullPeer;
     synchronized (commandLock) {
-      ReplicaState current = state;
+      current = state;
       commands = new ArrayList<>(CompactionPlanner.planFlushes(current, recentByteLimit));
       queuedJobs = List.copyOf(current.compactionJobs);
       compactionCount = current.compactionCount;
-      if (!needsCleanup && (!commands.isEmpty() || !queuedJobs.isEmpty())) {
-        return commands;
-      }
-      planners =
+      tables =
           current.tables.values().stream()
               .filter(table -> !current.dropVersions.containsKey(table.getDescriptor().tableId()))
-              .map(table -> new CompactionPlanner(table, current, now - settlingTime.toNanos()))
-              .toList();
+              .collect(Collectors.toCollection(ArrayList::new));
+    }
+    long round = roundCount.incrementAndGet();
+    if (!commands.isEmpty()) {
+      flushRound = round;
     }
     // The search visits every segment, so one that is slow or finds nothing is not repeated at
     // once.
     if (now - searchEndNanos < searchPause * (double) settlingTime.toNanos()) {
       return commands;
     }
-    if (needsCleanup) {
-      planCleanups(planners, queuedJobs)
-          .forEach(cleanup -> commands.add(cleanup.withNumber(compactionCount + commands.size())));
-    }
+    List<Long> mergedTableIds = queuedJobs.stream().map(CompactionJob::command).filter(command -> !command.isFlush()).map(ShardCommand.Compact::tableId).toList();
+    tables.removeIf(table -> !needsCleanup && mergedTableIds.contains(table.getDescriptor().tableId()));
+    // The tables take turns in the jobs of which a search plans one.
+    Collections.rotate(tables, (int) compactionCount);
+    List<CompactionPlanner> planners = tables.stream().map(table -> new CompactionPlanner(table, current, now - settlingTime.toNanos())).toList();
+    List<ShardCommand.Compact> merges = needsCleanup ? planCleanups(planners, queuedJobs) : List.of();
+    boolean isStreaming = round - flushRound < STREAM_ROUND_COUNT;
     boolean isFruitless = false;
-    if (!isShortOfSpace && commands.isEmpty() && queuedJobs.isEmpty()) {
-      Optional<ShardCommand.Compact> merge = planMerge(planners, false);
-      isFruitless = merge.isEmpty();
-      if (isFruitless && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
-        coldSearchNanos = now;
-        merge = planMerge(planners, true);
+    if (!isShortOfSpace && merges.isEmpty() && (!needsCleanup || mergedTableIds.isEmpty())) {
+      merges = planners.stream().flatMap(planner -> planner.planRequiredMerges().stream()).limit(Math.max(0, MAX_QUEUED_MERGE_COUNT - mergedTableIds.size())).toList();
+      if (merges.isEmpty() && mergedTableIds.isEmpty()) {
+        merges = planFirst(planners, planner -> planner.planNeighbourMerge(false));
+        if (merges.isEmpty() && (commands.isEmpty() || round - optionalRewriteRound >= OPTIONAL_REWRITE_ROUND_COUNT)) {
+          optionalRewriteRound = round;
+          merges = planFirst(planners, CompactionPlanner::planOptionalRewrite);
+        }
+        isFruitless = merges.isEmpty() && !isStreaming;
+        if (merges.isEmpty() && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
+          coldSearchNanos = now;
+          merges = planFirst(planners, planner -> planner.planNeighbourMerge(true));
+        }
       }
-      merge.ifPresent(commands::add);
     }
+    merges.forEach(merge -> commands.add(merge.withNumber(compactionCount + commands.size())));
     searchEndNanos = System.nanoTime();
     searchPause =
         Math.clamp(
@@ -418,46 +452,81 @@ public final class ReplicaStore implements AutoCloseable {
     return diskSpace.measureSpareBytes() < 0;
   }
 
-  private static Optional<ShardCommand.Compact> planMerge(
-      List<CompactionPlanner> planners, boolean includesColdSegments) {
-    return planners.stream()
-        .flatMap(planner -> planner.planMerge(includesColdSegments).stream())
-        .findFirst();
+  private static List<ShardCommand.Compact> planFirst(
+      List<CompactionPlanner> planners, Function<CompactionPlanner, Optional<ShardCommand.Compact>> planJob) {
+    return planners.stream().map(planJob).flatMap(Optional::stream).limit(1).toList();
+  }
+
+  /** Adapts the delay of writes to the unfinished jobs. Call about once a second. */
+  public void updateWriteDelay() {
+    synchronized (commandLock) {
+      throttle.startRound(state);
+    }
+  }
+
+  /** Returns how long a leader waits before it logs an entry with rows. See {@link WriteThrottle}. */
+  public Duration computeWriteDelay(int entryBytes) {
+    return throttle.computeDelay(entryBytes);
   }
 
   /**
-   * Starts the next job, unless one is running. Call regularly, to try again one that has failed or
-   * lacked disk space.
+   * Starts the jobs that can run. Call regularly, to try again one that has failed or lacked disk
+   * space.
    */
   public void scheduleCompaction() {
+    int newTaskCount;
     synchronized (commandLock) {
-      if (isCompacting || state.compactionJobs.isEmpty()) {
+      if (state.compactionJobs.isEmpty() || waitingTaskCount >= CompactionPlanner.MAX_RUNNING_JOB_COUNT) {
         return;
       }
-      isCompacting = true;
+      newTaskCount = Math.max(0, Math.min(listRunnableJobs().size(), CompactionPlanner.MAX_RUNNING_JOB_COUNT) - waitingTaskCount);
+      waitingTaskCount += newTaskCount;
     }
-    compactionExecutor.execute(
-        () -> {
-          try {
-            if (!tryRunCompaction()) {
-              return;
-            }
-          } finally {
-            synchronized (commandLock) {
-              isCompacting = false;
-            }
-          }
-          scheduleCompaction();
-        });
+    for (int i = 0; i < newTaskCount; i++) {
+      compactionExecutor.execute(this::runCompactionTask);
+    }
   }
 
-  /** Runs the next job. Returns false if there is none, or if it fails or lacks disk space. */
+  private void runCompactionTask() {
+    synchronized (commandLock) {
+      waitingTaskCount--;
+    }
+    if (tryRunCompaction()) {
+      scheduleCompaction();
+    }
+  }
+
+  /**
+   * Returns the jobs that have not started and share no rows with an earlier one, flushes first.
+   * Their outputs are the same as in log order.
+   */
+  private List<CompactionJob> listRunnableJobs() {
+    List<CompactionJob> runnable = new ArrayList<>();
+    Set<Long> usedSegmentIds = new HashSet<>();
+    Set<Long> flushedTableIds = new HashSet<>();
+    for (CompactionJob job : Iterables.limit(state.compactionJobs, MAX_REORDERED_JOB_COUNT)) {
+      boolean followsFlush = job.command().isFlush() && !flushedTableIds.add(job.command().tableId());
+      if (!followsFlush && !runningJobs.contains(job) && job.streamSegmentIds().noneMatch(usedSegmentIds::contains)) {
+        runnable.add(job);
+      }
+      job.streamSegmentIds().forEach(usedSegmentIds::add);
+    }
+    runnable.sort(Comparator.comparing(job -> !job.command().isFlush()));
+    return runnable;
+  }
+
+  /**
+   * Runs one job. Returns false if none can run and has disk space, or
+   * if it fails.
+   */
   private boolean tryRunCompaction() {
     JOB_PERMITS.acquireUninterruptibly();
     try {
-      synchronized (compactionLock) {
-        return runNextCompaction();
+      List<CompactionJob> jobs;
+      synchronized (commandLock) {
+        jobs = listRunnableJobs();
       }
+      return jobs.stream().anyMatch(this::tryClaimAndRunJob);
     } catch (SqlException e) {
       corruptionListener.accept(e);
     } catch (UncheckedIOException e) {
@@ -468,28 +537,36 @@ public final class ReplicaStore implements AutoCloseable {
     return false;
   }
 
-  /**
-   * Runs the first job that has disk space. It passes only merges with which it shares no segment,
-   * so its output is the same as in log order.
-   */
-  private boolean runNextCompaction() {
-    List<CompactionJob> jobs;
+  private boolean tryClaimAndRunJob(CompactionJob job) {
     synchronized (commandLock) {
-      jobs = List.copyOf(state.compactionJobs);
-    }
-
-    Set<Long> deferredIds = new HashSet<>();
-    for (CompactionJob job : jobs) {
-      if (job.streamSegmentIds().noneMatch(deferredIds::contains) && tryRunJob(job)) {
-        return true;
-      }
-      if (job.command().recentRowsVersion() > 0) {
-        // Flushes depend on each other.
+      if (!runningJobs.add(job)) {
         return false;
       }
-      job.streamSegmentIds().forEach(deferredIds::add);
     }
-    return false;
+    try {
+      return tryRunJob(job);
+    } finally {
+      synchronized (commandLock) {
+        runningJobs.remove(job);
+        commandLock.notifyAll();
+      }
+    }
+  }
+
+  /** Waits for the end of a running job. Returns false if none is running. */
+  private boolean awaitRunningJob() {
+    synchronized (commandLock) {
+      List<CompactionJob> awaited = List.copyOf(runningJobs);
+      try {
+        while (!awaited.isEmpty() && runningJobs.containsAll(awaited)) {
+          commandLock.wait();
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+      return !awaited.isEmpty();
+    }
   }
 
   /** Returns false if {@code job} lacks disk space. */

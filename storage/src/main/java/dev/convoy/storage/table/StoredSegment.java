@@ -18,6 +18,10 @@ public record StoredSegment(
   /** Segments with about this many rows are not merged again. */
   public static final int SMALL_ROW_COUNT = 1 << 16;
 
+  public boolean isCompactionOutput() {
+    return stamp.getVersion() == WriteStamp.MERGED.getVersion();
+  }
+
   public int countDeletesThrough(long version) {
     return marks.countMarks(DeleteFilter.selectThrough(version));
   }

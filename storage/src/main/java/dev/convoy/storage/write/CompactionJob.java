@@ -4,6 +4,7 @@ import dev.convoy.storage.ShardCommand;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.Tag;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
  * and the command's {@code recentRowsVersion} are final when it is logged, and jobs with common
  * rows run in log order.
  *
+ * @param outputSegmentId the first of the consecutive ids of the outputs
  * @param columnCount the stored columns of the output
  * @param clusterVersion that of the shard when the job was logged; it selects the segment format
  *     and the algorithm, whenever a replica runs the job
@@ -22,8 +24,8 @@ public record CompactionJob(
     long outputSegmentId,
     int columnCount,
     ClusterVersion clusterVersion) {
-  /** Returns the ids of the inputs and of the output. */
+  /** Returns the ids of the inputs and of the possible outputs. */
   public Stream<Long> streamSegmentIds() {
-    return Stream.concat(Arrays.stream(command.segmentIds()).boxed(), Stream.of(outputSegmentId));
+    return LongStream.concat(Arrays.stream(command.segmentIds()), LongStream.range(outputSegmentId, outputSegmentId + command.getMaxOutputCount())).boxed();
   }
 }

@@ -359,9 +359,10 @@ public final class ReplicaState {
           new CompactionJob(
               compact,
               horizon,
-              nextSegmentId++,
+              nextSegmentId,
               findTable(compact.tableId()).orElseThrow().getDescriptor().columns().size(),
               clusterVersion));
+      nextSegmentId += compact.getMaxOutputCount();
     }
   }
 
