@@ -23,9 +23,7 @@ class KeyedHistoryTest {
                 FaultKind.KILL,
                 FaultKind.PAUSE,
                 FaultKind.ISOLATE,
-                
                 FaultKind.KILL_DURING_RECOVERY,
-                
                 FaultKind.POWER_LOSS));
     kinds.retainAll(FaultKind.listAvailable(Suite.KEYED));
     History history = ExtendedHistoryTest.checkHistory(directory, Suite.KEYED, kinds);
@@ -40,6 +38,7 @@ class KeyedHistoryTest {
             Stream.of(WriteKind.values()).filter(kind -> kind.getSuite() == Suite.KEYED).toList());
     assertThat(history.countKeyedChanges())
         .as("changed rows, which must suffice for a flush per fault on each shard")
-        .isGreaterThanOrEqualTo(kinds.size() * FLUSH_ROW_COUNT * FaultyCluster.Layout.create(3, 0).shardCount());
+        .isGreaterThanOrEqualTo(
+            kinds.size() * FLUSH_ROW_COUNT * FaultyCluster.Layout.create(3, 0).shardCount());
   }
 }

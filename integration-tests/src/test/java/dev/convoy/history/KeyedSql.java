@@ -3,9 +3,9 @@ package dev.convoy.history;
 import java.util.List;
 
 /**
- * The tables, the indexes and the read of {@link Suite#KEYED}. A write appends its id to all rows of
- * some <em>groups</em>, and each group is one trace. The rows of a group lie on all shards and on
- * many days.
+ * The tables, the indexes and the read of {@link Suite#KEYED}. A write appends its id to all rows
+ * of some <em>groups</em>, and each group is one trace. The rows of a group lie on all shards and
+ * on many days.
  */
 final class KeyedSql {
   static final int GROUP_COUNT = 1024;
@@ -55,6 +55,8 @@ final class KeyedSql {
             WorkloadSql.APPEND_ROW,
             WorkloadSql.INVARIANT_ROW,
             GROUP_ROW_COUNT,
-            GROUP_COUNT * GROUP_ROW_COUNT, firstId, lastId);
+            GROUP_COUNT * GROUP_ROW_COUNT,
+            firstId,
+            lastId);
   }
 }

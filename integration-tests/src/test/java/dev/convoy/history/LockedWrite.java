@@ -35,17 +35,21 @@ record LockedWrite(Connection connection, int writeId) {
         connection,
         "INSERT INTO history_migrated (row_key, write_id) SELECT %d + part, %d FROM generate_series(1, %d) part"
             .formatted(WorkloadSql.createRowKey(writeId, 0), writeId, kind.getTraceCount()));
-    return Sql.queryLong(connection, "SELECT count(*) FROM history_migrated WHERE write_id = " + writeId);
+    return Sql.queryLong(
+        connection, "SELECT count(*) FROM history_migrated WHERE write_id = " + writeId);
   }
 
   /** Returns statements that replace all rows by those read. Only the lock prevents a loss. */
   private List<String> lockAndReadRows() throws SQLException {
     Sql.executeStatement(connection, "LOCK TABLE history_migrated IN SHARE ROW EXCLUSIVE MODE");
-    String rows = Sql.queryText(connection, "SELECT '(' || row_key || ',' || write_id || ')' FROM history_migrated");
+    String rows =
+        Sql.queryText(
+            connection, "SELECT '(' || row_key || ',' || write_id || ')' FROM history_migrated");
     return rows.isEmpty()
         ? List.of()
         : List.of(
             "DELETE FROM history_migrated",
-            "INSERT INTO history_migrated (row_key, write_id) VALUES " + rows.substring(0, rows.length() - 1).replace(';', ','));
+            "INSERT INTO history_migrated (row_key, write_id) VALUES "
+                + rows.substring(0, rows.length() - 1).replace(';', ','));
   }
 }

@@ -185,15 +185,20 @@ final class WorkloadClient implements AutoCloseable {
       case BATCH -> checkReportedCount(writeId, write.insertBatch(), startTime);
       case PIPELINE -> checkReportedCount(writeId, write.sendPipeline(), startTime);
       case UPSERT -> checkReportedCount(writeId, write.upsertRegisters(random), startTime);
-      case SAVEPOINT_COPY, INSERT_BESIDE_REWRITE, INSERT_BESIDE_MIGRATION, TABLE_MIGRATION, COLUMN_MIGRATION, CLIENT_MIGRATION -> {
+      case SAVEPOINT_COPY,
+          INSERT_BESIDE_REWRITE,
+          INSERT_BESIDE_MIGRATION,
+          TABLE_MIGRATION,
+          COLUMN_MIGRATION,
+          CLIENT_MIGRATION -> {
         isCommitSent = false;
         checkReportedCount(
             writeId,
             switch (kind) {
- case SAVEPOINT_COPY -> write.copyAroundSavepoint();
- case INSERT_BESIDE_REWRITE -> write.insertBesideRewrite();
- default -> new LockedWrite(write.connection(), writeId).migrateAndInsert();
-},
+              case SAVEPOINT_COPY -> write.copyAroundSavepoint();
+              case INSERT_BESIDE_REWRITE -> write.insertBesideRewrite();
+              default -> new LockedWrite(write.connection(), writeId).migrateAndInsert();
+            },
             startTime);
         isCommitSent = true;
         executeStatement("COMMIT");

@@ -71,7 +71,21 @@ enum WriteKind {
           SAVEPOINT_COPY,
           INSERT_BESIDE_REWRITE);
 
-  private static final List<WriteKind> KEYED_CYCLE = List.of(UPSERT_BATCH, UPSERT_VALUES, TABLE_MIGRATION, INSERT_BESIDE_MIGRATION, UPDATE_BATCH, UPDATE_FROM, COLUMN_MIGRATION, INSERT_BESIDE_MIGRATION, KEY_CHANGE_BATCH, MERGE, CLIENT_MIGRATION, INSERT_BESIDE_MIGRATION, REINSERT_BATCH);
+  private static final List<WriteKind> KEYED_CYCLE =
+      List.of(
+          UPSERT_BATCH,
+          UPSERT_VALUES,
+          TABLE_MIGRATION,
+          INSERT_BESIDE_MIGRATION,
+          UPDATE_BATCH,
+          UPDATE_FROM,
+          COLUMN_MIGRATION,
+          INSERT_BESIDE_MIGRATION,
+          KEY_CHANGE_BATCH,
+          MERGE,
+          CLIENT_MIGRATION,
+          INSERT_BESIDE_MIGRATION,
+          REINSERT_BATCH);
 
   /** Once in this many writes, a COPY and a CREATE TABLE take the place of an insert. */
   private static final int RARE_PERIOD = 200;

@@ -2,10 +2,10 @@ package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.write.PayloadEncoder;
-import dev.convoy.types.io.Tag;
 import dev.convoy.types.io.Appended;
-import org.jspecify.annotations.Nullable;
+import dev.convoy.types.io.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's log. Applying a command again has no further effect. */
 @Tag("ShardCommand")
@@ -110,7 +110,8 @@ public sealed interface ShardCommand {
    *
    * @param compactionNumber how many compactions precede this one; any other value makes it a no-op
    * @param clusteringOrdinal the column to cluster by, or -1 to choose it from the data
-   * @param splitValues ascending values of the table's order column, at which further output segments may start
+   * @param splitValues ascending values of the table's order column, at which further output
+   *     segments may start
    */
   @Tag("Compact")
   record Compact(
@@ -121,7 +122,12 @@ public sealed interface ShardCommand {
       int clusteringOrdinal,
       @Appended long @Nullable [] splitValues)
       implements ShardCommand {
-    public Compact(long compactionNumber, long tableId, long[] segmentIds, long recentRowsVersion, int clusteringOrdinal) {
+    public Compact(
+        long compactionNumber,
+        long tableId,
+        long[] segmentIds,
+        long recentRowsVersion,
+        int clusteringOrdinal) {
       this(compactionNumber, tableId, segmentIds, recentRowsVersion, clusteringOrdinal, null);
     }
 
@@ -134,7 +140,8 @@ public sealed interface ShardCommand {
     }
 
     public Compact withNumber(long number) {
-      return new Compact(number, tableId, segmentIds, recentRowsVersion, clusteringOrdinal, splitValues);
+      return new Compact(
+          number, tableId, segmentIds, recentRowsVersion, clusteringOrdinal, splitValues);
     }
   }
 }

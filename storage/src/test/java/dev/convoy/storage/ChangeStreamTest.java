@@ -22,7 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Compaction under updates whose rows arrive with mixed days. */
 class ChangeStreamTest {
-  private static final TableDescriptor TABLE = createTable(List.of(), List.of(1), SqlType.BIGINT, SqlType.TIMESTAMP, SqlType.BIGINT, SqlType.BIGINT);
+  private static final TableDescriptor TABLE =
+      createTable(
+          List.of(), List.of(1), SqlType.BIGINT, SqlType.TIMESTAMP, SqlType.BIGINT, SqlType.BIGINT);
   private static final int DAY_COUNT = 8;
   private static final int ROWS_PER_DAY = 83_000;
   private static final int ROUND_COUNT = 120;
@@ -54,7 +56,9 @@ class ChangeStreamTest {
       }
       assertRowIds(shard, shard.version, rowIdsByKey);
       assertRowIds(shard, previousVersion, previousRowIds);
-      assertThat(shard.log).anyMatch(command -> command instanceof ShardCommand.Compact job && job.splitValues() != null);
+      assertThat(shard.log)
+          .anyMatch(
+              command -> command instanceof ShardCommand.Compact job && job.splitValues() != null);
       long changedBytes = loadedBytes * ROUND_COUNT * ROWS_PER_ROUND / rowIdsByKey.length;
       assertThat(shard.store.getDeletedBytes()).isLessThan(15 * changedBytes);
       List<Checkpoint.File> files = listSegmentFiles(shard, "leaderFiles");
@@ -96,9 +100,16 @@ class ChangeStreamTest {
   /** Two thirds of the updates go to the last week. */
   private void updateRows(TestShard shard) {
     for (int count = 0; count < ROWS_PER_ROUND; count += ROWS_PER_STATEMENT) {
-      writeKeys(shard,
-          IntStream.generate(() -> random.nextInt(random.nextInt(3) == 0 ? 0 : rowIdsByKey.length - 7 * ROWS_PER_DAY, rowIdsByKey.length))
-              .distinct().limit(ROWS_PER_STATEMENT).toArray());
+      writeKeys(
+          shard,
+          IntStream.generate(
+                  () ->
+                      random.nextInt(
+                          random.nextInt(3) == 0 ? 0 : rowIdsByKey.length - 7 * ROWS_PER_DAY,
+                          rowIdsByKey.length))
+              .distinct()
+              .limit(ROWS_PER_STATEMENT)
+              .toArray());
     }
   }
 
@@ -107,21 +118,40 @@ class ChangeStreamTest {
     shard.write(
         TABLE,
         Arrays.stream(keys)
-            .mapToObj(key -> createRow((long) key, key % ROWS_PER_DAY >= ROWS_PER_DAY - 80 ? null : key * Interval.MICROSECONDS_PER_DAY / ROWS_PER_DAY, random.nextLong(), random.nextLong()))
+            .mapToObj(
+                key ->
+                    createRow(
+                        (long) key,
+                        key % ROWS_PER_DAY >= ROWS_PER_DAY - 80
+                            ? null
+                            : key * Interval.MICROSECONDS_PER_DAY / ROWS_PER_DAY,
+                        random.nextLong(),
+                        random.nextLong()))
             .toList(),
-        Arrays.stream(keys).mapToLong(key -> rowIdsByKey[key]).filter(rowId -> rowId > 0).toArray());
+        Arrays.stream(keys)
+            .mapToLong(key -> rowIdsByKey[key])
+            .filter(rowId -> rowId > 0)
+            .toArray());
     Arrays.stream(keys).forEach(key -> rowIdsByKey[key] = nextRowId++);
   }
 
   private static void assertRowIds(TestShard shard, long version, long[] expected) {
-    List<List<Object>> rows = readRows(shard.startScan(ScanRequest.createUnfiltered(TABLE, List.of(0, TableDescriptor.ROW_ID_ORDINAL)), version));
+    List<List<Object>> rows =
+        readRows(
+            shard.startScan(
+                ScanRequest.createUnfiltered(TABLE, List.of(0, TableDescriptor.ROW_ID_ORDINAL)),
+                version));
     assertThat(rows.size()).isEqualTo(expected.length);
     long[] actual = new long[expected.length];
     rows.forEach(row -> actual[Math.toIntExact((Long) row.getFirst())] = (Long) row.getLast());
-    assertThat(Arrays.mismatch(actual, expected)).as("the first key with a wrong row id").isEqualTo(-1);
+    assertThat(Arrays.mismatch(actual, expected))
+        .as("the first key with a wrong row id")
+        .isEqualTo(-1);
   }
 
   private List<Checkpoint.File> listSegmentFiles(TestShard shard, String name) throws IOException {
-    return shard.writeCheckpoint(directory.resolve(name)).stream().filter(file -> file.name().endsWith(".segment")).toList();
+    return shard.writeCheckpoint(directory.resolve(name)).stream()
+        .filter(file -> file.name().endsWith(".segment"))
+        .toList();
   }
 }

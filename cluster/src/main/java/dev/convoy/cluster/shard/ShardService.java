@@ -287,11 +287,17 @@ public final class ShardService {
 
   /** Delays an entry with rows while compaction is behind. */
   private CompletableFuture<ShardReply> append(ShardProtocol.Append request) {
-    Duration delay = getLeader(request.groupId()).getState().getStore().computeWriteDelay(request.entry().length);
+    Duration delay =
+        getLeader(request.groupId())
+            .getState()
+            .getStore()
+            .computeWriteDelay(request.entry().length);
     return delay.isZero() || !request.hasInserts()
         ? appendNow(request)
         : CompletableFuture.completedFuture(request)
-            .thenComposeAsync(this::appendNow, CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS));
+            .thenComposeAsync(
+                this::appendNow,
+                CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS));
   }
 
   private CompletableFuture<ShardReply> appendNow(ShardProtocol.Append request) {

@@ -23,7 +23,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,8 +34,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Fills an empty {@link ReplicaState} from a checkpoint, whose segments it links. */
@@ -162,7 +161,10 @@ public final class CheckpointLoader {
 
   private DeleteMarks decodeMarks(ManifestEntry.SegmentFile file) {
     return DeleteMarks.of(
-        IntStream.range(0, file.markPositions().length).mapToObj(i -> new DeleteMarks.Mark(file.markPositions()[i], getStamp(file.markStamps()[i]))).toList(),
+        IntStream.range(0, file.markPositions().length)
+            .mapToObj(
+                i -> new DeleteMarks.Mark(file.markPositions()[i], getStamp(file.markStamps()[i])))
+            .toList(),
         file.markLayers().stream().map(this::decodeLayer).toList());
   }
 

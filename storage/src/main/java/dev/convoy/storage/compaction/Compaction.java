@@ -185,7 +185,8 @@ public final class Compaction implements AutoCloseable {
       writeOutput(batch, IntStream.range(0, batch.getRowCount()).toArray(), rowIdRanges);
       return;
     }
-    for (int[] sourceRows : OutputSplitter.splitRows((LongVector) rows.getVector(orderOrdinal), splitValues)) {
+    for (int[] sourceRows :
+        OutputSplitter.splitRows((LongVector) rows.getVector(orderOrdinal), splitValues)) {
       BatchBuilder part = new BatchBuilder(types);
       part.appendSelected(batch, sourceRows, 0, sourceRows.length);
       writeOutput(part.toBatch(), sourceRows, collectRowIds(part));
@@ -193,7 +194,9 @@ public final class Compaction implements AutoCloseable {
   }
 
   private ValueSet collectRowIds(BatchBuilder source) {
-    return ValueSet.ofValues(Arrays.copyOf(((LongVector) source.getVector(types.size() - 2)).getValues(), source.getRowCount()));
+    return ValueSet.ofValues(
+        Arrays.copyOf(
+            ((LongVector) source.getVector(types.size() - 2)).getValues(), source.getRowCount()));
   }
 
   private void writeOutput(Batch batch, int[] sourceRows, ValueSet rowIdRanges) {
@@ -255,12 +258,23 @@ public final class Compaction implements AutoCloseable {
         for (int position = 0; position < stamps.length; position++) {
           stamps[position] = stampsByRow[output.sourceRows()[position]];
         }
-        added.add(new StoredSegment(job.outputSegmentId() + added.size(), output.segment(), output.checksum(), WriteStamp.MERGED, DeleteMarks.collect(stamps), System.nanoTime()));
+        added.add(
+            new StoredSegment(
+                job.outputSegmentId() + added.size(),
+                output.segment(),
+                output.checksum(),
+                WriteStamp.MERGED,
+                DeleteMarks.collect(stamps),
+                System.nanoTime()));
       }
     }
     // A flush that runs beside a merge needs the indexes of the recent rows.
     table.replaceContents(
-        inputs, added, job.command().isFlush() ? recent.copyUnflushedRows(job.command().recentRowsVersion(), recentEndRow) : recent);
+        inputs,
+        added,
+        job.command().isFlush()
+            ? recent.copyUnflushedRows(job.command().recentRowsVersion(), recentEndRow)
+            : recent);
     outputs.clear();
   }
 

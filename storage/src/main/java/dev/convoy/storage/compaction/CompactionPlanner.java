@@ -3,6 +3,7 @@ package dev.convoy.storage.compaction;
 import static dev.convoy.storage.compaction.MergeCandidate.SMALL_FILL;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
@@ -13,20 +14,19 @@ import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.types.HeapShare;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import dev.convoy.plan.catalog.TableDescriptor;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses the next compactions of a table. Only the leader plans, so the choice may depend on its
@@ -48,7 +48,8 @@ public final class CompactionPlanner {
 
   // A segment is rewritten when this share of its rows can be dropped, at 4 rows for each of them.
   private static final int REQUIRED_REWRITE_PERCENT = 20;
-  // Scans gain from this share on, but a rewrite costs up to 49 rows for each, so its rate is fixed.
+  // Scans gain from this share on, but a rewrite costs up to 49 rows for each, so its rate is
+  // fixed.
   private static final int OPTIONAL_REWRITE_PERCENT = 2;
 
   // Mixed segments are split once they would fill this share of a job.
@@ -76,13 +77,23 @@ public final class CompactionPlanner {
   private final Partitioning partitioning;
   private final Map<Partitioning.Group, List<MergeCandidate>> groups;
 
-  /** Needs no lock. The caller numbers the planned merges. Segments created before {@code settledBeforeNanos} are not expected to get more neighbours. */
+  /**
+   * Needs no lock. The caller numbers the planned merges. Segments created before {@code
+   * settledBeforeNanos} are not expected to get more neighbours.
+   */
   public CompactionPlanner(StoredTable table, ReplicaState state, long settledBeforeNanos) {
     this.table = table;
     this.state = state;
     // Newest first: those are read most, and merges lag behind a large load.
-    committed = table.getSegments().reversed().stream().filter(stored -> stored.stamp().isCommitted()).toList();
-    candidates = committed.stream().filter(stored -> !stored.segment().isCorrupt()).map(this::createCandidate).toList();
+    committed =
+        table.getSegments().reversed().stream()
+            .filter(stored -> stored.stamp().isCommitted())
+            .toList();
+    candidates =
+        committed.stream()
+            .filter(stored -> !stored.segment().isCorrupt())
+            .map(this::createCandidate)
+            .toList();
     partitioning = new Partitioning(table.getDescriptor(), candidates);
     groups = groupCandidates(candidates);
     this.settledBeforeNanos = settledBeforeNanos;
@@ -135,15 +146,23 @@ public final class CompactionPlanner {
   /** Returns a job that only frees disk space, and whose output has at most {@code maxBytes}. */
   public Optional<ShardCommand.Compact> planCleanup(long maxBytes, Set<Long> excludedIds) {
     return planDrop(excludedIds)
-        .or(() -> findRewrite(stored -> !excludedIds.contains(stored.id()) && stored.estimateSurvivingBytes(state.horizon) <= maxBytes)
-            .map(candidate -> createMerge(List.of(candidate))));
+        .or(
+            () ->
+                findRewrite(
+                        stored ->
+                            !excludedIds.contains(stored.id())
+                                && stored.estimateSurvivingBytes(state.horizon) <= maxBytes)
+                    .map(candidate -> createMerge(List.of(candidate))));
   }
 
   /** Dropping dead segments reads and writes nothing, so one job takes many. */
   private Optional<ShardCommand.Compact> planDrop(Set<Long> excludedIds) {
     return Optional.of(
             committed.stream()
-                .filter(stored -> stored.isDeletedThrough(state.horizon) && !excludedIds.contains(stored.id()))
+                .filter(
+                    stored ->
+                        stored.isDeletedThrough(state.horizon)
+                            && !excludedIds.contains(stored.id()))
                 .limit(MAX_INPUT_COUNT)
                 .toList())
         .filter(dead -> !dead.isEmpty())
@@ -176,7 +195,8 @@ public final class CompactionPlanner {
     return merges;
   }
 
-  private Optional<ShardCommand.Compact> planGroupMerge(Partitioning.Group group, List<MergeCandidate> members) {
+  private Optional<ShardCommand.Compact> planGroupMerge(
+      Partitioning.Group group, List<MergeCandidate> members) {
     if (group.isMixed() && sumFills(members) >= SPLIT_FILL) {
       List<MergeCandidate> inputs = takeFitting(sortByFill(members.stream()).reversed());
       long firstDay = inputs.stream().mapToLong(MergeCandidate::firstDay).min().orElseThrow();
@@ -184,9 +204,17 @@ public final class CompactionPlanner {
     }
     // The segments of a load wait for their neighbours instead.
     List<MergeCandidate> tier =
-        takeFitting(sortByFill(members.stream().filter(member -> member.isSmall() && (group.isMixed() || member.stored().isCompactionOutput()))));
+        takeFitting(
+            sortByFill(
+                members.stream()
+                    .filter(
+                        member ->
+                            member.isSmall()
+                                && (group.isMixed() || member.stored().isCompactionOutput()))));
     // Each merge at least triples the size of a row's segment.
-    for (; tier.size() >= (group.isMixed() ? MIXED_TIER_SIZE : LOCAL_TIER_SIZE); tier.removeLast()) {
+    for (;
+        tier.size() >= (group.isMixed() ? MIXED_TIER_SIZE : LOCAL_TIER_SIZE);
+        tier.removeLast()) {
       if (tier.getLast().fill() * 3 <= sumFills(tier)) {
         return Optional.of(createMerge(tier));
       }
@@ -222,7 +250,10 @@ public final class CompactionPlanner {
 
   private Optional<MergeCandidate> findRewrite(Predicate<StoredSegment> isIncluded) {
     return candidates.stream()
-        .filter(candidate -> candidate.hasCollectablePercent(OPTIONAL_REWRITE_PERCENT) && isIncluded.test(candidate.stored()))
+        .filter(
+            candidate ->
+                candidate.hasCollectablePercent(OPTIONAL_REWRITE_PERCENT)
+                    && isIncluded.test(candidate.stored()))
         .max(Comparator.comparingInt(MergeCandidate::collectableRowCount));
   }
 
@@ -233,20 +264,24 @@ public final class CompactionPlanner {
       return createMerge(List.of(rewritten));
     }
     Stream<MergeCandidate> small =
-        requireNonNull(groups.get(group)).stream().filter(member -> member.isSmall() && !excludedIds.contains(member.stored().id()));
-    return createSplit(takeFitting(Stream.concat(Stream.of(rewritten), small).toList()), rewritten.lastDay());
+        requireNonNull(groups.get(group)).stream()
+            .filter(member -> member.isSmall() && !excludedIds.contains(member.stored().id()));
+    return createSplit(
+        takeFitting(Stream.concat(Stream.of(rewritten), small).toList()), rewritten.lastDay());
   }
 
   /**
-   * Returns a merge of small neighbours. Old segments that are rarely read are merged only if {@code
-   * includesColdSegments}.
+   * Returns a merge of small neighbours. Old segments that are rarely read are merged only if
+   * {@code includesColdSegments}.
    */
   public Optional<ShardCommand.Compact> planNeighbourMerge(boolean includesColdSegments) {
     boolean includesAll = includesColdSegments || committed.size() > URGENT_SEGMENT_COUNT;
     List<MergeCandidate> small = new ArrayList<>();
     double newerFill = 0;
     for (MergeCandidate candidate : candidates) {
-      if (includesAll || newerFill < URGENT_FILL || candidate.stored().segment().getScanCount() >= URGENT_SCAN_COUNT) {
+      if (includesAll
+          || newerFill < URGENT_FILL
+          || candidate.stored().segment().getScanCount() >= URGENT_SCAN_COUNT) {
         newerFill += candidate.fill();
         if (candidate.isSmall()) {
           small.add(candidate);
@@ -255,13 +290,20 @@ public final class CompactionPlanner {
     }
     Collection<List<MergeCandidate>> smallGroups = groupCandidates(small).values();
     return Stream.of(true, false)
-        .flatMap(requiresContiguity -> smallGroups.stream().flatMap(members -> findNeighbours(members, requiresContiguity).stream()))
+        .flatMap(
+            requiresContiguity ->
+                smallGroups.stream()
+                    .flatMap(members -> findNeighbours(members, requiresContiguity).stream()))
         .findFirst()
         .map(this::createMerge);
   }
 
-  private Map<Partitioning.Group, List<MergeCandidate>> groupCandidates(List<MergeCandidate> members) {
-    return members.stream().collect(Collectors.groupingBy(partitioning::findGroup, LinkedHashMap::new, Collectors.toList()));
+  private Map<Partitioning.Group, List<MergeCandidate>> groupCandidates(
+      List<MergeCandidate> members) {
+    return members.stream()
+        .collect(
+            Collectors.groupingBy(
+                partitioning::findGroup, LinkedHashMap::new, Collectors.toList()));
   }
 
   private ShardCommand.Compact createMerge(List<MergeCandidate> inputs) {
@@ -271,7 +313,9 @@ public final class CompactionPlanner {
   /** Returns a merge whose output is split at the partitions that start after {@code afterDay}. */
   private ShardCommand.Compact createSplit(List<MergeCandidate> inputs, long afterDay) {
     long lastDay = inputs.stream().mapToLong(MergeCandidate::lastDay).max().orElseThrow();
-    return createCommand(inputs.stream().map(MergeCandidate::stored).toList(), partitioning.listSplitValues(afterDay, lastDay));
+    return createCommand(
+        inputs.stream().map(MergeCandidate::stored).toList(),
+        partitioning.listSplitValues(afterDay, lastDay));
   }
 
   private ShardCommand.Compact createCommand(List<StoredSegment> inputs, long[] splitValues) {
@@ -292,7 +336,10 @@ public final class CompactionPlanner {
             (double) segment.getRowCount() / MAX_MERGED_ROW_COUNT,
             (double) segment.estimateDecodedBytes(descriptor) / MAX_MERGED_BYTES);
     int ordinal = segment.getOrderOrdinal();
-    long unit = ordinal == RowLayout.NONE ? 1 : Partitioning.getUnitsPerDay(descriptor.columns().get(ordinal).type());
+    long unit =
+        ordinal == RowLayout.NONE
+            ? 1
+            : Partitioning.getUnitsPerDay(descriptor.columns().get(ordinal).type());
     return new MergeCandidate(
         stored,
         fill,
@@ -335,8 +382,7 @@ public final class CompactionPlanner {
           && (isFull || (isSettled && (count >= 4 || fill >= SMALL_FILL)))) {
         boolean dividesDay =
             end < small.size() && small.get(end).lastDay() >= firstDay && dayEnd > start;
-        return Optional.of(
-            small.subList(start, dividesDay ? dayEnd : end));
+        return Optional.of(small.subList(start, dividesDay ? dayEnd : end));
       }
     }
     return Optional.empty();

@@ -10,7 +10,8 @@ import dev.convoy.storage.table.StoredSegment;
  *     that is a time
  * @param collectableRowCount its rows that no snapshot sees
  */
-record MergeCandidate(StoredSegment stored, double fill, long firstDay, long lastDay, int collectableRowCount) {
+record MergeCandidate(
+    StoredSegment stored, double fill, long firstDay, long lastDay, int collectableRowCount) {
   static final double SMALL_FILL = 0.33;
   private static final int MIN_COLLECTABLE_ROW_COUNT = 64;
 
@@ -24,6 +25,7 @@ record MergeCandidate(StoredSegment stored, double fill, long firstDay, long las
 
   boolean hasCollectablePercent(int percent) {
     int rowCount = stored.segment().getRowCount();
-    return collectableRowCount >= Math.min(rowCount, Math.max(MIN_COLLECTABLE_ROW_COUNT, (long) rowCount * percent / 100));
+    return collectableRowCount
+        >= Math.min(rowCount, Math.max(MIN_COLLECTABLE_ROW_COUNT, (long) rowCount * percent / 100));
   }
 }

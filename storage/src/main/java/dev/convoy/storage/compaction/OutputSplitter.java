@@ -17,14 +17,20 @@ final class OutputSplitter {
     int[] partitions = new int[orderValues.getRowCount()];
     int[] rowCounts = new int[splitValues.length + 1];
     for (int row = 0; row < partitions.length; row++) {
-      partitions[row] = orderValues.isNull(row) ? splitValues.length : Partitioning.findPartition(splitValues, orderValues.getValues()[row]);
+      partitions[row] =
+          orderValues.isNull(row)
+              ? splitValues.length
+              : Partitioning.findPartition(splitValues, orderValues.getValues()[row]);
       rowCounts[partitions[row]]++;
     }
     int minRowCount = Math.ceilDiv(partitions.length, MIN_OUTPUT_DIVISOR);
     List<IntStream.Builder> outputs = new ArrayList<>();
     int[] outputIndexes = new int[rowCounts.length];
-    for (int partition = 0, outputRowCount = minRowCount; partition < rowCounts.length; partition++) {
-      if (rowCounts[partition] > 0 && Math.max(outputRowCount, rowCounts[partition]) >= minRowCount) {
+    for (int partition = 0, outputRowCount = minRowCount;
+        partition < rowCounts.length;
+        partition++) {
+      if (rowCounts[partition] > 0
+          && Math.max(outputRowCount, rowCounts[partition]) >= minRowCount) {
         outputs.add(IntStream.builder());
         outputRowCount = 0;
       }

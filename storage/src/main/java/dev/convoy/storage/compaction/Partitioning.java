@@ -1,18 +1,18 @@
 package dev.convoy.storage.compaction;
 
+import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import com.google.common.math.LongMath;
-import com.google.common.math.IntMath;
-import java.math.RoundingMode;
 import java.util.stream.LongStream;
 
 /**
@@ -44,11 +44,14 @@ final class Partitioning {
     int ordinal = findOrdinal(table);
     candidates.stream()
         .filter(large -> !large.isSmall() && large.firstDay() <= large.lastDay())
-        .sorted(Comparator.comparingLong(MergeCandidate::lastDay).thenComparingLong(MergeCandidate::firstDay))
+        .sorted(
+            Comparator.comparingLong(MergeCandidate::lastDay)
+                .thenComparingLong(MergeCandidate::firstDay))
         .forEachOrdered(
             large -> {
               if (disjoint.isEmpty()
-                  || (large.firstDay() >= disjoint.getLast().lastDay() && large.firstDay() > disjoint.getLast().firstDay())) {
+                  || (large.firstDay() >= disjoint.getLast().lastDay()
+                      && large.firstDay() > disjoint.getLast().firstDay())) {
                 disjoint.add(large);
               }
             });
@@ -69,7 +72,8 @@ final class Partitioning {
   /** Returns the integer or time column that orders every segment, or {@link RowLayout#NONE}. */
   static int findOrdinal(TableDescriptor table) {
     boolean mayInferSortKey = table.getColumnTypes().stream().anyMatch(RowLayout::isTemporal);
-    List<Integer> key = table.sortKey().isEmpty() && !mayInferSortKey ? table.primaryKey() : table.sortKey();
+    List<Integer> key =
+        table.sortKey().isEmpty() && !mayInferSortKey ? table.primaryKey() : table.sortKey();
     if (key.isEmpty()) {
       return RowLayout.NONE;
     }
@@ -78,7 +82,9 @@ final class Partitioning {
   }
 
   static long getUnitsPerDay(SqlType type) {
-    return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ ? Interval.MICROSECONDS_PER_DAY : 1;
+    return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ
+        ? Interval.MICROSECONDS_PER_DAY
+        : 1;
   }
 
   /** Returns how many of the ascending, distinct {@code starts} are at most {@code value}. */

@@ -2,6 +2,8 @@ package dev.convoy.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.CommandResult;
@@ -32,6 +34,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,11 +54,6 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
-import java.util.Collections;
-import java.util.Comparator;
-import com.google.common.collect.Sets;
-import com.google.common.collect.Iterables;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -185,7 +185,9 @@ public final class ReplicaStore implements AutoCloseable {
 
   private void startLoggedCompaction() {
     boolean hasProgressed = true;
-    while (hasProgressed && (getRecentBytes() > STALL_FACTOR * recentByteLimit || countQueuedMerges() > STALL_FACTOR * MAX_QUEUED_MERGE_COUNT)) {
+    while (hasProgressed
+        && (getRecentBytes() > STALL_FACTOR * recentByteLimit
+            || countQueuedMerges() > STALL_FACTOR * MAX_QUEUED_MERGE_COUNT)) {
       hasProgressed = tryRunCompaction() || awaitRunningJob();
     }
     scheduleCompaction();
@@ -355,7 +357,8 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
-   * Returns the compactions for the leader to log, in order: flushes, then merges. While a member is short of disk space, jobs that free some come first.
+   * Returns the compactions for the leader to log, in order: flushes, then merges. While a member
+   * is short of disk space, jobs that free some come first.
    */
   public List<ShardCommand.Compact> planCompactions() {
     return planCompactions(SETTLING_TIME, COLD_MERGE_INTERVAL);
@@ -390,19 +393,35 @@ public final class ReplicaStore implements AutoCloseable {
     if (now - searchEndNanos < searchPause * (double) settlingTime.toNanos()) {
       return commands;
     }
-    List<Long> mergedTableIds = queuedJobs.stream().map(CompactionJob::command).filter(command -> !command.isFlush()).map(ShardCommand.Compact::tableId).toList();
-    tables.removeIf(table -> !needsCleanup && mergedTableIds.contains(table.getDescriptor().tableId()));
+    List<Long> mergedTableIds =
+        queuedJobs.stream()
+            .map(CompactionJob::command)
+            .filter(command -> !command.isFlush())
+            .map(ShardCommand.Compact::tableId)
+            .toList();
+    tables.removeIf(
+        table -> !needsCleanup && mergedTableIds.contains(table.getDescriptor().tableId()));
     // The tables take turns in the jobs of which a search plans one.
     Collections.rotate(tables, (int) compactionCount);
-    List<CompactionPlanner> planners = tables.stream().map(table -> new CompactionPlanner(table, current, now - settlingTime.toNanos())).toList();
-    List<ShardCommand.Compact> merges = needsCleanup ? planCleanups(planners, queuedJobs) : List.of();
+    List<CompactionPlanner> planners =
+        tables.stream()
+            .map(table -> new CompactionPlanner(table, current, now - settlingTime.toNanos()))
+            .toList();
+    List<ShardCommand.Compact> merges =
+        needsCleanup ? planCleanups(planners, queuedJobs) : List.of();
     boolean isStreaming = round - flushRound < STREAM_ROUND_COUNT;
     boolean isFruitless = false;
     if (!isShortOfSpace && merges.isEmpty() && (!needsCleanup || mergedTableIds.isEmpty())) {
-      merges = planners.stream().flatMap(planner -> planner.planRequiredMerges().stream()).limit(Math.max(0, MAX_QUEUED_MERGE_COUNT - mergedTableIds.size())).toList();
+      merges =
+          planners.stream()
+              .flatMap(planner -> planner.planRequiredMerges().stream())
+              .limit(Math.max(0, MAX_QUEUED_MERGE_COUNT - mergedTableIds.size()))
+              .toList();
       if (merges.isEmpty() && mergedTableIds.isEmpty()) {
         merges = planFirst(planners, planner -> planner.planNeighbourMerge(false));
-        if (merges.isEmpty() && (commands.isEmpty() || round - optionalRewriteRound >= OPTIONAL_REWRITE_ROUND_COUNT)) {
+        if (merges.isEmpty()
+            && (commands.isEmpty()
+                || round - optionalRewriteRound >= OPTIONAL_REWRITE_ROUND_COUNT)) {
           optionalRewriteRound = round;
           merges = planFirst(planners, CompactionPlanner::planOptionalRewrite);
         }
@@ -453,7 +472,8 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   private static List<ShardCommand.Compact> planFirst(
-      List<CompactionPlanner> planners, Function<CompactionPlanner, Optional<ShardCommand.Compact>> planJob) {
+      List<CompactionPlanner> planners,
+      Function<CompactionPlanner, Optional<ShardCommand.Compact>> planJob) {
     return planners.stream().map(planJob).flatMap(Optional::stream).limit(1).toList();
   }
 
@@ -464,7 +484,9 @@ public final class ReplicaStore implements AutoCloseable {
     }
   }
 
-  /** Returns how long a leader waits before it logs an entry with rows. See {@link WriteThrottle}. */
+  /**
+   * Returns how long a leader waits before it logs an entry with rows. See {@link WriteThrottle}.
+   */
   public Duration computeWriteDelay(int entryBytes) {
     return throttle.computeDelay(entryBytes);
   }
@@ -476,10 +498,15 @@ public final class ReplicaStore implements AutoCloseable {
   public void scheduleCompaction() {
     int newTaskCount;
     synchronized (commandLock) {
-      if (state.compactionJobs.isEmpty() || waitingTaskCount >= CompactionPlanner.MAX_RUNNING_JOB_COUNT) {
+      if (state.compactionJobs.isEmpty()
+          || waitingTaskCount >= CompactionPlanner.MAX_RUNNING_JOB_COUNT) {
         return;
       }
-      newTaskCount = Math.max(0, Math.min(listRunnableJobs().size(), CompactionPlanner.MAX_RUNNING_JOB_COUNT) - waitingTaskCount);
+      newTaskCount =
+          Math.max(
+              0,
+              Math.min(listRunnableJobs().size(), CompactionPlanner.MAX_RUNNING_JOB_COUNT)
+                  - waitingTaskCount);
       waitingTaskCount += newTaskCount;
     }
     for (int i = 0; i < newTaskCount; i++) {
@@ -505,8 +532,11 @@ public final class ReplicaStore implements AutoCloseable {
     Set<Long> usedSegmentIds = new HashSet<>();
     Set<Long> flushedTableIds = new HashSet<>();
     for (CompactionJob job : Iterables.limit(state.compactionJobs, MAX_REORDERED_JOB_COUNT)) {
-      boolean followsFlush = job.command().isFlush() && !flushedTableIds.add(job.command().tableId());
-      if (!followsFlush && !runningJobs.contains(job) && job.streamSegmentIds().noneMatch(usedSegmentIds::contains)) {
+      boolean followsFlush =
+          job.command().isFlush() && !flushedTableIds.add(job.command().tableId());
+      if (!followsFlush
+          && !runningJobs.contains(job)
+          && job.streamSegmentIds().noneMatch(usedSegmentIds::contains)) {
         runnable.add(job);
       }
       job.streamSegmentIds().forEach(usedSegmentIds::add);
@@ -515,10 +545,7 @@ public final class ReplicaStore implements AutoCloseable {
     return runnable;
   }
 
-  /**
-   * Runs one job. Returns false if none can run and has disk space, or
-   * if it fails.
-   */
+  /** Runs one job. Returns false if none can run and has disk space, or if it fails. */
   private boolean tryRunCompaction() {
     JOB_PERMITS.acquireUninterruptibly();
     try {

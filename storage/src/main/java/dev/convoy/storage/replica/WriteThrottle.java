@@ -26,22 +26,31 @@ final class WriteThrottle {
   /** It must exclude commands. */
   void startRound(ReplicaState state) {
     compactionCounts.addLast(state.compactionCount);
-    long overdueCount = compactionCounts.size() > OVERDUE_ROUND_COUNT ? compactionCounts.removeFirst() : 0;
+    long overdueCount =
+        compactionCounts.size() > OVERDUE_ROUND_COUNT ? compactionCounts.removeFirst() : 0;
     boolean isBehind =
-        state.compactionJobs.stream().anyMatch(job -> job.command().compactionNumber() < overdueCount && hasManyRecentRows(state, job));
+        state.compactionJobs.stream()
+            .anyMatch(
+                job ->
+                    job.command().compactionNumber() < overdueCount
+                        && hasManyRecentRows(state, job));
     int previous = level;
     level = Math.clamp(previous + (isBehind ? 1L : -1L), 0, MAX_LEVEL);
   }
 
   private static boolean hasManyRecentRows(ReplicaState state, CompactionJob job) {
     StoredTable table = state.tables.get(job.command().tableId());
-    return table != null && table.getRecentRows().getRowCount() >= CompactionPlanner.FLUSH_ROW_COUNT;
+    return table != null
+        && table.getRecentRows().getRowCount() >= CompactionPlanner.FLUSH_ROW_COUNT;
   }
 
   Duration computeDelay(int entryBytes) {
     int current = level;
     return current == 0
         ? Duration.ZERO
-        : Duration.ofNanos((MAX_DELAY.toNanos() >> (MAX_LEVEL - current)) * Math.min(entryBytes, FULL_DELAY_BYTES) / FULL_DELAY_BYTES);
+        : Duration.ofNanos(
+            (MAX_DELAY.toNanos() >> (MAX_LEVEL - current))
+                * Math.min(entryBytes, FULL_DELAY_BYTES)
+                / FULL_DELAY_BYTES);
   }
 }

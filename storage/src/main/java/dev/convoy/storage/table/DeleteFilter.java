@@ -7,7 +7,8 @@ import java.util.function.Predicate;
  * Selects the deletes that committed after {@code afterVersion} and through {@code throughVersion},
  * and the pending ones that pass {@code includesPending}.
  */
-public record DeleteFilter(long afterVersion, long throughVersion, Predicate<WriteStamp> includesPending)
+public record DeleteFilter(
+    long afterVersion, long throughVersion, Predicate<WriteStamp> includesPending)
     implements Predicate<WriteStamp> {
   public static final DeleteFilter NOT_ABORTED = selectThrough(WriteStamp.PENDING, _ -> true);
 

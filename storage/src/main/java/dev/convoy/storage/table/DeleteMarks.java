@@ -118,7 +118,8 @@ public final class DeleteMarks {
   }
 
   boolean hasAbortedMark() {
-    return runs.stream().anyMatch(MarkRun::hasAbortedMark) || layers.stream().anyMatch(layer -> layer.stamp().isAborted());
+    return runs.stream().anyMatch(MarkRun::hasAbortedMark)
+        || layers.stream().anyMatch(layer -> layer.stamp().isAborted());
   }
 
   public int countMarks(DeleteFilter filter) {
@@ -152,7 +153,8 @@ public final class DeleteMarks {
       return 0;
     }
     long[] words = new long[Math.ceilDiv(end - start, Long.SIZE)];
-    forEachPosition(start, end, filter, position -> words[(position - start) >> 6] |= 1L << (position - start));
+    forEachPosition(
+        start, end, filter, position -> words[(position - start) >> 6] |= 1L << (position - start));
     int count = 0;
     for (int index = 0; index < words.length; index++) {
       for (long word = words[index]; word != 0; word &= word - 1) {
@@ -210,7 +212,8 @@ public final class DeleteMarks {
     }
     MarkRun run = builder.buildRun();
     List<MarkRun> newRuns = new ArrayList<>(old.runs);
-    while (!newRuns.isEmpty() && newRuns.getLast().getSize() <= Math.max(MIN_RUN_SIZE, 2 * run.getSize())) {
+    while (!newRuns.isEmpty()
+        && newRuns.getLast().getSize() <= Math.max(MIN_RUN_SIZE, 2 * run.getSize())) {
       run = newRuns.removeLast().mergeWith(run);
     }
     newRuns.add(run);
@@ -237,7 +240,8 @@ public final class DeleteMarks {
       if (target != null) {
         target.positions().or(layer.positions());
       } else if (!layer.stamp().isAborted()) {
-        layer.positions().stream().forEach(position -> listed.add(new Mark(position, layer.stamp())));
+        layer.positions().stream()
+            .forEach(position -> listed.add(new Mark(position, layer.stamp())));
       }
     }
     for (Mark mark : marks) {
@@ -258,11 +262,13 @@ public final class DeleteMarks {
     return new DeleteMarks(
         listed.isEmpty() ? List.of() : List.of(run.buildRun()),
         newLayers,
-        Math.max(MIN_LAYER_SIZE, listed.size() + estimateLayerBytes(newLayers) / COPIED_BYTES_PER_MARK));
+        Math.max(
+            MIN_LAYER_SIZE, listed.size() + estimateLayerBytes(newLayers) / COPIED_BYTES_PER_MARK));
   }
 
   /** Returns a layer for each outcome that has enough marks. */
-  private static Map<WriteStamp.OutcomeKey, Layer> createEmptyLayers(List<Mark> marks, List<Layer> layers, long horizon) {
+  private static Map<WriteStamp.OutcomeKey, Layer> createEmptyLayers(
+      List<Mark> marks, List<Layer> layers, long horizon) {
     Map<WriteStamp.OutcomeKey, Integer> counts = new HashMap<>();
     Map<WriteStamp.OutcomeKey, Layer> created = new LinkedHashMap<>();
     ObjIntConsumer<WriteStamp> countMarks =
@@ -270,7 +276,11 @@ public final class DeleteMarks {
           WriteStamp.OutcomeKey key = stamp.getOutcomeKey(horizon);
           if (!stamp.isAborted() && counts.merge(key, count, Integer::sum) >= MIN_LAYER_SIZE) {
             created.computeIfAbsent(
-                key, _ -> new Layer(stamp.isCommittedThrough(horizon) ? WriteStamp.ofOutcome(horizon) : stamp, new RoaringBitmap()));
+                key,
+                _ ->
+                    new Layer(
+                        stamp.isCommittedThrough(horizon) ? WriteStamp.ofOutcome(horizon) : stamp,
+                        new RoaringBitmap()));
           }
         };
     layers.forEach(layer -> countMarks.accept(layer.stamp(), layer.positions().getCardinality()));

@@ -111,7 +111,9 @@ final class MarkRun {
   }
 
   long estimateHeapBytes() {
-    return OVERHEAD_BYTES + (long) (Integer.BYTES + Long.BYTES) * positions.length + (long) Integer.BYTES * pendingStamps.size();
+    return OVERHEAD_BYTES
+        + (long) (Integer.BYTES + Long.BYTES) * positions.length
+        + (long) Integer.BYTES * pendingStamps.size();
   }
 
   private boolean excludesAllCommits(DeleteFilter filter) {

@@ -1,6 +1,7 @@
 package dev.convoy.storage.table;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.Outcome;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlException;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
-import dev.convoy.storage.Outcome;
 import java.util.stream.Stream;
 
 /**
@@ -192,7 +192,8 @@ public final class StoredTable {
         + getSegments().stream()
             .mapToLong(
                 stored ->
-                    stored.segment().getRowCount() - stored.marks().countMarks(DeleteFilter.NOT_ABORTED))
+                    stored.segment().getRowCount()
+                        - stored.marks().countMarks(DeleteFilter.NOT_ABORTED))
             .sum();
   }
 
@@ -304,7 +305,8 @@ public final class StoredTable {
     }
     for (RowLocations.SegmentRows rows : locations.segmentRows()) {
       segments =
-          segments.put(rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp, horizon)));
+          segments.put(
+              rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp, horizon)));
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.RowChanges;
 import dev.convoy.storage.TransactionId;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,10 +34,13 @@ public record Visibility(
    * lack.
    */
   public static Visibility forSnapshot(ReadSnapshot snapshot, Set<TransactionId> committed) {
-    DeleteFilter isVisible = DeleteFilter.selectThrough(snapshot.version(),
-        stamp -> stamp.getTransaction().equals(snapshot.transaction())
-              ? stamp.getStatementNumber() < snapshot.statementNumber()
-              : committed.contains(stamp.getTransaction()));
+    DeleteFilter isVisible =
+        DeleteFilter.selectThrough(
+            snapshot.version(),
+            stamp ->
+                stamp.getTransaction().equals(snapshot.transaction())
+                    ? stamp.getStatementNumber() < snapshot.statementNumber()
+                    : committed.contains(stamp.getTransaction()));
     return switch (snapshot.changes()) {
       case null -> new Visibility(snapshot.version(), isVisible, isVisible);
       case RowChanges.OwnInserts _ ->
@@ -52,7 +54,13 @@ public record Visibility(
                 .filter(outcome -> outcome.version() <= baseVersion)
                 .map(Outcome::transaction)
                 .collect(Collectors.toSet());
-        DeleteFilter isNew = new DeleteFilter(baseVersion, snapshot.version(), isVisible.includesPending().and(stamp -> !baseCommits.contains(stamp.getTransaction())));
+        DeleteFilter isNew =
+            new DeleteFilter(
+                baseVersion,
+                snapshot.version(),
+                isVisible
+                    .includesPending()
+                    .and(stamp -> !baseCommits.contains(stamp.getTransaction())));
         yield new Visibility(snapshot.version(), isVisible, isNew, true);
       }
     };
@@ -66,7 +74,8 @@ public record Visibility(
     return new Visibility(
         WriteStamp.PENDING,
         stamp -> !stamp.isAborted(),
-        DeleteFilter.selectThrough(WriteStamp.PENDING, stamp -> stamp.getTransaction().equals(transaction)));
+        DeleteFilter.selectThrough(
+            WriteStamp.PENDING, stamp -> stamp.getTransaction().equals(transaction)));
   }
 
   /** Returns this visibility without the pending inserts of {@code transaction}. */

@@ -26,6 +26,9 @@ public record CompactionJob(
     ClusterVersion clusterVersion) {
   /** Returns the ids of the inputs and of the possible outputs. */
   public Stream<Long> streamSegmentIds() {
-    return LongStream.concat(Arrays.stream(command.segmentIds()), LongStream.range(outputSegmentId, outputSegmentId + command.getMaxOutputCount())).boxed();
+    return LongStream.concat(
+            Arrays.stream(command.segmentIds()),
+            LongStream.range(outputSegmentId, outputSegmentId + command.getMaxOutputCount()))
+        .boxed();
   }
 }

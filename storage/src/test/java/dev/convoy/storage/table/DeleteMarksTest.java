@@ -28,15 +28,24 @@ class DeleteMarksTest {
     long version = 0;
     for (int step = 0; step < 800; step++) {
       int[] positions =
-          random.ints(step % 200 == 199 ? 3000 : List.of(1, 1, 3, 10, 100).get(random.nextInt(5)), 0, ROW_COUNT)
-              .filter(position -> !DeleteMarks.isPresent(model[position])).distinct().sorted().toArray();
+          random
+              .ints(
+                  step % 200 == 199 ? 3000 : List.of(1, 1, 3, 10, 100).get(random.nextInt(5)),
+                  0,
+                  ROW_COUNT)
+              .filter(position -> !DeleteMarks.isPresent(model[position]))
+              .distinct()
+              .sorted()
+              .toArray();
       WriteStamp stamp = createStamp(step);
       Arrays.stream(positions).forEach(position -> model[position] = stamp);
       long horizon = Math.max(0, version - horizonLag);
       marks = marks.add(positions, stamp, horizon);
       pending.add(stamp);
       while (pending.size() > random.nextInt(8)) {
-        pending.remove(random.nextInt(pending.size())).decide(random.nextInt(5) == 0 ? Outcome.ABORTED : ++version);
+        pending
+            .remove(random.nextInt(pending.size()))
+            .decide(random.nextInt(5) == 0 ? Outcome.ABORTED : ++version);
       }
       assertMatches(
           marks,
@@ -49,13 +58,21 @@ class DeleteMarksTest {
     }
   }
 
-  private static void assertMatches(DeleteMarks marks, WriteStamp[] model, DeleteFilter filter, int start) {
-    int[] expected = IntStream.range(0, ROW_COUNT).filter(row -> model[row] != null && filter.test(model[row])).toArray();
+  private static void assertMatches(
+      DeleteMarks marks, WriteStamp[] model, DeleteFilter filter, int start) {
+    int[] expected =
+        IntStream.range(0, ROW_COUNT)
+            .filter(row -> model[row] != null && filter.test(model[row]))
+            .toArray();
     assertThat(marks.collectPositions(filter).toArray()).isEqualTo(expected);
     assertThat(marks.countMarks(filter)).isEqualTo(expected.length);
     int[] rows = new int[2048];
     assertThat(Arrays.copyOf(rows, marks.findRows(start, start + rows.length, filter, rows)))
-        .isEqualTo(Arrays.stream(expected).map(row -> row - start).filter(row -> row >= 0 && row < rows.length).toArray());
+        .isEqualTo(
+            Arrays.stream(expected)
+                .map(row -> row - start)
+                .filter(row -> row >= 0 && row < rows.length)
+                .toArray());
     for (int row = start; row < start + 100; row++) {
       WriteStamp found = marks.findStamp(row);
       assertThat(found != null).isEqualTo(DeleteMarks.isPresent(model[row]));
@@ -73,10 +90,13 @@ class DeleteMarksTest {
     DeleteMarks marks = DeleteMarks.NONE;
     for (int version = 1; version <= ROW_COUNT; version++) {
       WriteStamp stamp = createStamp(version);
-      marks = marks.add(new int[] {version * 7919 % ROW_COUNT}, stamp, Math.max(0, version - horizonLag));
+      marks =
+          marks.add(
+              new int[] {version * 7919 % ROW_COUNT}, stamp, Math.max(0, version - horizonLag));
       stamp.decide(version);
     }
-    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / ROW_COUNT).isLessThan(4000);
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / ROW_COUNT)
+        .isLessThan(4000);
     assertThat(marks.estimateHeapBytes()).isLessThan(maxHeapBytes * ROW_COUNT);
   }
 
