@@ -49,6 +49,16 @@ class RecoveryScenarioTest {
   }
 
   @Test
+  void servesFromTheReceiverAndACrashedMemberThatMissedTheMove() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 4)) {
+      int receiverId = moveWhileMemberIsDown(scenario, "all");
+      scenario.killNodes(1);
+      scenario.startNodes(2);
+      scenario.assertServes(2, receiverId);
+    }
+  }
+
+  @Test
   void keepsTheRowsOfTheReceiverWhenBothSourcesAreAbandoned() throws Exception {
     try (Scenario scenario = new Scenario(directory, THREE_NODES, 4)) {
       FaultyCluster cluster = scenario.getCluster();
@@ -59,6 +69,7 @@ class RecoveryScenarioTest {
 
       int receiverId = moveWhileMemberIsDown(scenario, "all");
       scenario.killNodes(1);
+      cluster.clearSharedMemory(2);
       scenario.startNodes(2);
       scenario.assertRefuses(2, "57P03", "waiting for the nodes [1]");
       cluster.runAdminCommand(2, "abandon-node", "1").getCheckedOutput();
