@@ -53,8 +53,17 @@ it will take a third or more of the budget of 100 µs. Tiers, splits and concurr
 Writers are delayed while a table has an overdue job and rows for another flush. The age of the oldest job alone would also delay `COPY` and single rows
 whenever 64 shards queue their merges on two threads. The delay has only a unit test.
 
+## On a cluster
+
+Three nodes and the driver shared four cores: one shard, 45 days of 83,000 shipments, two indexes, the form `values` for 90 s. Of 5,000 offered rows a second, 1,916 were changed.
+No query failed, and the checksums and 33 sampled answers were right.
+
+In 30 s of that run, one replica's compaction thread took 1.5 s, or about 25 µs for each changed row. At this rate the optional rewrites may be much of it; it was not profiled.
+With `--max-log-mb 60`, which gives a group its default share at 12 shards, a checkpoint came every 8 to 10 s. It had 91 segments and a manifest of 1 MB. Its CPU time was not measured.
+
 ## Next
 
+- Profile compaction at 5,000 rows a second: 25 µs on each of three replicas would take most of the budget.
 - A recent day now has up to 20% dead rows, and `DeletedRuns` abandons a summary at 3%. Correcting summaries decides whether 20% is right.
 - An old day keeps up to 8 small segments per tier. Measure that with 1,900 days.
 - A table with an inferred, text or uuid sort key has no partitions. It gets only tiers and rewrites.
