@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the live load on a new local cluster of three nodes. The nodes and the driver each get a quarter of the cores.
-# The arguments go to "convoy bench freight run". Needs Linux.
+# The arguments go to "convoy bench freight run"; "--" starts another run on the same data. Needs Linux.
 #   SHIPMENTS_PER_DAY (1000000), SHARDS (12), MEMORY (24g per node), PORT (5544), SCRATCH (a new temporary directory),
 #   SERVER (the launcher of the nodes; this checkout's)
 set -euo pipefail
@@ -46,4 +46,14 @@ for index in "${!node_pids[@]}"; do
 done
 run_driver=(taskset --cpu-list "$(list_cores_of_quarter 3)" "$convoy" bench freight)
 "${run_driver[@]}" load "${freight[@]}" --indexes 2>&1 | tail -n 1
-"${run_driver[@]}" run "${freight[@]}" --scratch "$scratch" "$@" | add_node_cpu
+options=()
+status=0
+for argument in "$@" --; do
+  if [[ $argument == -- ]]; then
+    "${run_driver[@]}" run "${freight[@]}" --scratch "$scratch" "${options[@]}" | add_node_cpu || status=$?
+    options=()
+  else
+    options+=("$argument")
+  fi
+done
+((status == 0))
