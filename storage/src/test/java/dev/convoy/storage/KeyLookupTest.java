@@ -13,6 +13,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.VectorHasher;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,7 @@ class KeyLookupTest {
     Random random = new Random(1);
     long[] revisions = new long[ROW_COUNT];
     try (TestShard shard = new TestShard(directory)) {
+      shard.store.raiseClusterVersion(ClusterVersion.LATEST);
       shard.write(table, createRows(0, 40_000, number -> kind.createKeyedRow(number, 0)));
       shard.write(table, createRows(40_000, ROW_COUNT, number -> kind.createKeyedRow(number, 0)));
       for (int keyCount : new int[] {1, 30, 500, 3000, 200, 20_000, 2, 500, 40}) {
@@ -96,6 +99,51 @@ class KeyLookupTest {
       assertSameRows(
           shard.scan(TestShard.requestAll(table)),
           createRows(0, ROW_COUNT, number -> kind.createKeyedRow(number, revisions[number])));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void visitsOnlyBlocksWithMatches(KeyKind kind, @TempDir Path directory) {
+    // Each value of the first key column has three rows, so that some span two tree nodes.
+    TableDescriptor table =
+        createTable(
+            List.of(0, 3),
+            List.of(1),
+            kind.getType(),
+            SqlType.DATE,
+            SqlType.INTEGER,
+            SqlType.BIGINT);
+    List<List<Object>> rows =
+        createRows(0, ROW_COUNT, i -> createRow(kind.createKey(i / 3), 0L, i / 3 % 101L, i % 3L));
+    List<List<Object>> expected = rows.stream().filter(row -> row.get(2).equals(0L)).toList();
+    List<Constant> keys =
+        expected.stream()
+            .map(row -> new Constant(kind.getType(), row.getFirst()))
+            .distinct()
+            .toList();
+    try (TestShard shard = new TestShard(directory)) {
+      shard.store.raiseClusterVersion(ClusterVersion.LATEST);
+      shard.write(table, rows.subList(0, ROW_COUNT / 2));
+      shard.write(table, rows.subList(ROW_COUNT / 2, ROW_COUNT));
+      long loadedBytes = shard.store.getStoredBytes();
+      for (int pass = 0; pass < 2; pass++) {
+        AtomicInteger blockCount = new AtomicInteger();
+        assertSameRows(
+            readRows(
+                shard
+                    .store
+                    .createReader(new ReadSnapshot(shard.version, List.of()))
+                    .scan(
+                        requestMatches(table, columns -> new InList(columns.getFirst(), keys)),
+                        blockCount::incrementAndGet)),
+            expected);
+        // The table has 30 blocks. Hashed keys have a few false positives.
+        assertThat(blockCount).hasValueBetween(1, 5);
+        shard.apply(new ShardCommand.Compact(0, table.tableId(), new long[] {0, 1}, 0, 2));
+        shard.compactFully();
+      }
+      assertThat(shard.store.getStoredBytes()).as("size after a merge").isNotEqualTo(loadedBytes);
     }
   }
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BitmapBuild {
   // A smaller build gives a runtime filter that lists its keys.
-  private static final int MIN_ROW_COUNT = BuildKeyFilter.MAX_LISTED_KEY_COUNT + 1;
+  private static final int MIN_ROW_COUNT = 129;
   // Clearing this many bits costs a fraction of one insertion into a hash table.
   private static final int MAX_BITS_PER_ROW = 512;
   private static final long MAX_BUFFERED_BYTES = 64L << 20;

@@ -20,6 +20,7 @@ import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.LongVector;
@@ -202,7 +203,12 @@ public final class Compaction implements AutoCloseable {
   private void writeOutput(Batch batch, int[] sourceRows, ValueSet rowIdRanges) {
     RowLayout layout = RowLayout.compute(descriptor, batch, job.command().clusteringOrdinal());
     ByteWriter bytes = new ByteWriter();
-    SegmentWriter.writeSegment(batch, layout, rowIdRanges.coarsen(MAX_ROW_ID_RANGE_COUNT), bytes);
+    SegmentWriter.writeSegment(
+        batch,
+        layout,
+        rowIdRanges.coarsen(MAX_ROW_ID_RANGE_COUNT),
+        job.clusterVersion().isAtLeast(ClusterVersion.V4) ? descriptor : null,
+        bytes);
     outputs.add(
         new Output(
             files.create(bytes.getBuffer(), bytes.getSize()),

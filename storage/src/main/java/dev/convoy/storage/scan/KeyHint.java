@@ -6,6 +6,8 @@ import dev.convoy.storage.segment.ColumnFormat;
 import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.DigitPattern;
+import dev.convoy.storage.segment.PositionIndexReader;
+import dev.convoy.storage.segment.SearchKeys;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.TextCodes;
 import dev.convoy.storage.segment.ValueSet;
@@ -27,7 +29,12 @@ final class KeyHint {
 
   private static final int MIN_VALUES_PER_KEY = 1024;
 
+  // Sorting a key costs about as much as scanning this many rows.
+  private static final int SORT_COST = 32;
+
   private final int columnIndex;
+  private final SearchKeys searchKeys;
+  private long searchedRowCount;
   private final FlatVector keys;
   private final long @Nullable [] hashes;
   private @Nullable DigitPattern cachedPattern;
@@ -37,6 +44,7 @@ final class KeyHint {
   KeyHint(int columnIndex, FlatVector keys) {
     this.columnIndex = columnIndex;
     this.keys = keys;
+    searchKeys = new SearchKeys(keys);
     if (keys.getRowCount() <= MAX_BLOOM_KEY_COUNT) {
       hashes = new long[keys.getRowCount()];
       VectorHasher.hashVector(keys, hashes);
@@ -54,6 +62,14 @@ final class KeyHint {
     return Long.compareUnsigned(
             column.maximum() - column.minimum(), (long) MIN_VALUES_PER_KEY * keys.getRowCount())
         >= 0;
+  }
+
+  /** See {@link PositionIndexReader#findPositions}. */
+  int @Nullable [] findPositions(Segment segment, int storedOrdinal, PositionIndexReader reader) {
+    searchedRowCount += segment.getRowCount();
+    return searchedRowCount < (long) SORT_COST * keys.getRowCount()
+        ? null
+        : reader.findPositions(segment, storedOrdinal, searchKeys);
   }
 
   boolean mayMatch(Segment segment, int storedOrdinal) {

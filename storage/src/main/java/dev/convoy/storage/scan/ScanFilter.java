@@ -39,6 +39,9 @@ public final class ScanFilter implements RowFilter {
   // Each residual retains vectors of a whole block. Further conjuncts share one.
   private static final int MAX_SEPARATE_RESIDUAL_COUNT = 64;
 
+  // Longer ranges of keys are scanned.
+  private static final int MAX_KEYS_PER_RANGE = 2;
+
   private final ScanRequest request;
   private final int[] storedOrdinals;
   private final Map<Integer, ValueSet> valueSets = new LinkedHashMap<>();
@@ -60,7 +63,13 @@ public final class ScanFilter implements RowFilter {
     }
     valueSets.forEach(
         (columnIndex, values) -> {
-          long[] points = values.listValues(KeyHint.MAX_BLOOM_KEY_COUNT);
+          long[] points =
+              values.listValues(
+                  Math.max(
+                      KeyHint.MAX_BLOOM_KEY_COUNT,
+                      isPrimaryKeyColumn(columnIndex)
+                          ? MAX_KEYS_PER_RANGE * values.getRangeCount()
+                          : 0));
           if (points != null) {
             LongVector keys = new LongVector(request.columns().get(columnIndex).type());
             Arrays.stream(points).forEach(keys::appendLong);
@@ -69,10 +78,16 @@ public final class ScanFilter implements RowFilter {
         });
     for (ScanRequest.ColumnKeyFilter keyFilter : request.keyFilters()) {
       FlatVector keys = keyFilter.filter().getKeys();
-      if (keys != null) {
+      if (keys != null
+          && (keys.getRowCount() <= KeyHint.MAX_BLOOM_KEY_COUNT
+              || isPrimaryKeyColumn(getColumnIndex(keyFilter.column())))) {
         keyHints.add(new KeyHint(getColumnIndex(keyFilter.column()), keys));
       }
     }
+  }
+
+  private boolean isPrimaryKeyColumn(int columnIndex) {
+    return request.table().primaryKey().contains(request.ordinals().get(columnIndex));
   }
 
   private void addConjunct(Expression conjunct) {

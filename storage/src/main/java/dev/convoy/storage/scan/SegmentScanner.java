@@ -2,9 +2,11 @@ package dev.convoy.storage.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.storage.segment.Chunk;
 import dev.convoy.storage.segment.ColumnFormat;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.InversionReader;
+import dev.convoy.storage.segment.PositionIndexReader;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
@@ -17,7 +19,9 @@ import dev.convoy.types.vector.TextVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Selects and decodes the rows of one scan, segment after segment. Not thread-safe. */
@@ -25,6 +29,9 @@ final class SegmentScanner {
   // Every so many blocks, the next filter in turn runs first and is measured. A prime, so that it
   // does not follow a pattern in the data.
   private static final int MEASUREMENT_INTERVAL = 13;
+
+  // For fewer rows, page faults cost less than reading whole columns.
+  private static final int MAX_BLOCKS_PER_PREFETCHED_ROW = 8;
 
   private final ScanFilter filter;
   private final Visibility visibility;
@@ -35,6 +42,12 @@ final class SegmentScanner {
   private final List<BlockFilter.CodeSet> valueFilters = new ArrayList<>();
   private final List<BlockFilter.JoinKeys> keyFilters = new ArrayList<>();
   private final List<BlockFilter.Conjunct> conjuncts = new ArrayList<>();
+  private final PositionIndexReader indexReader = new PositionIndexReader();
+  // The results of lookUpKeys for the candidates that have not been opened, by instance id.
+  private final Map<Long, int[]> positionsById = new HashMap<>();
+  // Not null if no other rows of the open segment match.
+  private int @Nullable [] positions;
+
   private int[] scratch = new int[0];
   private int filteredBlockCount;
   private boolean selectsDeletedRows;
@@ -81,14 +94,61 @@ final class SegmentScanner {
    * no row matches.
    */
   boolean isCandidate(StoredSegment candidate) {
-    Segment segment = candidate.segment();
-    if (!mayMatchRanges(segment)) {
+    return mayMatchHeader(candidate) && mayMatchBloomFilters(candidate.segment());
+  }
+
+  /** As {@link #isCandidate}, and keeps the positions of the keys for {@link #openSegment}. */
+  boolean lookUpKeys(StoredSegment candidate) {
+    if (!mayMatchHeader(candidate)) {
       return false;
     }
+    int[] found = null;
+    int count = 0;
+    for (KeyHint hint : filter.getKeyHints()) {
+      int[] matches =
+          hint.findPositions(
+              candidate.segment(), readers[hint.getColumnIndex()].getStoredOrdinal(), indexReader);
+      if (matches != null) {
+        count =
+            found == null
+                ? matches.length
+                : RowSelection.intersectRows(matches, matches.length, found, count);
+        found = matches;
+      }
+    }
+    if (found == null) {
+      return mayMatchBloomFilters(candidate.segment());
+    }
+    if (count > 0) {
+      positionsById.put(candidate.segment().getInstanceId(), Arrays.copyOf(found, count));
+    }
+    return count > 0;
+  }
+
+  /** Returns the parts of a candidate of {@link #lookUpKeys} that are worth prefetching. */
+  List<Chunk> listPrefetchedRanges(Segment segment, boolean isSearch) {
+    int[] found = positionsById.get(segment.getInstanceId());
+    if (found != null && found.length * MAX_BLOCKS_PER_PREFETCHED_ROW < segment.getBlockCount()) {
+      return List.of();
+    }
+    return found == null && isSearch
+        ? filter.listSearchedRanges(segment)
+        : filter.listReadRanges(segment);
+  }
+
+  private boolean mayMatchBloomFilters(Segment segment) {
     for (KeyHint hint : filter.getKeyHints()) {
       if (!hint.mayMatch(segment, readers[hint.getColumnIndex()].getStoredOrdinal())) {
         return false;
       }
+    }
+    return true;
+  }
+
+  private boolean mayMatchHeader(StoredSegment candidate) {
+    Segment segment = candidate.segment();
+    if (!mayMatchRanges(segment)) {
+      return false;
     }
     InversionFilter inversions = InversionFilter.find(filter, segment);
     return (inversions == null || inversions.stored().rowCount() > 0)
@@ -118,6 +178,7 @@ final class SegmentScanner {
     Segment segment = next.segment();
     segment.recordScan();
     stored = next;
+    positions = positionsById.remove(segment.getInstanceId());
 
     for (ColumnReader reader : readers) {
       reader.open(segment);
@@ -133,7 +194,8 @@ final class SegmentScanner {
     addCodeFilter(versionReader, ValueSet.ofRange(0, visibility.version()));
     pureFilters.addAll(keyFilters);
     // Only one list of positions can start a block's selection.
-    InversionFilter inversions = selectsDeletedRows ? null : InversionFilter.find(filter, segment);
+    InversionFilter inversions =
+        selectsDeletedRows || positions != null ? null : InversionFilter.find(filter, segment);
     readsInversions = inversions != null;
     for (BlockFilter.Conjunct conjunct : conjuncts) {
       if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
@@ -234,12 +296,44 @@ final class SegmentScanner {
 
   /** Returns false only if the statistics of {@code block} show that no row matches. */
   boolean mayMatchBlock(int block) {
+    if (positions != null && findFirstPosition(block) == findFirstPosition(block + 1)) {
+      return false;
+    }
     for (BlockFilter pureFilter : pureFilters) {
       if (!pureFilter.mayMatchBlock(block)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether a position index has selected the rows of the open segment. */
+  boolean hasPositions() {
+    return positions != null;
+  }
+
+  /** Returns the index of the first of {@code positions} that does not precede {@code block}. */
+  private int findFirstPosition(int block) {
+    int index =
+        Arrays.binarySearch(
+            requireNonNull(positions), requireNonNull(stored).segment().getBlockStart(block));
+    return index < 0 ? -index - 1 : index;
+  }
+
+  /** Keeps the rows of the whole {@code block} that are among {@code positions} and visible. */
+  private void retainPositions(StoredSegment current, int block, RowSelection selection) {
+    int[] deletedRows = new int[1];
+    int count = 0;
+    for (int i = findFirstPosition(block), end = findFirstPosition(block + 1); i < end; i++) {
+      int position = requireNonNull(positions)[i];
+      boolean isDeleted =
+          current.marks().findRows(position, position + 1, visibility.seesDelete(), deletedRows)
+              > 0;
+      if (isDeleted == selectsDeletedRows) {
+        scratch[count++] = position - current.segment().getBlockStart(block);
+      }
+    }
+    selection.retainRows(scratch, count);
   }
 
   /** Sets {@code selection} to the visible, matching rows of {@code block}. */
@@ -252,8 +346,12 @@ final class SegmentScanner {
         return;
       }
     }
-    if (selectsDeletedRows) {
-      selection.retainRows(scratch, findDeletedRows(current, block));
+    if (positions != null || selectsDeletedRows) {
+      if (positions != null) {
+        retainPositions(current, block, selection);
+      } else {
+        selection.retainRows(scratch, findDeletedRows(current, block));
+      }
       applyFilters(pureFiltersByCost, block, selection);
       applyFilters(orderedFilters, block, selection);
       return;

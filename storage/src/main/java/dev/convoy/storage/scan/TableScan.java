@@ -110,7 +110,8 @@ public final class TableScan implements SplittableScan {
   @Override
   public boolean searchesJoinKeys() {
     return filter.getRequest().keyFilters().stream()
-        .anyMatch(keyFilter -> keyFilter.filter().getKeys() != null);
+        .map(keyFilter -> keyFilter.filter().getKeys())
+        .anyMatch(keys -> keys != null && keys.getRowCount() <= KeyHint.MAX_BLOOM_KEY_COUNT);
   }
 
   @Override
@@ -294,17 +295,26 @@ public final class TableScan implements SplittableScan {
     }
     task.checkpoint();
     scanner.selectRows(block, blockSelection);
-    if (isSearch && blockSelection.getRowCount() > 0 && ++matchingBlockCount == 2) {
+    if (isSearch
+        && !scanner.hasPositions()
+        && blockSelection.getRowCount() > 0
+        && ++matchingBlockCount == 2) {
       isSearch = false;
       requireNonNull(prefetcher)
-          .changeRanges(filter::listReadRanges, requireNonNull(currentSegment));
+          .changeRanges(
+              segment -> scanner.listPrefetchedRanges(segment, false),
+              requireNonNull(currentSegment));
     }
   }
 
   private boolean openNextSegment() {
     if (prefetcher == null) {
       prefetcher =
-          new ScanPrefetcher(segments, scanner::isCandidate, filter::listSearchedRanges, task);
+          new ScanPrefetcher(
+              segments,
+              scanner::lookUpKeys,
+              segment -> scanner.listPrefetchedRanges(segment, true),
+              task);
     }
     StoredSegment stored = prefetcher.awaitNextSegment();
     if (stored == null) {

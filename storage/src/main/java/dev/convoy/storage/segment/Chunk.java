@@ -15,6 +15,11 @@ public record Chunk(int offset, int length) {
     return new Chunk(offset, length);
   }
 
+  /** Returns the chunk from {@code offset} whose checksum ends before {@code end}. */
+  static Chunk ofBounds(long offset, long end) {
+    return new Chunk((int) offset, (int) (end - offset) - Integer.BYTES);
+  }
+
   public static int computeChecksum(byte[] bytes, int offset, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, offset, length);

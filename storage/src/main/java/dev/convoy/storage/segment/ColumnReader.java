@@ -444,11 +444,17 @@ public final class ColumnReader {
     values.clear();
     for (int piece = 0; piece < selection.getPieceCount(); piece++) {
       int start = selection.getPieceStart(piece);
-      values.appendSelected(
-          decodeValues(selection.getBlock(piece)),
-          selection.getRows(),
-          start,
-          selection.getPieceStart(piece + 1) - start);
+      int count = selection.getPieceStart(piece + 1) - start;
+      int block = selection.getBlock(piece);
+      int blockRowCount = getSegment().getBlockRowCount(block);
+      if (format == ColumnFormat.UUID
+          && getNullCount(block) == 0
+          && count * RANDOM_READ_COST < blockRowCount) {
+        UncodedBlocks.appendUuids(
+            codec, loadBlock(block), blockRowCount, selection.getRows(), start, count, values);
+      } else {
+        values.appendSelected(decodeValues(block), selection.getRows(), start, count);
+      }
     }
     return values;
   }

@@ -28,6 +28,7 @@ final class ColumnWriter {
   private final int[] nullRows = new int[Batch.MAX_ROW_COUNT];
   private final long[] hashes;
   private long[] columnCodes = new long[0];
+  private double distinctCount;
   private long blockMinimum;
   private long blockMaximum;
 
@@ -87,10 +88,10 @@ final class ColumnWriter {
     DistinctSketch sketch = new DistinctSketch();
     sketch.addHashes(hashes, hashes.length);
     Chunk sketchChunk = writeChunk(sketch.toByteArray());
+    distinctCount = sketch.getEstimate();
     int bloomOffset = output.getSize();
     boolean isRandomKey =
-        sketch.getEstimate() * 2 > hashes.length
-            && isRandomKeyType(vector, (double) maximum - minimum);
+        distinctCount * 2 > hashes.length && isRandomKeyType(vector, (double) maximum - minimum);
     int bloomPageCount = isRandomKey ? BloomPages.write(hashes, hashes.length, output) : 0;
     return new ColumnHeader(
         encoding.format(),
@@ -108,6 +109,11 @@ final class ColumnWriter {
   /** Returns the code of each input row of the column that was written last. */
   long[] getColumnCodes() {
     return columnCodes;
+  }
+
+  /** Returns the estimated distinct count of the VALUE column that was written last. */
+  double getDistinctCount() {
+    return distinctCount;
   }
 
   private boolean isRandomKeyType(FlatVector vector, double codeRange) {

@@ -8,6 +8,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the codes of one block in the smallest suitable encoding. Not thread-safe. */
@@ -178,7 +179,7 @@ final class LongBlockCodec {
     writePacked(second, patchCount, output);
   }
 
-  private static void writePacked(long[] values, int count, ByteWriter output) {
+  static void writePacked(long[] values, int count, ByteWriter output) {
     PackedLongs.fit(values, count).write(values, count, output);
   }
 
@@ -193,6 +194,17 @@ final class LongBlockCodec {
       default ->
           throw new SqlException(SqlState.DATA_CORRUPTED, "unknown block encoding " + encoding);
     }
+  }
+
+  /** Skips {@code count} codes, and returns them by row. Packed codes are decoded only on use. */
+  IntToLongFunction readLazily(ByteReader input, int count) {
+    if (input.getBuffer()[input.getPosition()] == PACKED) {
+      input.skip(1);
+      return PackedLongs.readView(input, count)::getValue;
+    }
+    long[] codes = new long[count];
+    read(input, codes, count);
+    return row -> codes[row];
   }
 
   /** Returns whether {@link #readSelected} can read the next block. */

@@ -158,18 +158,56 @@ record PackedLongs(long base, long step, int width) {
     int position = input.getPosition();
     int laneCount = getLaneCount(totalCount);
     long reciprocal = Math.ceilDiv(1L << 32, laneCount);
-    long mask = getMask();
     for (int i = offset; i < offset + count; i++) {
-      int stripe = (int) ((rows[i] * reciprocal) >>> 32);
-      int lane = rows[i] - stripe * laneCount;
-      int bit = stripe * width;
-      long low = (long) LONGS.get(bytes, position + ((bit >>> 6) * laneCount + lane) * Long.BYTES);
-      long high =
-          (long)
-              LONGS.get(
-                  bytes, position + (((bit + width - 1) >>> 6) * laneCount + lane) * Long.BYTES);
-      values[i] = base + step * (((low >>> bit) | ((high << 1) << ~bit)) & mask);
+      values[i] = readValue(bytes, position, laneCount, reciprocal, rows[i]);
     }
+  }
+
+  private long readValue(byte[] bytes, int position, int laneCount, long reciprocal, int index) {
+    int stripe = (int) ((index * reciprocal) >>> 32);
+    int lane = index - stripe * laneCount;
+    int bit = stripe * width;
+    long low = (long) LONGS.get(bytes, position + ((bit >>> 6) * laneCount + lane) * Long.BYTES);
+    long high =
+        (long)
+            LONGS.get(
+                bytes, position + (((bit + width - 1) >>> 6) * laneCount + lane) * Long.BYTES);
+    return base + step * (((low >>> bit) | ((high << 1) << ~bit)) & getMask());
+  }
+
+  /** Random access to packed values. */
+  record View(PackedLongs packed, byte[] bytes, int position, int laneCount, long reciprocal) {
+    long getValue(int index) {
+      return packed.width == 0
+          ? packed.base
+          : packed.readValue(bytes, position, laneCount, reciprocal, index);
+    }
+
+    /**
+     * Returns the first index in the ascending {@code [start, end)} with at least {@code value}, or
+     * {@code end}.
+     */
+    int findLowerBound(long value, int start, int end) {
+      int low = start;
+      for (int high = end; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (getValue(middle) < value) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
+  }
+
+  /** Reads the parameters, and skips the {@code count} values. */
+  static View readView(ByteReader input, int count) {
+    PackedLongs packed = readParameters(input);
+    int laneCount = packed.getLaneCount(count);
+    int position = input.skip(packed.getByteCount(count));
+    return new View(
+        packed, input.getBuffer(), position, laneCount, Math.ceilDiv(1L << 32, laneCount));
   }
 
   /**

@@ -29,7 +29,9 @@ public final class Segment implements AutoCloseable {
 
   public static final int HIDDEN_COLUMN_COUNT = 2;
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
+  // The format version of a segment without position indexes.
+  static final int UNINDEXED_FORMAT_VERSION = 2;
   // "CVSG" in little-endian order.
   static final int MAGIC = 0x47535643;
   // The header's length, the format version and the magic number.
@@ -297,6 +299,15 @@ public final class Segment implements AutoCloseable {
     return getHeader().getColumn(storedOrdinal);
   }
 
+  @Nullable PositionIndex findPositionIndex(int storedOrdinal) {
+    for (PositionIndex index : getHeader().positionIndexes()) {
+      if (index.storedOrdinal() == storedOrdinal) {
+        return index;
+      }
+    }
+    return null;
+  }
+
   public List<Inversions> getInversions() {
     return getHeader().inversions();
   }
@@ -358,17 +369,31 @@ public final class Segment implements AutoCloseable {
    * that array.
    */
   byte[] readChunk(int offset, int length, byte[] buffer) {
-    int capacity = length + Integer.BYTES;
+    return readChunks(new int[] {offset}, length, buffer);
+  }
+
+  /** As {@link #readChunk(int, int, byte[])} for several chunks, each followed by its checksum. */
+  byte[] readChunks(int[] offsets, int length, byte[] buffer) {
+    int stride = length + Integer.BYTES;
+    int capacity = offsets.length * stride;
     byte[] bytes = buffer.length >= capacity ? buffer : new byte[capacity + capacity / 8];
     // A copy that SIGBUS cuts short must not leave the buffer's previous chunk valid.
-    PackedLongs.INTS.set(bytes, length, 0);
+    for (int start = 0; start < capacity; start += stride) {
+      PackedLongs.INTS.set(bytes, start + length, 0);
+    }
+    int offset = offsets[0];
     try {
       SegmentMapping current = getMapping();
-      while (!current.tryCopy(offset, bytes, capacity)) {
+      while (!current.tryCopy(offsets, bytes, stride)) {
         current = openMapping();
       }
-      if ((int) PackedLongs.INTS.get(bytes, length) == Chunk.computeChecksum(bytes, 0, length)) {
-        return bytes;
+      int index = 0;
+      while ((int) PackedLongs.INTS.get(bytes, index * stride + length)
+          == Chunk.computeChecksum(bytes, index * stride, length)) {
+        if (++index == offsets.length) {
+          return bytes;
+        }
+        offset = offsets[index];
       }
       receivePendingError();
     } catch (InternalError e) {

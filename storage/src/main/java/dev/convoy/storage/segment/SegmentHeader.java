@@ -22,7 +22,8 @@ record SegmentHeader(
     ValueSet rowIdRanges,
     ColumnHeader[] columns,
     List<Inversions> inversions,
-    List<KeySummary> summaries) {
+    List<KeySummary> summaries,
+    List<PositionIndex> positionIndexes) {
   ColumnHeader getColumn(int storedOrdinal) {
     return switch (storedOrdinal) {
       case Segment.ROW_ID_ORDINAL -> columns[columns.length - 2];
@@ -47,14 +48,15 @@ record SegmentHeader(
     inversions.forEach(pair -> pair.write(output));
     summaries.getFirst().writeHeader(output);
     inversions.forEach(pair -> pair.writeCopyLocations(output));
-    // A segment without subkeys omits their section.
-    if (summaries.size() > 1) {
+    // Empty sections at the end are omitted.
+    if (summaries.size() > 1 || !positionIndexes.isEmpty()) {
       output.writeVarLong(summaries.size() - 1L);
     }
     for (KeySummary summary : summaries.subList(1, summaries.size())) {
       output.writeVarLong(summary.subkeyOrdinal());
       summary.writeHeader(output);
     }
+    positionIndexes.forEach(index -> index.write(output));
   }
 
   static SegmentHeader decode(byte[] bytes) {
@@ -83,6 +85,10 @@ record SegmentHeader(
         remaining--) {
       summaries.add(KeySummary.readHeader(input, input.readVarInt()));
     }
+    List<PositionIndex> positionIndexes = new ArrayList<>(0);
+    while (input.getRemaining() > 0) {
+      positionIndexes.add(PositionIndex.read(input));
+    }
     return new SegmentHeader(
         decodedByteCount,
         orderOrdinal,
@@ -91,6 +97,7 @@ record SegmentHeader(
         rowIdRanges,
         columns,
         inversions,
-        summaries);
+        summaries,
+        positionIndexes);
   }
 }

@@ -31,13 +31,15 @@ final class SegmentMapping {
     return residentPages;
   }
 
-  /** Returns false if the mapping is closed. */
-  boolean tryCopy(int offset, byte[] bytes, int length) {
+  /** Concatenates {@code length} bytes from each offset. Returns false if the mapping is closed. */
+  boolean tryCopy(int[] offsets, byte[] bytes, int length) {
     try {
       if (userCount.getAndIncrement() < 0) {
         return false;
       }
-      MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
+      for (int i = 0; i < offsets.length; i++) {
+        MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offsets[i], bytes, i * length, length);
+      }
       return true;
     } finally {
       userCount.decrementAndGet();

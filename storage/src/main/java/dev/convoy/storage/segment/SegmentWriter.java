@@ -1,5 +1,6 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes segments. Equal input gives equal bytes. */
 public final class SegmentWriter {
@@ -49,13 +51,19 @@ public final class SegmentWriter {
    *
    * @param rows at least one row: the table's columns, the row ids and the commit versions
    * @param rowIdRanges a superset of the row ids, as a few ranges
+   * @param indexedTable the stored columns, or null to write no {@link PositionIndex}
    */
   public static void writeSegment(
-      Batch rows, RowLayout layout, ValueSet rowIdRanges, ByteWriter output) {
+      Batch rows,
+      RowLayout layout,
+      ValueSet rowIdRanges,
+      @Nullable TableDescriptor indexedTable,
+      ByteWriter output) {
     ColumnWriter writer = new ColumnWriter(layout, output);
     List<ColumnHeader> columns = new ArrayList<>();
     SubkeySummaries subkeys = new SubkeySummaries(layout);
     int valueCount = rows.getColumnCount() - 2;
+    double[] distinctCounts = new double[valueCount];
     for (int i = 0; i < rows.getColumnCount(); i++) {
       ColumnWriter.Role role =
           i < valueCount
@@ -63,6 +71,7 @@ public final class SegmentWriter {
               : i == valueCount ? ColumnWriter.Role.ROW_ID : ColumnWriter.Role.VERSION;
       columns.add(writer.writeColumn(rows.getVector(i).flatten(), role));
       if (role == ColumnWriter.Role.VALUE) {
+        distinctCounts[i] = columns.getLast().hasNulls() ? 0 : writer.getDistinctCount();
         subkeys.offerColumn(
             i, rows.getVector(i).getType(), columns.getLast(), writer.getColumnCodes());
       }
@@ -73,6 +82,11 @@ public final class SegmentWriter {
     KeySummary summary = KeySummary.write(values, layout, output);
     List<KeySummary> summaries =
         ImmutableLists.concatenate(List.of(summary), subkeys.writeAll(values, summary, output));
+    List<PositionIndex> indexes =
+        indexedTable == null
+            ? List.of()
+            : new PositionIndexWriter(layout, output)
+                .writeIndexes(indexedTable, rows, columns, distinctCounts);
     int offset = output.getSize();
     new SegmentHeader(
             estimateDecodedBytes(rows),
@@ -82,10 +96,11 @@ public final class SegmentWriter {
             rowIdRanges,
             columns.toArray(ColumnHeader[]::new),
             inversions,
-            summaries)
+            summaries,
+            indexes)
         .write(output);
     output.writeInt(Chunk.finish(output, offset).length());
-    output.writeInt(Segment.FORMAT_VERSION);
+    output.writeInt(indexes.isEmpty() ? Segment.UNINDEXED_FORMAT_VERSION : Segment.FORMAT_VERSION);
     output.writeInt(Segment.MAGIC);
   }
 }

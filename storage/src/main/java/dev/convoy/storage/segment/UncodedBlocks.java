@@ -10,6 +10,7 @@ import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import java.math.BigDecimal;
 import java.util.UUID;
+import java.util.function.IntToLongFunction;
 
 /** Decodes the blocks of the formats that have no codes. See {@link ColumnFormat#hasCodes}. */
 final class UncodedBlocks {
@@ -38,6 +39,25 @@ final class UncodedBlocks {
           boxed.appendValue(BoxedValueCodec.read(input));
         }
       }
+    }
+  }
+
+  /**
+   * Appends the UUIDs at {@code rows[start, start + count)} of a block without NULLs to {@code
+   * uuids}.
+   */
+  static void appendUuids(
+      LongBlockCodec codec,
+      ByteReader input,
+      int blockRowCount,
+      int[] rows,
+      int start,
+      int count,
+      FlatVector uuids) {
+    IntToLongFunction highHalves = codec.readLazily(input, blockRowCount);
+    IntToLongFunction lowHalves = codec.readLazily(input, blockRowCount);
+    for (int i = start; i < start + count; i++) {
+      uuids.appendValue(new UUID(highHalves.applyAsLong(rows[i]), lowHalves.applyAsLong(rows[i])));
     }
   }
 

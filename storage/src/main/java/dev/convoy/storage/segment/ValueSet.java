@@ -105,7 +105,7 @@ public final class ValueSet {
     return new ValueSet(Arrays.copyOf(merged, length), containsNull);
   }
 
-  int getRangeCount() {
+  public int getRangeCount() {
     return bounds.length / 2;
   }
 

@@ -1,7 +1,9 @@
 package dev.convoy.storage.table;
 
 import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.PositionIndexReader;
 import dev.convoy.storage.segment.RowSelection;
+import dev.convoy.storage.segment.SearchKeys;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
@@ -25,6 +27,9 @@ final class RowSearch {
   private final IntStream.Builder recentRows = IntStream.builder();
   private final List<RowLocations.SegmentRows> segmentRows = new ArrayList<>();
   private final LongVector foundIds = new LongVector(SqlType.BIGINT);
+  private final PositionIndexReader indexReader = new PositionIndexReader();
+  private final SearchKeys allKeys;
+  private SearchKeys searchedKeys;
   private ValueSet searchedIds;
 
   RowSearch(StoredTable table, long[] rowIds) {
@@ -32,6 +37,8 @@ final class RowSearch {
     recent = table.getRecentRows();
     allIds = ValueSet.ofValues(rowIds);
     searchedIds = allIds;
+    allKeys = SearchKeys.ofValues(rowIds);
+    searchedKeys = allKeys;
     recentCandidates = recent.findRows(Segment.ROW_ID_ORDINAL, allIds);
     // Recent days are changed most, and come last.
     segmentCandidates =
@@ -66,12 +73,14 @@ final class RowSearch {
     if (foundIds.getRowCount() > 0) {
       ValueSet found =
           ValueSet.ofValues(Arrays.copyOf(foundIds.getValues(), foundIds.getRowCount()));
-      searchedIds =
-          ValueSet.ofValues(Arrays.stream(rowIds).filter(id -> !found.overlaps(id, id)).toArray());
+      long[] remainingIds = Arrays.stream(rowIds).filter(id -> !found.overlaps(id, id)).toArray();
+      searchedIds = ValueSet.ofValues(remainingIds);
+      searchedKeys = SearchKeys.ofValues(remainingIds);
     }
   }
 
   void includeAllIds() {
+    searchedKeys = allKeys;
     searchedIds = allIds;
   }
 
@@ -84,6 +93,15 @@ final class RowSearch {
   }
 
   private int[] findPositions(Segment segment) {
+    int[] positions = indexReader.findPositions(segment, Segment.ROW_ID_ORDINAL, searchedKeys);
+    if (positions == null) {
+      return scanRowIds(segment);
+    }
+    foundIds.appendAll(indexReader.getFoundKeys());
+    return positions;
+  }
+
+  private int[] scanRowIds(Segment segment) {
     segment.loadColumns(List.of(Segment.ROW_ID_ORDINAL));
     ColumnReader reader = new ColumnReader(SqlType.BIGINT, Segment.ROW_ID_ORDINAL);
     reader.open(segment);

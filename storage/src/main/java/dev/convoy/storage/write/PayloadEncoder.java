@@ -68,12 +68,12 @@ public final class PayloadEncoder {
       rowIds.getValues()[layout == null ? position : layout.rows()[position]] =
           firstRowId + position;
     }
-    return writePayload(appendColumns(storedRows, rowIds), layout);
+    return writePayload(appendColumns(storedRows, rowIds), layout, storedTable);
   }
 
   /** Encodes the rows of an index, whose last column holds their ids. */
   public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows, boolean isBulk) {
-    return writePayload(rows, chooseLayout(storage, rows, isBulk));
+    return writePayload(rows, chooseLayout(storage, rows, isBulk), storage);
   }
 
   /** Returns the non-empty {@code payload} of {@code storedTable} as a segment. */
@@ -82,7 +82,9 @@ public final class PayloadEncoder {
       return payload;
     }
     Batch rows = readRowList(payload, StoredTable.getTypesWithRowId(storedTable));
-    byte[] converted = writePayload(rows, RowLayout.compute(storedTable, rows, RowLayout.NONE));
+    // Replicas write these bytes at every cluster version, and one block needs no position index.
+    byte[] converted =
+        writePayload(rows, RowLayout.compute(storedTable, rows, RowLayout.NONE), null);
     if (isReinserted(payload)) {
       markReinserted(converted);
     }
@@ -100,7 +102,8 @@ public final class PayloadEncoder {
   }
 
   /** The last column of {@code rows} holds their ids. */
-  private static byte[] writePayload(Batch rows, @Nullable RowLayout layout) {
+  private static byte[] writePayload(
+      Batch rows, @Nullable RowLayout layout, @Nullable TableDescriptor indexedTable) {
     if (rows.getRowCount() == 0) {
       return new byte[0];
     }
@@ -113,7 +116,7 @@ public final class PayloadEncoder {
       versions.reset(rows.getRowCount());
       LongVector rowIds = (LongVector) rows.getVector(rows.getColumnCount() - 1).flatten();
       SegmentWriter.writeSegment(
-          appendColumns(rows, versions), layout, computeIdRanges(rowIds), output);
+          appendColumns(rows, versions), layout, computeIdRanges(rowIds), indexedTable, output);
     }
     output.writeByte(layout == null ? ROWS : SEGMENT);
     return output.toByteArray();

@@ -16,9 +16,7 @@ public interface KeyFilter {
    */
   int selectRows(Vector keys, int[] rows);
 
-  /**
-   * Returns all keys if they are few, so that a scan can test them against stored Bloom filters.
-   */
+  /** Returns all keys if they are few, so that a scan can look each of them up. */
   default @Nullable FlatVector getKeys() {
     return null;
   }
