@@ -1,0 +1,79 @@
+package dev.convoy.cluster.node;
+
+import static dev.convoy.cluster.node.Accounts.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.TableLocks;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.lock.LockMode;
+import dev.convoy.cluster.lock.RelationLock;
+import dev.convoy.types.SqlState;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Table locks while nodes fail. */
+@Timeout(120)
+final class LockFailoverTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROW_EXCLUSIVE", "ACCESS_EXCLUSIVE"})
+  void releasesTheLockOfAnIsolatedNodeAndRefusesItsCommit(LockMode mode) {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      try (Transaction isolated = accounts.begin(3);
+          Transaction successor = accounts.begin(1)) {
+        lockAccounts(isolated, mode, false);
+        accounts.insert(isolated, 0, 1, _ -> 1);
+        isolated.flush();
+        cluster.isolate(3);
+        lockAccounts(successor, LockMode.SHARE, false);
+        cluster.reconnectAll();
+        assertFailsWith(SqlState.SERIALIZATION_FAILURE, isolated::commit);
+      }
+      assertThat(accounts.read(1)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROW_EXCLUSIVE, SHARE", "SHARE, ROW_EXCLUSIVE"})
+  void keepsOnlyTheSurvivorsLockThroughARestartOfTheLeader(
+      LockMode heldMode, LockMode requestedMode) {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int leaderId = cluster.getNode(1).getStatus().metadataLeaderId();
+      lockAccounts(accounts.begin(leaderId), heldMode, false);
+      try (Transaction survivor = accounts.begin(leaderId % 3 + 1)) {
+        lockAccounts(survivor, heldMode, false);
+        cluster.stop(leaderId);
+        cluster.start(leaderId);
+        cluster.waitUntilUp();
+        try (Transaction requester = accounts.begin(leaderId)) {
+          assertFailsWith(
+              SqlState.LOCK_NOT_AVAILABLE, () -> lockAccounts(requester, requestedMode, true));
+          accounts.insert(survivor, 0, 1, _ -> 1);
+          assertThat(survivor.commit()).isPresent();
+          lockAccounts(requester, requestedMode, true);
+          assertThat(accounts.read(requester)).hasSize(1);
+        }
+      }
+    }
+  }
+
+  private static void lockAccounts(Transaction transaction, LockMode mode, boolean isNoWait) {
+    try (Snapshot snapshot = transaction.acquireSnapshot()) {
+      long relationId =
+          snapshot.getCatalog().findRelation("public", "accounts").orElseThrow().relationId();
+      assertThat(
+              transaction
+                  .getLocks()
+                  .acquireLock(new RelationLock(relationId, mode), isNoWait, () -> {}))
+          .isNotEqualTo(TableLocks.Outcome.NOT_NEEDED);
+    }
+  }
+}
