@@ -38,8 +38,10 @@
 ## Storage
 
 - [Audit of apply, flush, merge and checkpoint](storage/apply_audit.md)
+- [Delete marks and compaction under a stream of updates](storage/compaction_under_updates.md)
 - [Freeze the old shard formats, and log the cluster version on each shard](storage/frozen_shard_formats.md)
 - [Writing and building indexes](storage/index_maintenance.md)
+- [Position indexes: a change by key costs a lookup](storage/position_indexes.md)
 - [Storage: layout, decoding and compaction](storage/storage.md)
 - [Bounding a replica's heap and mappings](storage/storage_memory.md)
 - [Summaries in segments](storage/stored_summaries.md)

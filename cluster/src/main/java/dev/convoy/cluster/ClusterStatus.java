@@ -1,6 +1,6 @@
 package dev.convoy.cluster;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /** The nodes and Raft groups of a cluster, as the metadata leader knows them. */

@@ -1,6 +1,6 @@
 package dev.convoy.cluster;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** What a node stores. Every node is a gateway, so a node without roles only serves SQL. */
 @Tag("NodeRole")

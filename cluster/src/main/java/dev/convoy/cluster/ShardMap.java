@@ -2,7 +2,7 @@ package dev.convoy.cluster;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;

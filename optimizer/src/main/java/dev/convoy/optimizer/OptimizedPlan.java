@@ -1,7 +1,7 @@
 package dev.convoy.optimizer;
 
 import dev.convoy.plan.node.PhysicalPlan;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /**

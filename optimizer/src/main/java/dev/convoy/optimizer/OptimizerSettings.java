@@ -1,6 +1,6 @@
 package dev.convoy.optimizer;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * The settings and the cluster shape for which a query is planned.

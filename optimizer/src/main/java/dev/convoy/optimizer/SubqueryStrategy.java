@@ -1,6 +1,6 @@
 package dev.convoy.optimizer;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Locale;
 
 /** The values of the setting {@code convoy.subquery_strategy}. */

@@ -1,6 +1,6 @@
 package dev.convoy.runtime;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * Orders the tasks of a query against those of others. All nodes of a query get the same values, so

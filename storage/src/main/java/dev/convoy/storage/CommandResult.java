@@ -1,7 +1,7 @@
 package dev.convoy.storage;
 
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** The reply to a command. Only a prepare is ever rejected, and then it stores nothing. */
 @Tag("CommandResult")

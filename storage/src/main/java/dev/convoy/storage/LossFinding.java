@@ -1,6 +1,6 @@
 package dev.convoy.storage;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** How a stored table contradicted the catalog or the commit log at an {@link AcceptedLoss}. */
 @Tag("LossFinding")

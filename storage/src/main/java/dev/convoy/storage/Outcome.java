@@ -1,6 +1,6 @@
 package dev.convoy.storage;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** The decision on a transaction: its positive commit version, or {@link #ABORTED}. */
 @Tag("Outcome")

@@ -1,6 +1,6 @@
 package dev.convoy.storage;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** Restricts a scan to the rows in which its snapshot differs from an earlier state. */
 @Tag("RowChanges")

@@ -2,8 +2,8 @@ package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.write.PayloadEncoder;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**

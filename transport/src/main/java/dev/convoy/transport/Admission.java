@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;

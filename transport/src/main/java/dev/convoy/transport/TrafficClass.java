@@ -1,6 +1,6 @@
 package dev.convoy.transport;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** Kinds of traffic that must not queue behind each other. */
 @Tag("TrafficClass")

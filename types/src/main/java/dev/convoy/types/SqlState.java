@@ -1,7 +1,5 @@
 package dev.convoy.types;
 
-import dev.convoy.types.io.Tag;
-
 /** The PostgreSQL error codes in use, ordered by code. */
 @Tag("SqlState")
 public enum SqlState {

@@ -2,7 +2,6 @@ package dev.convoy.types;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.types.io.Tag;
 import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

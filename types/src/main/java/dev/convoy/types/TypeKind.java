@@ -1,7 +1,5 @@
 package dev.convoy.types;
 
-import dev.convoy.types.io.Tag;
-
 /** A SQL type without its modifiers. UNKNOWN is an untyped literal or parameter before binding. */
 @Tag("TypeKind")
 public enum TypeKind {

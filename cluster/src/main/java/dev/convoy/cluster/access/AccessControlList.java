@@ -1,8 +1,8 @@
 package dev.convoy.cluster.access;
 
 import com.google.common.collect.Sets;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;

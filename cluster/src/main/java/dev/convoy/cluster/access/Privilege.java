@@ -2,7 +2,7 @@ package dev.convoy.cluster.access;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.access;
 
 import com.google.common.collect.Sets;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Set;
 
 /** The default privileges of one grantee, without and with IN SCHEMA. Stored. */

@@ -10,7 +10,7 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

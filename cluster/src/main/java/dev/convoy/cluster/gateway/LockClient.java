@@ -13,7 +13,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -13,7 +13,7 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 import java.time.Duration;

@@ -11,7 +11,7 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;

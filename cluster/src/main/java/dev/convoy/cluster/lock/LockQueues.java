@@ -1,7 +1,7 @@
 package dev.convoy.cluster.lock;
 
 import com.google.common.collect.Maps;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

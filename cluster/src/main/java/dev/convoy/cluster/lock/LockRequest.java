@@ -2,7 +2,7 @@ package dev.convoy.cluster.lock;
 
 import com.google.common.collect.Iterables;
 import dev.convoy.storage.TransactionId;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.lock;
 
 import dev.convoy.storage.TransactionId;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,8 +5,8 @@ import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

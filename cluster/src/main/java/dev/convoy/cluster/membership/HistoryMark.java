@@ -1,7 +1,7 @@
 package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.raft.LogPosition;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * A committed entry of the metadata log.

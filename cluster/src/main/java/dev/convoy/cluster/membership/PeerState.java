@@ -2,7 +2,7 @@ package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

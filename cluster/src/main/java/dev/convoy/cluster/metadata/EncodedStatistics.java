@@ -2,8 +2,8 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 
 /**

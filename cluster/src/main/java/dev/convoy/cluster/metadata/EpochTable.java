@@ -2,7 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

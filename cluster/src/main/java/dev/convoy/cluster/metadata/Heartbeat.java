@@ -2,8 +2,8 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.io.Tag;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.raft.LogPosition;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

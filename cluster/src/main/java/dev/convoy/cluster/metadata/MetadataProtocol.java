@@ -7,7 +7,7 @@ import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Set;
 

@@ -3,8 +3,8 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.shard.DiskUsage;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Map;
 

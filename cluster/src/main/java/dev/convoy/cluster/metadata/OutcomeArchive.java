@@ -2,7 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.Outcome;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**

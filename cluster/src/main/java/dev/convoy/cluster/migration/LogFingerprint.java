@@ -6,7 +6,7 @@ import dev.convoy.runtime.DurableFiles;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.migration.LegacyCommand;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

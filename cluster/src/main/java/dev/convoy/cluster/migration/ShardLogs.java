@@ -3,7 +3,7 @@ package dev.convoy.cluster.migration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.convoy.cluster.migration;
 
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.runtime.DurableFiles;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.io.Tag;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -19,7 +19,7 @@ import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

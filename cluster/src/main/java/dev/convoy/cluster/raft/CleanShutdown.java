@@ -1,7 +1,7 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.raft;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * What the witnesses of a group know about it: the commit log for a shard, and the nodes for the

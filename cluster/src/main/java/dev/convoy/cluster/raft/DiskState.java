@@ -1,6 +1,6 @@
 package dev.convoy.cluster.raft;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** What a node can tell about a replica's disk without asking a peer. */
 @Tag("DiskState")

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.raft;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * A replica's belief that it leads {@code term}. What it read after a request was sent is current

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.raft;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** The id of a log entry. Of two logs, the one whose last position is greater is more current. */
 @Tag("LogPosition")

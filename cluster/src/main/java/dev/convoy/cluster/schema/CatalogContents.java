@@ -6,7 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

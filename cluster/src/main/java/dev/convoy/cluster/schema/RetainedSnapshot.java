@@ -1,7 +1,7 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 import java.util.Map;
 

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.shard;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * The disk of one node.

@@ -3,7 +3,7 @@ package dev.convoy.cluster.shard;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.RowChanges;
 import dev.convoy.storage.TransactionId;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**

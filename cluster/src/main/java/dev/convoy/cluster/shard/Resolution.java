@@ -1,7 +1,7 @@
 package dev.convoy.cluster.shard;
 
 import dev.convoy.storage.Outcome;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /** Every commit on one shard with a version in {@code (baseVersion, version]}, ascending. */

@@ -3,8 +3,8 @@ package dev.convoy.cluster.shard;
 import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.ClusterVersion;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /** The requests that a shard's leader serves. */

@@ -2,7 +2,7 @@ package dev.convoy.cluster.shard;
 
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.CommandResult;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /** The outcome of a {@link ShardEntry}. */

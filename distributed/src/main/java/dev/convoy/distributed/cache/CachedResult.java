@@ -1,7 +1,7 @@
 package dev.convoy.distributed.cache;
 
 import dev.convoy.distributed.schedule.WorkerLayout;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.convoy.distributed.cache;
 
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.VectorHasher;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

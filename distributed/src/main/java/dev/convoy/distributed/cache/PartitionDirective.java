@@ -8,7 +8,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import dev.convoy.types.vector.BatchSource;
 import java.util.function.Supplier;
 

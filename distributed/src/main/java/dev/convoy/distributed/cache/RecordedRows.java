@@ -1,9 +1,9 @@
 package dev.convoy.distributed.cache;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
-import dev.convoy.types.io.Tag;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;

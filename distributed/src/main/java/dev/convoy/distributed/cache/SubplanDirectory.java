@@ -6,7 +6,7 @@ import com.google.common.cache.Cache;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;

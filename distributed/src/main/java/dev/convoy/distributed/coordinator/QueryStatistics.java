@@ -1,7 +1,7 @@
 package dev.convoy.distributed.coordinator;
 
 import dev.convoy.plan.node.OperatorProfile;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /**

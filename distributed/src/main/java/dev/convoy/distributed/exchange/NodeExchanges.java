@@ -18,7 +18,7 @@ import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.Collection;

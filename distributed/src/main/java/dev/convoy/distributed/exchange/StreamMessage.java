@@ -2,7 +2,7 @@ package dev.convoy.distributed.exchange;
 
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /** A one-way message about one stream. {@code attemptId} is unique in the cluster. */

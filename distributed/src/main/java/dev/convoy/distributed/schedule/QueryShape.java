@@ -2,7 +2,7 @@ package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.node.NodeShapes;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * Identifies the plans that differ only in their constants, and have a similar estimated cost.

@@ -3,7 +3,7 @@ package dev.convoy.distributed.schedule;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.ScanSplit;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

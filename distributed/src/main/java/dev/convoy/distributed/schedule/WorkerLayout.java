@@ -1,7 +1,7 @@
 package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.node.Placement;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

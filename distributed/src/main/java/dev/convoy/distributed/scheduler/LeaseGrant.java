@@ -4,7 +4,7 @@ import dev.convoy.distributed.cache.SubplanDirectory;
 import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.runtime.QueryPriority;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,7 @@ import dev.convoy.distributed.schedule.QueryShape;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import dev.convoy.distributed.exchange.NodeExchanges;
 import dev.convoy.distributed.exchange.StreamMessage;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /**

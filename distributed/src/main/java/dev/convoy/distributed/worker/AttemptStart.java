@@ -8,7 +8,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.runtime.QueryPriority;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.convoy.distributed.worker;
 
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** A node's answer to the coordinator of a late attempt. Both messages are one-way. */
 @Tag("AttemptStatus")

@@ -2,7 +2,7 @@ package dev.convoy.distributed.worker;
 
 import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

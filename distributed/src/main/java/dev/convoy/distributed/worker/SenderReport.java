@@ -3,7 +3,7 @@ package dev.convoy.distributed.worker;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * A one-way message to the coordinator, which replaces the earlier ones of the same sender and

@@ -1,7 +1,7 @@
 package dev.convoy.plan.catalog;
 
 import dev.convoy.types.SqlType;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** A table column. {@code defaultSql} is the text of its DEFAULT expression. */

@@ -2,7 +2,7 @@ package dev.convoy.plan.catalog;
 
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,6 +1,6 @@
 package dev.convoy.plan.catalog;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /**

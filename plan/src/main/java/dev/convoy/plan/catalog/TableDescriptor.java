@@ -1,8 +1,8 @@
 package dev.convoy.plan.catalog;
 
 import dev.convoy.types.SqlType;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

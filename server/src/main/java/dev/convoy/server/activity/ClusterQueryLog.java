@@ -4,7 +4,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.NodeCalls;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.convoy.server.activity;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** The parts of a statement's duration. */
 @Tag("Phase")

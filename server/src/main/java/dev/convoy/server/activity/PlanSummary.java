@@ -3,7 +3,7 @@ package dev.convoy.server.activity;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.plan.node.OperatorProfile;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.ArrayList;
 import java.util.List;
 

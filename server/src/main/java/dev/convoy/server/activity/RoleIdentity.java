@@ -1,7 +1,7 @@
 package dev.convoy.server.activity;
 
 import dev.convoy.cluster.access.Role;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** The owner of a session or a statement. It differs from a later role of the same name. */
 @Tag("RoleIdentity")

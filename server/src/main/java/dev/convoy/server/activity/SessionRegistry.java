@@ -6,7 +6,7 @@ import dev.convoy.cluster.access.Role;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.convoy.server.activity;
 
 import dev.convoy.cluster.lock.LockStatus;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**

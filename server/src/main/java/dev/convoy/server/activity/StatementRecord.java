@@ -2,7 +2,7 @@ package dev.convoy.server.activity;
 
 import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

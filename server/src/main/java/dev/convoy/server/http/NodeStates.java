@@ -7,7 +7,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.NodeCalls;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,7 +1,7 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /** The values of {@code convoy.false_node_count} and {@code convoy.false_distinct_count}. */
 @Tag("FalseStatistics")

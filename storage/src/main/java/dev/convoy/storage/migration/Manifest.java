@@ -5,7 +5,7 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.checkpoint.ManifestEntry;
 import dev.convoy.storage.table.WriteStamp;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

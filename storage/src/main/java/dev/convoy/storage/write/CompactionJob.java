@@ -1,8 +1,8 @@
 package dev.convoy.storage.write;
 
 import dev.convoy.storage.ShardCommand;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.ClusterVersion;
-import dev.convoy.types.io.Tag;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

@@ -1,6 +1,6 @@
 package dev.convoy.storage.write;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 
 /**
  * A write for which this replica's last answer was a rejection. Its transaction cannot commit

@@ -1,5 +1,7 @@
 package dev.convoy.types.io;
 
+import dev.convoy.types.Tag;
+
 /**
  * Selects the formats that a cluster writes, and the rules by which its replicas apply log entries.
  * Only a log entry raises it, so every replica changes its rules at the same position. Code that

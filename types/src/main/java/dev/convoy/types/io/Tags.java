@@ -1,5 +1,6 @@
 package dev.convoy.types.io;
 
+import dev.convoy.types.Tag;
 import java.lang.reflect.AnnotatedElement;
 
 /** Resolves the {@link Tag} of records and enum constants. */

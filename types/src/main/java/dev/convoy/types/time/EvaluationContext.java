@@ -1,6 +1,6 @@
 package dev.convoy.types.time;
 
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.time.ZoneId;
 
 /**

@@ -2,6 +2,7 @@ package dev.convoy.types.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.types.Tag;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

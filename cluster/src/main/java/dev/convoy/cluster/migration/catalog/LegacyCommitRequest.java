@@ -3,8 +3,8 @@ package dev.convoy.cluster.migration.catalog;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.cluster.access.Role;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.io.Tag;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.io.Tag;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;

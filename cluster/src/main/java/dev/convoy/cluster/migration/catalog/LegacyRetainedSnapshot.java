@@ -1,7 +1,7 @@
 package dev.convoy.cluster.migration.catalog;
 
 import com.google.common.collect.Maps;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Map;
 
 /**

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.plan.catalog.ViewDescriptor;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.types.io.Tag;
+import dev.convoy.types.Tag;
 import java.util.Map;
 
 /** The catalog in a snapshot of the metadata group below cluster version 4. */

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

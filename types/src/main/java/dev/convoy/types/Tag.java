@@ -1,4 +1,4 @@
-package dev.convoy.types.io;
+package dev.convoy.types;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * The name under which {@link RecordCodec} encodes a record or an enum constant, in place of its
+ * The name under which {@code RecordCodec} encodes a record or an enum constant, in place of its
  * simple name. Every stored or transmitted type has one, which never changes, so the type can be
  * renamed.
  */
