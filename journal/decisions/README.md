@@ -102,6 +102,7 @@
 - [Passwords while the roles cannot be read](clients/passwords_during_an_outage.md)
 - [The server: connections, statements and catalogs](clients/server.md)
 - [What a session may hold, and how it ends](clients/session_limits.md)
+- [Pipelined writes run as write sets](clients/write_sets.md)
 
 ## Transfer
 
