@@ -40,6 +40,7 @@ final class SessionRetentionTest {
   void countsSavepointsUntilTheyAreReleased() throws SQLException {
     String name = "s".repeat(200_000);
     try (SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute("SET convoy.allow_long_names = on");
       for (String ending : List.of("ROLLBACK TO first", "ROLLBACK; BEGIN")) {
         client.execute("BEGIN; SAVEPOINT first");
         assertExceedsMemory(client, "SAVEPOINT " + name + "%d");
