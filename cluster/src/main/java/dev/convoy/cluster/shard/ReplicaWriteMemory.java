@@ -3,6 +3,7 @@ package dev.convoy.cluster.shard;
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.replica.ReplicaStore;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -48,6 +49,14 @@ final class ReplicaWriteMemory {
     measureUsage();
   }
 
+  /** A new leader gets entries before {@link #updateUsage} has listed its store. */
+  private synchronized void measureUsageIncluding(ReplicaStore store) {
+    if (!stores.contains(store)) {
+      stores = ImmutableLists.concatenate(stores, List.of(store));
+    }
+    measureUsage();
+  }
+
   private synchronized void measureUsage() {
     unmeasuredBytes.set(0);
     Usage previous = usage;
@@ -73,7 +82,7 @@ final class ReplicaWriteMemory {
     long headroomBytes = writeLimitBytes - usage.writeBytes();
     if (unmeasuredBytes.addAndGet(entry.length)
         > Math.max(MIN_UNMEASURED_BYTES, headroomBytes / HEAP_BYTES_PER_ENTRY_BYTE)) {
-      measureUsage();
+      measureUsageIncluding(store);
     }
     Usage current = usage;
     // A replica copies the chunks of a write into one array, so one write may have half the limit.
