@@ -1,6 +1,7 @@
 package dev.convoy.cluster.node;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.runtime.ThreadPriorities;
 import dev.convoy.types.SqlException;
 import java.time.Duration;
@@ -23,6 +24,7 @@ final class BackgroundThreads implements AutoCloseable {
 
   private final List<ExecutorService> loops = new ArrayList<>();
   private final List<ExecutorService> pools = new ArrayList<>();
+  private final List<ExecutorService> computingPools = new ArrayList<>();
 
   /** Returns an executor for tasks that block. */
   Executor createCachedPool(String name) {
@@ -54,6 +56,7 @@ final class BackgroundThreads implements AutoCloseable {
             threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
     pool.allowCoreThreadTimeOut(true);
     pools.add(pool);
+    computingPools.add(pool);
     return pool;
   }
 
@@ -76,6 +79,11 @@ final class BackgroundThreads implements AutoCloseable {
   public void close() {
     stopLoops();
     pools.forEach(ExecutorService::shutdown);
+    // A running compaction job still changes files, and the directory is unlocked next.
+    computingPools.forEach(
+        pool -> {
+          var _ = Uninterruptibles.awaitTerminationUninterruptibly(pool, Duration.ofSeconds(5));
+        });
   }
 
   private static void runLogged(String name, Runnable task) {
