@@ -37,7 +37,7 @@ public interface Transaction extends AutoCloseable {
   /**
    * Deletes rows that the current snapshot returned. Column 0 of {@code keys} holds the row ids
    * and, if the table is sharded, column 1 the shard key. The {@link
-   * IndexDescriptor#getRoutingOrdinals routing columns} of each index in the snapshot follow. Each
+   * IndexDescriptor#getRoutingOrdinals routing columns} and {@link IndexDescriptor#hasCurrentPredicate predicate columns} of each index in the snapshot follow. Each
    * row may be named once per statement. An update is a delete followed by an insert.
    */
   void deleteRows(TableDescriptor table, Batch keys);

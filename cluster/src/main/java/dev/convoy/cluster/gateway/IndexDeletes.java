@@ -20,7 +20,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -50,14 +49,22 @@ final class IndexDeletes {
     isEveryRowPresent = false;
   }
 
-  /** {@code addresses} has the row id, the key and the sort key of each row. */
-  void addRows(IndexRouter router, Batch addresses, IntUnaryOperator tableShardOfRow) {
+  /** Returns {@code rows} with {@code shardIndexes} as a further column. */
+  static Batch appendShards(Batch rows, int[] shardIndexes) {
+    LongVector shards = new LongVector(SqlType.BIGINT);
+    Arrays.stream(shardIndexes).forEach(shards::appendLong);
+    return rows.appendColumns(new Batch(rows.getRowCount(), shards));
+  }
+
+  /** {@code addresses} has the row id, the key, the sort key and the table shard of each row. */
+  void addRows(IndexRouter router, Batch addresses) {
+    long[] tableShards = ((LongVector) addresses.getVector(3).flatten()).getValues();
     long[] rowIds = ((LongVector) addresses.getVector(0).flatten()).getValues();
     FlatVector keys = addresses.getVector(1).flatten();
     FlatVector times = addresses.getVector(2).flatten();
     for (int row = 0; row < addresses.getRowCount(); row++) {
       int[] shardIndexes =
-          router.listCandidateShards(keys, times, row, tableShardOfRow.applyAsInt(row));
+          router.listCandidateShards(keys, times, row, (int) tableShards[row]);
       for (int shardIndex : shardIndexes) {
         if (isEveryRowPresent && shardIndexes.length == 1) {
           getRowIds(locatedIds, shardIndex).appendLong(rowIds[row]);

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.Arrays;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.index.IndexRouter;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,7 @@ final class IndexWriter {
                 .descriptor(),
             context.getShardMap().shardCount());
     deletes =
-        new IndexDeletes(context, index.storage(), index.predicateSql() == null && index.isReady());
+        new IndexDeletes(context, index.storage(), isEveryRowPresent(index));
     sample = KeySample.canSpread(table, router) ? new KeySample() : null;
     // A partial index may be far smaller than its table, and one that is being built will grow.
     long countedId = index.isReady() ? index.getIndexId() : table.tableId();
@@ -82,6 +82,11 @@ final class IndexWriter {
         context.metadata().tableVersions().containsKey(countedId)
             ? context.metadata().catalog().getStatistics(countedId).rowCount()
             : 0;
+  }
+
+  /** Returns whether {@code index} has a row for each table row that satisfies its predicate. */
+  private static boolean isEveryRowPresent(IndexDescriptor index) {
+    return index.isReady() && (index.predicateSql() == null || index.hasCurrentPredicate());
   }
 
   /**
@@ -103,11 +108,12 @@ final class IndexWriter {
    * Deletes the index rows of table rows, by way of {@link #locateDeletes}.
    *
    * @param addresses the row ids, then the {@link IndexDescriptor#getRoutingOrdinals routing
-   *     columns}
+   *     columns}, then the shards of the table rows
+   * @param predicateInput the {@link IndexDescriptor#hasCurrentPredicate predicate columns}
    */
-  synchronized void deleteRows(Batch addresses, IntUnaryOperator tableShardOfRow) {
-
-    deletes.addRows(router, addresses, tableShardOfRow);
+  synchronized void deleteRows(Batch addresses, Batch predicateInput) {
+    Batch rows = projection.index().hasCurrentPredicate() ? projection.filterRows(addresses, predicateInput) : addresses;
+    deletes.addRows(router, rows);
   }
 
   synchronized boolean isDeleteBufferFull() {
@@ -166,7 +172,9 @@ final class IndexWriter {
         ordinals,
         Constant.TRUE,
         (addresses, shardIndex) -> {
-          deleteRows(addresses, _ -> shardIndex);
+          int[] shardIndexes = new int[addresses.getRowCount()];
+          Arrays.fill(shardIndexes, shardIndex);
+          deletes.addRows(router, IndexDeletes.appendShards(addresses, shardIndexes));
           if (isDeleteBufferFull()) {
             locateDeletes().run();
           }

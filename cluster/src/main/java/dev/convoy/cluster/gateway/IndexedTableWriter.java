@@ -1,12 +1,14 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.index.IndexProjection;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.vector.Batch;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -15,10 +17,12 @@ final class IndexedTableWriter {
   private final WriteContext context;
   private final TableWriter table;
 
-  /** By the position of the first of their two routing columns in the address of a row. */
-  private final Map<Integer, IndexWriter> indexes = new TreeMap<>();
+  private final Map<AddressColumns, IndexWriter> indexes = new LinkedHashMap<>();
 
   private volatile boolean hasDeletes;
+
+  /** The routing and predicate columns of one index in the address of a row. */
+  private record AddressColumns(int start, int end) {}
 
   /** {@code allIndexes} are those of the statement's catalog, in its order. */
   IndexedTableWriter(
@@ -27,12 +31,16 @@ final class IndexedTableWriter {
       List<IndexState> allIndexes,
       Predicate<IndexState> isMaintained) {
     this.context = context;
-    for (int position = 0; position < allIndexes.size(); position++) {
-      if (isMaintained.test(allIndexes.get(position))) {
-        indexes.put(
-            2 + 2 * position,
-            new IndexWriter(context, descriptor, allIndexes.get(position), allIndexes.size()));
+    int start = 2;
+    for (IndexState state : allIndexes) {
+      int end = start + 2;
+      if (state.descriptor().hasCurrentPredicate()) {
+        end += new IndexProjection(descriptor, state.descriptor(), context.gateway().getPredicateBinder()).listPredicateOrdinals().length;
       }
+      if (isMaintained.test(state)) {
+        indexes.put(new AddressColumns(start, end), new IndexWriter(context, descriptor, state, allIndexes.size()));
+      }
+      start = end;
     }
     // After the writers have read their spread keys: a dropped index has lost the newest ones.
     indexes.values().removeIf(IndexWriter::isIndexDropped);
@@ -57,10 +65,10 @@ final class IndexedTableWriter {
     int[] shardIndexes = table.computeShardIndexes(addresses, 1);
     table.deleteRows(addresses.getVector(0), shardIndexes);
     indexes.forEach(
-        (column, index) -> {
+        (columns, index) ->
           index.deleteRows(
-              addresses.selectColumns(new int[] {0, column, column + 1}), row -> shardIndexes[row]);
-        });
+              IndexDeletes.appendShards(addresses.selectColumns(new int[] {0, columns.start(), columns.start() + 1}), shardIndexes),
+              addresses.selectColumns(IntStream.range(columns.start() + 2, columns.end()).toArray())));
     if (indexes.values().stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
       sendIndexDeletes();
     }

@@ -46,7 +46,7 @@ public sealed interface BoundStatement
    * <ol>
    *   <li>if {@code deletesRows}: the id of the row to delete (NULL: none) and its shard-key value
    *       (NULL in a replicated table), then its {@link IndexDescriptor#getRoutingOrdinals routing
-   *       columns} for each index of the table;
+   *       columns} and {@link IndexDescriptor#hasCurrentPredicate predicate columns} for each index of the table;
    *   <li>unless the kind is DELETE: the row to insert, in the table's column types. NOT NULL is
    *       not yet checked;
    *   <li>if the kind is MERGE: whether that row is inserted;

@@ -119,14 +119,18 @@ public final class IndexBinder {
   public static Set<Integer> listUsedOrdinals(TableDescriptor table, IndexDescriptor index) {
     Set<Integer> ordinals = new HashSet<>(index.tableOrdinals());
     if (index.predicateSql() != null) {
-      List<Column> columns =
-          IntStream.range(0, table.columns().size())
-              .mapToObj(ordinal -> new Column(ordinal, "", table.columns().get(ordinal).type()))
-              .toList();
-      Expressions.getColumns(bindStoredPredicate(table, index, columns))
-          .forEach(column -> ordinals.add(column.id()));
+      ordinals.addAll(listPredicateOrdinals(table, index));
     }
     return ordinals;
+  }
+
+  /** Returns the columns that the predicate of a partial {@code index} reads, in ascending order. */
+  static List<Integer> listPredicateOrdinals(TableDescriptor table, IndexDescriptor index) {
+    List<Column> columns =
+        IntStream.range(0, table.columns().size())
+            .mapToObj(ordinal -> new Column(ordinal, "", table.columns().get(ordinal).type()))
+            .toList();
+    return Expressions.getColumns(bindStoredPredicate(table, index, columns)).stream().map(Column::id).sorted().toList();
   }
 
   private static Expression bindPredicate(

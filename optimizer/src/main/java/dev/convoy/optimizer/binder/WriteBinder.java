@@ -475,6 +475,9 @@ final class WriteBinder {
     List<Expression> address = new ArrayList<>(getRowKey(scan));
     for (IndexDescriptor index : context.catalog.getIndexes(table.tableId())) {
       index.getRoutingOrdinals().forEach(ordinal -> address.add(scan.columns().get(ordinal)));
+      if (index.hasCurrentPredicate()) {
+        IndexBinder.listPredicateOrdinals(table, index).forEach(ordinal -> address.add(scan.columns().get(ordinal)));
+      }
     }
     return address;
   }

@@ -1,5 +1,6 @@
 package dev.convoy.plan.catalog;
 
+import java.util.Objects;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.Tag;
 import java.util.List;
@@ -67,6 +68,14 @@ public record IndexDescriptor(
   /** Returns the table columns that decide the shard of an index row: the key and the sort key. */
   public List<Integer> getRoutingOrdinals() {
     return List.of(tableOrdinals.getFirst(), tableOrdinals.get(storage.sortKey().getFirst()));
+  }
+
+  /**
+   * Returns whether this is a partial index whose predicate still selects exactly its rows. The
+   * address of a table row then has the predicate's columns, by ordinal, after the routing columns.
+   */
+  public boolean hasCurrentPredicate() {
+    return predicateSql != null && Objects.equals(predicateVersion, PREDICATE_VERSION);
   }
 
   public IndexDescriptor withStorage(long newTableId, TableDescriptor newStorage) {
