@@ -30,6 +30,15 @@ public interface Snapshot extends AutoCloseable {
    */
   byte[] getReadToken(int shardIndex);
 
+  /** Returns whether earlier statements of the transaction have deferred their index writes. */
+  boolean lacksIndexWrites();
+
+  /**
+   * Prepares those writes, and makes later read tokens show them. Call it before
+   * the statement writes, unless the statement scans only the rows that it changes.
+   */
+  void includeIndexWrites();
+
   /** Returns the version of the last commit that changed the rows of {@code tableId}. */
   long getTableVersion(long tableId);
 

@@ -1,5 +1,9 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.PredicateBinder;
@@ -56,6 +60,8 @@ public final class Gateway {
   private final RowReservations reservations;
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
   private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
+  private final Set<Long> lookupIndexIds =
+      Collections.newSetFromMap(CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(10)).<Long, Boolean>build().asMap());
   private final LongAdder commitCount = new LongAdder();
   private final LongAdder abortCount = new LongAdder();
   private volatile long lastContactNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
@@ -220,6 +226,11 @@ public final class Gateway {
 
   public PredicateBinder getPredicateBinder() {
     return predicateBinder;
+  }
+
+  /** Returns the indexes in which a commit has recently met rows older than their key's spreading. */
+  Set<Long> getLookupIndexIds() {
+    return lookupIndexIds;
   }
 
   ShardChannel getChannel(int shardId) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.function.Supplier;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
@@ -23,16 +24,19 @@ final class GatewaySnapshot implements Snapshot {
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
+  private volatile Map<Integer, ReadToken> ownTokens;
+  private @Nullable Supplier<Map<Integer, ReadToken>> indexWriteSender;
 
   /**
    * The writes of the earlier statements.
    *
    * @param privateVersion negative and unique, so that no cache confuses this state with another
    * @param readTokens by group id, for the shards that hold writes
+   * @param indexWriteSender prepares the deferred index writes, and returns the new tokens; null if there are none
    */
   record OwnWrites(
       long privateVersion,
-      Map<Integer, ReadToken> readTokens,
+      Map<Integer, ReadToken> readTokens, @Nullable Supplier<Map<Integer, ReadToken>> indexWriteSender,
       Set<Long> tableIds,
       CatalogContents contents,
       Set<Long> unusableIndexIds) {}
@@ -44,6 +48,8 @@ final class GatewaySnapshot implements Snapshot {
     this.pinned = pinned;
     this.metadata = pinned.metadata();
     this.ownWrites = ownWrites;
+    ownTokens = ownWrites == null ? Map.of() : ownWrites.readTokens();
+ indexWriteSender = ownWrites == null ? null : ownWrites.indexWriteSender();
     if (ownWrites == null
         || (ownWrites.contents().equals(metadata.catalog().schema())
             && ownWrites.unusableIndexIds().isEmpty())) {
@@ -95,9 +101,22 @@ final class GatewaySnapshot implements Snapshot {
   }
 
   @Override
+  public boolean lacksIndexWrites() {
+    return indexWriteSender != null;
+  }
+
+  @Override
+  public void includeIndexWrites() {
+    if (indexWriteSender != null) {
+      ownTokens = indexWriteSender.get();
+      indexWriteSender = null;
+    }
+  }
+
+  @Override
   public byte[] getReadToken(int shardIndex) {
     int groupId = getShardMap().getGroupId(shardIndex);
-    ReadToken token = ownWrites == null ? null : ownWrites.readTokens().get(groupId);
+    ReadToken token = ownTokens.get(groupId);
     return RecordCodec.encode(
         new GroupReadToken(groupId, token != null ? token : metadata.createReadToken(groupId)));
   }

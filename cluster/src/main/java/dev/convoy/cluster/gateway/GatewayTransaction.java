@@ -1,5 +1,9 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.function.Supplier;
+import java.util.Map;
+import dev.convoy.cluster.shard.ReadToken;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
@@ -81,6 +85,10 @@ final class GatewayTransaction implements Transaction {
   @Override
   public Snapshot acquireSnapshot() {
     flush();
+    if (writes.hasDeferredWrites()) {
+      // Reserves the number under which the statement may send them.
+      context.advanceStatementNumber();
+    }
     MetadataReader.PinnedMetadata pinned = context.startStatement();
     try {
       schema.startStatement();
@@ -96,13 +104,19 @@ final class GatewayTransaction implements Transaction {
   }
 
   private GatewaySnapshot.OwnWrites describeOwnWrites(Participants participants) {
+    MetadataSnapshot metadata = context.getMetadata();
+    int statementNumber = context.getStatementNumber();
+    Supplier<Map<Integer, ReadToken>> tokens =
+        () -> Maps.toMap(writes.listPreparedShardIds(), shardId -> participants.createReadToken(metadata, shardId, statementNumber));
+    Supplier<Map<Integer, ReadToken>> indexWriteSender =
+        () -> {
+          writes.sendDeferredWrites(statementNumber - 1, metadata);
+          return tokens.get();
+        };
     return new GatewaySnapshot.OwnWrites(
         -gateway.allocateIds(1),
-        Maps.toMap(
-            writes.listPreparedShardIds(),
-            shardId ->
-                participants.createReadToken(
-                    context.getMetadata(), shardId, context.getStatementNumber())),
+        tokens.get(),
+        writes.hasDeferredWrites() ? indexWriteSender : null,
         writes.getChangedTableIds(),
         schema.getSchema(),
         maintainedIndexes.listUnusableIds(context.getCommittedSchema(), gateway.getLatestSchema()));
@@ -298,6 +312,7 @@ final class GatewayTransaction implements Transaction {
       }
       context.requireNoAcceptedLoss();
       reads.checkRemovals();
+      writes.sendDeferredWritesForCommit();
       return OptionalLong.of(commit.commit());
     } finally {
       close();

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.index.IndexRouter;
 import dev.convoy.cluster.index.RemoteScan;
 import dev.convoy.cluster.index.RemoteScanService;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -10,9 +9,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
@@ -36,6 +33,7 @@ final class IndexDeletes {
   private final Map<Integer, Lookup> lookups = new TreeMap<>();
   private Map<Integer, LongVector> locatedIds = new TreeMap<>();
   private boolean isEveryRowPresent;
+  private boolean assumesSpreadRows;
   private int rowCount;
 
   /** {@code isEveryRowPresent} says that the index has a row for each deleted table row. */
@@ -49,22 +47,22 @@ final class IndexDeletes {
     isEveryRowPresent = false;
   }
 
-  /** Returns {@code rows} with {@code shardIndexes} as a further column. */
-  static Batch appendShards(Batch rows, int[] shardIndexes) {
-    LongVector shards = new LongVector(SqlType.BIGINT);
-    Arrays.stream(shardIndexes).forEach(shards::appendLong);
-    return rows.appendColumns(new Batch(rows.getRowCount(), shards));
+  /**
+   * Assumes that no row is older than the spreading of its key, which saves the lookups. The
+   * prepare for such a row then fails with a conflict.
+   */
+  void assumeSpreadRows() {
+    assumesSpreadRows = true;
   }
 
-  /** {@code addresses} has the row id, the key, the sort key and the table shard of each row. */
-  void addRows(IndexRouter router, Batch addresses) {
-    long[] tableShards = ((LongVector) addresses.getVector(3).flatten()).getValues();
-    long[] rowIds = ((LongVector) addresses.getVector(0).flatten()).getValues();
-    FlatVector keys = addresses.getVector(1).flatten();
-    FlatVector times = addresses.getVector(2).flatten();
-    for (int row = 0; row < addresses.getRowCount(); row++) {
-      int[] shardIndexes =
-          router.listCandidateShards(keys, times, row, (int) tableShards[row]);
+  void addRows(IndexRows rows) {
+    long[] rowIds = rows.streamRowIds().toArray();
+    int[] firstShards = rows.listFirstShards();
+    int[] lastShards = rows.listLastShards();
+    FlatVector keys = rows.batch().getVector(0).flatten();
+    FlatVector times = rows.batch().getVector(1).flatten();
+    for (int row = 0; row < rowIds.length; row++) {
+      int[] shardIndexes = assumesSpreadRows || firstShards[row] == lastShards[row] ? new int[] {lastShards[row]} : new int[] {firstShards[row], lastShards[row]};
       for (int shardIndex : shardIndexes) {
         if (isEveryRowPresent && shardIndexes.length == 1) {
           getRowIds(locatedIds, shardIndex).appendLong(rowIds[row]);
@@ -75,7 +73,7 @@ final class IndexDeletes {
         }
       }
     }
-    rowCount += addresses.getRowCount();
+    rowCount += rowIds.length;
   }
 
   long estimateBytes() {
@@ -83,7 +81,7 @@ final class IndexDeletes {
   }
 
   /** Empties this buffer. The result waits for the lookups, and returns the row ids by shard id. */
-  Supplier<Map<Integer, LongVector>> startLookups() {
+  Supplier<Map<Integer, LongVector>> startLookups(Supplier<SqlException> missingRowFailure) {
     Map<Integer, LongVector> result = locatedIds;
     Map<Integer, RemoteScanService.Reader> readers = new TreeMap<>();
     lookups.forEach(
@@ -104,11 +102,7 @@ final class IndexDeletes {
               reader.readRows(
                   found -> getRowIds(result, shardIndex).appendAll(found.getVector(0))));
       if (result.values().stream().mapToInt(LongVector::getRowCount).sum() < expectedRowCount) {
-        throw new SqlException(
-            SqlState.DATA_CORRUPTED,
-            "index \""
-                + storage.name()
-                + "\" lacks rows of its table; drop it and create it again");
+        throw missingRowFailure.get();
       }
       return result;
     };

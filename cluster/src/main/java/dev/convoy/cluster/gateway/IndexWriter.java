@@ -1,6 +1,10 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.Arrays;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlException;
+import com.google.common.base.Suppliers;
+import java.util.function.IntUnaryOperator;
+import java.util.Set;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.index.IndexRouter;
@@ -47,11 +51,15 @@ final class IndexWriter {
   private final IndexDeletes deletes;
   private final double storedRowCount;
   private final List<ShardRows> heldRows = new ArrayList<>();
+  private final List<IndexRows> heldDeletes = new ArrayList<>();
+  private final Supplier<Set<Long>> deferredInsertIds;
   private final @Nullable KeySample sample;
   private volatile IndexRouter router;
   private final int indexCount;
   private long rowCount;
   private long heldBytes;
+  private long heldDeleteBytes;
+  private CommitRequest.TableChange deferredChange;
   private boolean isHolding = true;
 
   private record ShardRows(Batch rows, int tableShardIndex) {}
@@ -75,6 +83,8 @@ final class IndexWriter {
             context.getShardMap().shardCount());
     deletes =
         new IndexDeletes(context, index.storage(), isEveryRowPresent(index));
+    deferredChange = new CommitRequest.TableChange(index.getIndexId(), 0, 0);
+    deferredInsertIds = Suppliers.memoize(() -> context.deferredWrites().collectRowIds(index.getIndexId(), false));
     sample = KeySample.canSpread(table, router) ? new KeySample() : null;
     // A partial index may be far smaller than its table, and one that is being built will grow.
     long countedId = index.isReady() ? index.getIndexId() : table.tableId();
@@ -108,12 +118,46 @@ final class IndexWriter {
    * Deletes the index rows of table rows, by way of {@link #locateDeletes}.
    *
    * @param addresses the row ids, then the {@link IndexDescriptor#getRoutingOrdinals routing
-   *     columns}, then the shards of the table rows
+   *     columns}
    * @param predicateInput the {@link IndexDescriptor#hasCurrentPredicate predicate columns}
    */
-  synchronized void deleteRows(Batch addresses, Batch predicateInput) {
-    Batch rows = projection.index().hasCurrentPredicate() ? projection.filterRows(addresses, predicateInput) : addresses;
-    deletes.addRows(router, rows);
+  synchronized void deleteRows(Batch addresses, Batch predicateInput, IntUnaryOperator tableShardOfRow) {
+    IndexRows rows = IndexRows.routeDeletes(router, addresses, tableShardOfRow);
+    holdDeletes(projection.index().hasCurrentPredicate() ? rows.withBatch(projection.filterRows(rows.batch(), predicateInput)) : rows);
+  }
+
+  /** The first deletes are held as long as they are few enough to be deferred. */
+  private synchronized void holdDeletes(IndexRows rows) {
+    heldDeletes.add(rows);
+    heldDeleteBytes += rows.batch().getRetainedBytes();
+    if (heldDeleteBytes > WriteMemory.SMALL_WRITE_BYTES) {
+      releaseHeldDeletes();
+    }
+  }
+
+  /** The delete of a row whose insert is deferred must be deferred too. */
+  private void releaseHeldDeletes() {
+    for (IndexRows rows : heldDeletes) {
+      Set<Long> rowIds = deferredInsertIds.get();
+      deferRows(rows.filterRows(rowIds::contains));
+      deletes.addRows(rows.filterRows(rowId -> !rowIds.contains(rowId)));
+    }
+    heldDeletes.clear();
+  }
+
+  /** Passes the statement's rows to {@link DeferredIndexWrites}, if it has capacity for all. */
+  synchronized void deferRowsIfFew() {
+    if (isHolding && isEveryRowPresent(projection.index()) && context.deferredWrites().hasCapacity(heldBytes + heldDeleteBytes)) {
+      releaseHeldRows().forEach(rows -> deferRows(IndexRows.routeInserts(router, rows.rows(), rows.tableShardIndex())));
+      heldDeletes.forEach(this::deferRows);
+      heldDeletes.clear();
+    }
+  }
+
+  private void deferRows(IndexRows rows) {
+    context.deferredWrites().addRows(rows, context.statementNumber());
+    int count = rows.batch().getRowCount();
+    deferredChange = deferredChange.add(new CommitRequest.TableChange(rows.getIndexId(), rows.isDelete() ? 0 : count, rows.isDelete() ? count : 0));
   }
 
   synchronized boolean isDeleteBufferFull() {
@@ -126,7 +170,8 @@ final class IndexWriter {
 
   /** Starts to locate the buffered deletes. The result waits for that, and then queues them. */
   synchronized Runnable locateDeletes() {
-    Supplier<Map<Integer, LongVector>> located = deletes.startLookups();
+    releaseHeldDeletes();
+    Supplier<Map<Integer, LongVector>> located = deletes.startLookups(() -> new SqlException(SqlState.DATA_CORRUPTED, "index \"" + projection.index().storage().name() + "\" lacks rows of its table; drop it and create it again"));
     return () -> located.get().forEach(storage::deleteRows);
   }
 
@@ -172,9 +217,7 @@ final class IndexWriter {
         ordinals,
         Constant.TRUE,
         (addresses, shardIndex) -> {
-          int[] shardIndexes = new int[addresses.getRowCount()];
-          Arrays.fill(shardIndexes, shardIndex);
-          deletes.addRows(router, IndexDeletes.appendShards(addresses, shardIndexes));
+          holdDeletes(IndexRows.routeDeletes(router, addresses, _ -> shardIndex));
           if (isDeleteBufferFull()) {
             locateDeletes().run();
           }
@@ -185,7 +228,7 @@ final class IndexWriter {
   /** Queues the buffered inserts and located deletes, and returns the totals. */
   synchronized CommitRequest.TableChange finish() {
     releaseHeldRows().forEach(this::routeRows);
-    return storage.finish();
+    return storage.finish().add(deferredChange);
   }
 
   /**

@@ -67,8 +67,8 @@ final class IndexedTableWriter {
     indexes.forEach(
         (columns, index) ->
           index.deleteRows(
-              IndexDeletes.appendShards(addresses.selectColumns(new int[] {0, columns.start(), columns.start() + 1}), shardIndexes),
-              addresses.selectColumns(IntStream.range(columns.start() + 2, columns.end()).toArray())));
+              addresses.selectColumns(new int[] {0, columns.start(), columns.start() + 1}),
+              addresses.selectColumns(IntStream.range(columns.start() + 2, columns.end()).toArray()), row -> shardIndexes[row]));
     if (indexes.values().stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
       sendIndexDeletes();
     }
@@ -95,6 +95,7 @@ final class IndexedTableWriter {
         });
     participants.await(table.getEncodingFuture());
     if (hasDeletes) {
+      indexes.values().forEach(IndexWriter::deferRowsIfFew);
       sendIndexDeletes();
     }
     return Stream.concat(

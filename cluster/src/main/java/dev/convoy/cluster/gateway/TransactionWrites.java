@@ -1,5 +1,9 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.types.ConflictReason;
+import dev.convoy.types.SqlException;
+import com.google.common.base.Preconditions;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
@@ -26,6 +30,11 @@ final class TransactionWrites {
   private final MaintainedIndexes maintainedIndexes;
   private final WriteMemory.Account memory;
   private final Executor encoder;
+
+  private final DeferredIndexWrites deferredWrites = new DeferredIndexWrites();
+
+  /** The last statement that has written, or was rolled back. */
+  private volatile int lastWritingStatement;
 
   private final AtomicInteger lastWriteNumber = new AtomicInteger();
 
@@ -112,25 +121,28 @@ final class TransactionWrites {
     return shardMapVersion;
   }
 
-  /** Throws 40001 if the current statement's shard map is not the one of the earlier writes. */
-  private void requireUnchangedShardMap() {
+  /** Throws 40001 if the shard map of {@code metadata} is not the one of the earlier writes. */
+  private void requireUnchangedShardMap(MetadataSnapshot metadata) {
     Long writtenVersion = shardMapVersion;
     if (writtenVersion != null) {
-      context.getMetadata().shardMap().requireVersion(writtenVersion);
+      metadata.shardMap().requireVersion(writtenVersion);
     }
   }
 
   WriteContext createWriteContext() {
-    requireUnchangedShardMap();
-    shardMapVersion = context.getMetadata().shardMap().version();
+    return createWriteContext(context.getStatementNumber(), context.getMetadata());
+  }
+
+  private WriteContext createWriteContext(int statementNumber, MetadataSnapshot metadata) {
+    requireUnchangedShardMap(metadata);
+    shardMapVersion = metadata.shardMap().version();
+    lastWritingStatement = statementNumber;
     return new WriteContext(
         gateway,
         context.getParticipants(),
         memory,
         lastWriteNumber,
-        context.getStatementNumber(),
-        context.getMetadata(),
-        this::spreadKeys,
+statementNumber, metadata, this::spreadKeys, deferredWrites,
         encoder);
   }
 
@@ -175,6 +187,63 @@ final class TransactionWrites {
     }
   }
 
+  boolean hasDeferredWrites() {
+    return !deferredWrites.listIndexIds().isEmpty();
+  }
+
+  /**
+   * Prepares the deferred index writes for a query. {@code statementNumber} was reserved for them
+   * just before its snapshot, which the caller has pinned.
+   */
+  void sendDeferredWrites(int statementNumber, MetadataSnapshot metadata) {
+    Preconditions.checkState(
+        lastWritingStatement < statementNumber,
+        "statement %s has written before the index writes of statement %s", lastWritingStatement, statementNumber);
+    sendDeferredWrites(statementNumber, metadata, false);
+  }
+
+  private void sendDeferredWrites(int statementNumber, MetadataSnapshot metadata, boolean assumesSpreadRows) {
+    deferredWrites.sendRows(
+        createWriteContext(statementNumber, metadata),
+        deferredWrites.listIndexIds().stream().filter(this::isIndexPresent).toList(),
+        assumesSpreadRows);
+    memory.releaseShare();
+  }
+
+  /** Returns false if this transaction or a committed one has dropped the index. */
+  private boolean isIndexPresent(long indexId) {
+    return schema.getSchema().findIndex(indexId).isPresent()
+        && (context.getCommittedSchema().findIndex(indexId).isEmpty()
+            || gateway.getLatestSchema().findIndex(indexId).isPresent());
+  }
+
+  /** Tries without lookups first, unless that has recently failed for one of the indexes. */
+  void sendDeferredWritesForCommit() {
+    List<Long> indexIds = deferredWrites.listIndexIds();
+    if (indexIds.isEmpty()) {
+      return;
+    }
+    Set<Long> lookupIndexIds = gateway.getLookupIndexIds();
+    if (indexIds.stream().noneMatch(lookupIndexIds::contains)) {
+      context.advanceStatementNumber();
+      try {
+        sendDeferredWrites(context.getStatementNumber(), context.getMetadata(), true);
+        return;
+      } catch (SqlException e) {
+        if (e.getConflictReason() != ConflictReason.CONCURRENT_UPDATE) {
+          throw e;
+        }
+        lookupIndexIds.addAll(indexIds);
+        rollBack(context.getStatementNumber(), listChanges());
+      }
+    }
+    context.advanceStatementNumber();
+    MetadataReader.PinnedMetadata latest = gateway.getMetadataReader().readPinned();
+    try (var _ = latest.pin()) {
+      sendDeferredWrites(context.getStatementNumber(), latest.metadata(), false);
+    }
+  }
+
   /**
    * Throws 40001 if the current statement would not see earlier writes, because their table has
    * been dropped or truncated. Their lock prevents that until the epoch ends.
@@ -209,6 +278,8 @@ final class TransactionWrites {
   /** Discards the writes from {@code firstStatement} on, which leaves {@code earlierChanges}. */
   void rollBack(int firstStatement, List<CommitRequest.TableChange> earlierChanges) {
     writers.clear();
+    deferredWrites.rollBack(firstStatement);
+    lastWritingStatement = context.getStatementNumber();
     memory.releaseShare();
     context
         .findParticipants()

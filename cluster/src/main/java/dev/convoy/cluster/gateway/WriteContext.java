@@ -23,6 +23,7 @@ record WriteContext(
     int statementNumber,
     MetadataSnapshot metadata,
     KeySpreader keySpreader,
+    DeferredIndexWrites deferredWrites,
     Executor encoder) {
   /** Makes keys spread for every snapshot that can see the rows which are written afterwards. */
   interface KeySpreader {

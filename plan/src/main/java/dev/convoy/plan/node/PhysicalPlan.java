@@ -1,5 +1,6 @@
 package dev.convoy.plan.node;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,5 +18,16 @@ public record PhysicalPlan(
     int workersPerShard) {
   public PhysicalPlan(PlanNode root, @Nullable List<Integer> shardIds) {
     this(root, shardIds, List.of(), 1);
+  }
+
+  /** Returns whether the plan scans anything but the target of a write, which no index serves. */
+  public boolean hasSourceScan() {
+    return hasSourceScan(root);
+  }
+
+  private static boolean hasSourceScan(PlanNode node) {
+    return node instanceof Scan scan
+        ? !scan.ordinals().contains(TableDescriptor.ROW_ID_ORDINAL)
+        : node.getInputs().stream().anyMatch(input -> hasSourceScan(input));
   }
 }

@@ -60,6 +60,10 @@ final class AdaptivePlan implements Replanner {
       ExchangeObservation observation, ExchangeLimit limit) {
     optimizer.get().correctEstimates(current, observation, limit);
     proposed = optimizer.get().findParallelPlan(coreCount);
+    if (proposed.plan().hasSourceScan() && !current.plan().hasSourceScan()) {
+      // The snapshot may lack the transaction's index writes.
+      return null;
+    }
     return isForced()
             || !describeShape(proposed.plan().root()).equals(describeShape(current.plan().root()))
         ? optimizer.get().addLimits(proposed, replanCount + 1 < MAX_REPLAN_COUNT ? minRowCount : 0)

@@ -265,6 +265,12 @@ public final class QueryRunner {
 
   private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
+    // A new plan may replace any such scan with an index, and a cursor may start it much later.
+    if (snapshot.lacksIndexWrites() && plan.getCurrent().plan().hasSourceScan()) {
+      context.session().getCanceller().watchWrites(context.transaction());
+      snapshot.includeIndexWrites();
+      context.session().getCanceller().finishWrites();
+    }
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
     boolean isCacheEnabled = context.settings().isEnabled(Setting.ENABLE_CACHE);
     // A system table is computed once, so that all of its scans agree.
