@@ -49,6 +49,7 @@
 ## Transactions
 
 - [The commit protocol and its cost](transactions/commit_protocol.md)
+- [Deferred index writes, and the rounds of a small transaction](transactions/deferred_index_writes.md)
 - [Large updates beside small ones](transactions/large_updates.md)
 - [Table locks in place of guesses about copies](transactions/table_locks.md)
 
