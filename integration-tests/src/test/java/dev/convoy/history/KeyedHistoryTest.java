@@ -23,7 +23,9 @@ class KeyedHistoryTest {
                 FaultKind.KILL,
                 FaultKind.PAUSE,
                 FaultKind.ISOLATE,
+                FaultKind.FLAPPING_LINKS,
                 FaultKind.KILL_DURING_RECOVERY,
+                FaultKind.RESTART_CLUSTER,
                 FaultKind.POWER_LOSS));
     kinds.retainAll(FaultKind.listAvailable(Suite.KEYED));
     History history = ExtendedHistoryTest.checkHistory(directory, Suite.KEYED, kinds);

@@ -16,6 +16,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
@@ -91,8 +92,16 @@ final class GatewayTransaction implements Transaction {
           gateway, pinned, context.findParticipants().map(this::describeOwnWrites).orElse(null));
     } catch (SqlException e) {
       pinned.pin().close();
-      throw e;
+      throw checkLocksAfterConflict(e);
     }
+  }
+
+  /** Returns {@code failure}, unless it is a conflict that the loss of a table lock explains. */
+  private SqlException checkLocksAfterConflict(SqlException failure) {
+    if (failure.getState() == SqlState.SERIALIZATION_FAILURE) {
+      locks.requireLoggedLocks();
+    }
+    return failure;
   }
 
   private GatewaySnapshot.OwnWrites describeOwnWrites(Participants participants) {
@@ -168,7 +177,11 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void recordRemoval(long relationId) {
-    reads.recordRemoval(relationId);
+    try {
+      reads.recordRemoval(relationId);
+    } catch (SqlException e) {
+      throw checkLocksAfterConflict(e);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.convoy.cluster.node;
 
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.TableLocks;
@@ -10,6 +11,7 @@ import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,25 @@ final class LockFailoverTest {
           lockAccounts(requester, requestedMode, true);
           assertThat(accounts.read(requester)).hasSize(1);
         }
+      }
+    }
+  }
+
+  @Test
+  void reportsTheLostLockAsTheCauseOfASchemaConflict() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      try (Transaction isolated = accounts.begin(3);
+          Transaction successor = accounts.begin(1)) {
+        lockAccounts(isolated, LockMode.SHARE_ROW_EXCLUSIVE, false);
+        accounts.insert(isolated, 0, 1, _ -> 1);
+        isolated.flush();
+        cluster.isolate(3);
+        lockAccounts(successor, LockMode.ACCESS_EXCLUSIVE, false);
+        successor.dropTable(accounts.table());
+        assertThat(successor.commit()).isPresent();
+        cluster.reconnectAll();
+        assertThatThrownBy(isolated::acquireSnapshot).hasMessageContaining("out of contact");
       }
     }
   }
