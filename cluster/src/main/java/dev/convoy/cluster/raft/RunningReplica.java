@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -18,10 +17,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,40 +32,32 @@ public final class RunningReplica<S extends ReplicatedState> {
   /** A local request passes no limit of the transport, but its entry must reach the peers. */
   private static final int MAX_COMMAND_BYTES = 255 << 20;
 
-  /** A replica refuses calls once a write to its log has taken this many stall timeouts. */
-  private static final int REFUSAL_TIMEOUT_FACTOR = 20;
-
   private static final int TICKS_PER_DISK_PROBE = 5;
-  private static final long APPLY_TIMEOUT_MILLIS = 200;
-  private static final long CAPACITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long CAPACITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final RaftHost host;
   private final GroupOptions options;
   private final ReplicaDisk disk;
   private final S state;
-  private final Set<Integer> excludableIds;
   private final Runnable restarter;
   private final JRaftNode node;
   private final StateApplier applier;
-  private final OrderedExecutor appendExecutor;
   private final Duration stallTimeout;
   private final long startNanos = System.nanoTime();
   private final SnapshotScheduler snapshotScheduler;
 
   private final EarlyElection election;
+  private final ReplicaFailures failures;
+  private final AppliedPosition appliedPosition;
+  private final PeerCallHandler callHandler;
+  private final QuorumRepair quorumRepair;
   private final Set<StateApplier.Proposal> pendingProposals = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isConfirming = new AtomicBoolean();
   private final AtomicBoolean isSyncingMarker = new AtomicBoolean();
   private final AtomicBoolean isRestarting = new AtomicBoolean();
   private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
   private volatile boolean isCurrent;
-  private volatile boolean hasMissedEra;
   private long lastTickIndex;
   private int blockedTickCount;
-
-  /** At most the era of the last applied entry. */
-  private volatile long appliedEra;
 
   /** The group may form a quorum without {@code excludableIds}. */
   RunningReplica(
@@ -77,7 +66,7 @@ public final class RunningReplica<S extends ReplicatedState> {
       S state,
       Set<Integer> excludableIds,
       Runnable restarter) {
-    this.excludableIds = excludableIds;
+
     this.restarter = restarter;
     this.host = options.getHost();
     this.options = options;
@@ -87,7 +76,20 @@ public final class RunningReplica<S extends ReplicatedState> {
     node = new JRaftNode(options, disk.getLog());
     applier = new StateApplier(node, state, host, restarter);
     election = new EarlyElection(options, node, disk.getVotes());
-    appendExecutor = new OrderedExecutor(host.getExecutor());
+    failures = new ReplicaFailures(host.getLocalNodeId(), node);
+    appliedPosition = new AppliedPosition(node, disk, applier, failures);
+    callHandler =
+        new PeerCallHandler(
+            node,
+            disk,
+            applier,
+            appliedPosition,
+            election,
+            host.getExecutor(),
+            stallTimeout,
+            failures,
+            this::restart);
+    quorumRepair = new QuorumRepair(options, node, excludableIds, this::restart);
     snapshotScheduler = new SnapshotScheduler(node, disk.getLog(), state, host.getExecutor());
   }
 
@@ -200,7 +202,7 @@ public final class RunningReplica<S extends ReplicatedState> {
    */
   public <R> CompletableFuture<R> propose(byte[] command, long term, Class<R> replyType) {
     if (!node.isLeader(false)) {
-      return fail("does not lead");
+      return failures.createFailedFuture("does not lead");
     }
     if (command.length > MAX_COMMAND_BYTES) {
       return CompletableFuture.failedFuture(
@@ -210,14 +212,14 @@ public final class RunningReplica<S extends ReplicatedState> {
                   .formatted(command.length, node.getGroupId(), MAX_COMMAND_BYTES)));
     }
     if (command.length > 0 && node.exceedsLogMemory()) {
-      return fail("has too many unapplied entries of");
+      return failures.createFailedFuture("has too many unapplied entries of");
     }
     CompletableFuture<Object> reply = new CompletableFuture<>();
     StateApplier.Proposal proposal = addPendingProposal(reply);
     try {
       node.apply(new Task(ByteBuffer.wrap(command), proposal, term));
     } catch (IllegalStateException e) {
-      reply.completeExceptionally(createUnavailable("is stopping its replica of"));
+      reply.completeExceptionally(failures.createUnavailable("is stopping its replica of"));
     }
     return reply.thenApply(replyType::cast);
   }
@@ -237,46 +239,14 @@ public final class RunningReplica<S extends ReplicatedState> {
   public LeaderClaim claimLeadership() {
     long term = getLeaderTerm();
     if (term == 0) {
-      throw createUnavailable("does not lead");
+      throw failures.createUnavailable("does not lead");
     }
     return new LeaderClaim(term, PeerIds.toVoters(node.getLastConfiguration()));
   }
 
-  /** Completes once {@code position}, which a leader has acknowledged, is applied here. */
+  /** See {@link AppliedPosition#awaitApplied}. */
   public CompletableFuture<Void> awaitApplied(LogPosition position) {
-    if (position.getEra() == Eras.getEra(getTerm()) && position.getEra() == appliedEra) {
-      return awaitIndex(position);
-    }
-    // Logs of different eras can have different entries at one index.
-    return awaitIndex(position)
-        .thenCompose(
-            _ ->
-                hasAppliedEntry(position) ? CompletableFuture.allOf() : fail("has another era of"));
-  }
-
-  /** The index of {@code position} must have been applied. */
-  private boolean hasAppliedEntry(LogPosition position) {
-    long term = node.getTerm(position.index());
-    return term == 0 ? position.getEra() <= refreshAppliedEra() : term == position.term();
-  }
-
-  private long refreshAppliedEra() {
-    long era = Math.max(appliedEra, Eras.getEra(node.getTerm(node.getAppliedIndex())));
-    appliedEra = era;
-    return era;
-  }
-
-  private CompletableFuture<Void> awaitIndex(LogPosition position) {
-    if (applier.hasApplied(position)) {
-      return CompletableFuture.allOf();
-    }
-    CompletableFuture<Void> waiter = applier.addWaiter(position);
-    if (!disk.getVotes().isSaving()) {
-      node.commitThrough(position);
-    }
-    return waiter
-        .orTimeout(APPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionallyCompose(_ -> fail("lags behind in"));
+    return appliedPosition.awaitApplied(position);
   }
 
   /** Changes the voters by joint consensus. New members must be running. */
@@ -316,7 +286,9 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (isDiskStalled() && !node.isLeader(false)) {
       pendingProposals.forEach(
           proposal ->
-              proposal.reply().completeExceptionally(createUnavailable("cannot write the log of")));
+              proposal
+                  .reply()
+                  .completeExceptionally(failures.createUnavailable("cannot write the log of")));
     }
   }
 
@@ -339,14 +311,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (isDeposed) {
       node.expireLeader();
     }
-    requireSavedTerm();
-  }
-
-  /** When JRaft steps down to a higher term, it only logs a failed save, and continues. */
-  private void requireSavedTerm() {
-    if (disk.getVotes().hasUnsavedTerm()) {
-      throw createUnavailable("cannot save its term in");
-    }
+    callHandler.requireSavedTerm();
   }
 
   EarlyElection getElection() {
@@ -358,61 +323,12 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   CompletableFuture<RaftProtocol.Reply> handleCall(RaftProtocol.Call call) {
-    // Each call would keep a thread waiting for the node's lock.
-    if (disk.getVotes().isSaveOverdue(stallTimeout)) {
-      return fail("cannot save its vote in");
-    }
-    // Answers to heartbeats would keep a leader from stepping down, although it cannot commit.
-    if (disk.getLog().isWriteOverdue(stallTimeout.multipliedBy(REFUSAL_TIMEOUT_FACTOR))) {
-      return fail("cannot write the log of");
-    }
-    return CompletableFuture.completedFuture(call)
-        .thenComposeAsync(this::dispatch, selectExecutor(call))
-        .thenApply(
-            reply -> {
-              requireSavedTerm();
-              return reply;
-            });
+    return callHandler.handleCall(call);
   }
 
-  /**
-   * Entries stay in order, and heartbeats overtake them. An append of the current term only queues
-   * its entries, so a small one can run on the event loop, unless the lock is held, perhaps for the
-   * save of a vote.
-   */
-  private Executor selectExecutor(RaftProtocol.Call call) {
-    boolean isCurrentAppend =
-        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES && call.term() == getTerm();
-    boolean mayRunInline =
-        isCurrentAppend
-            && (!call.hasEntries()
-                || (call.body().length <= RaftProtocol.MAX_CONTROL_BYTES
-                    && node.hasLogCapacity()
-                    && appendExecutor.isIdle()));
-    Executor executor = call.hasEntries() ? this::enqueueAppend : host.getExecutor();
-    return task -> {
-      if (!mayRunInline || !node.tryRunAppend(task)) {
-        executor.execute(task);
-      }
-    };
-  }
-
-  private void enqueueAppend(Runnable append) {
-    appendExecutor.execute(
-        () -> {
-          awaitLogCapacity();
-          append.run();
-        });
-  }
-
-  /** Delays the entries before it refuses them: the leader would send them again at once. */
-  private void awaitLogCapacity() {
-    long deadlineNanos = System.nanoTime() + CAPACITY_TIMEOUT_NANOS;
-    while (!node.hasLogCapacity()
-        && node.getNodeState().isActive()
-        && System.nanoTime() - deadlineNanos < 0) {
-      LockSupport.parkNanos(CAPACITY_POLL_NANOS);
-    }
+  /** See {@link PeerCallHandler#hasMissedEra}. */
+  boolean hasMissedEra() {
+    return callHandler.hasMissedEra();
   }
 
   /** Returns the highest term in which this replica has voted, led or followed. */
@@ -420,48 +336,9 @@ public final class RunningReplica<S extends ReplicatedState> {
     return disk.getVotes().getTerm();
   }
 
-  private CompletableFuture<RaftProtocol.Reply> dispatch(RaftProtocol.Call call) {
-    // JRaft would let a leadership transfer start an election on a node that has shut down.
-    if (!node.getNodeState().isActive()) {
-      return fail("is stopping its replica of");
-    }
-    if (mayHaveDiverged(call)) {
-      hasMissedEra = true;
-      restart("its group has entered a later era");
-      return fail("is restarting its replica of");
-    }
-    if (call.hasEntries() && !node.hasLogCapacity()) {
-      LOG.warn("Refusing entries of {}: too many are unsynced or unapplied", node.getGroupId());
-      return fail("has too many unapplied entries of");
-    }
-    if (call.kind() == RaftProtocol.Kind.REQUEST_VOTE) {
-      return election.handleVoteRequest(call);
-    }
-    CompletableFuture<RaftProtocol.Reply> reply = RequestDispatcher.dispatch(node, call);
-    applier.commitAwaitedEntries();
-    return reply;
-  }
-
   /** Returns whether the replica has asked to pass the recovery gate again, without a failure. */
   boolean hasRequestedRestart() {
     return isRestarting.get();
-  }
-
-  /** Returns whether the replica restarts only to rebuild its state from a later era's log. */
-  boolean hasMissedEra() {
-    return hasMissedEra;
-  }
-
-  private boolean mayHaveDiverged(RaftProtocol.Call call) {
-    if (Eras.getEra(call.term()) <= appliedEra || call.term() < getTerm()) {
-      return false;
-    }
-    LogPosition leaderPosition =
-        call.parseRequest() instanceof RpcRequests.AppendEntriesRequest append
-            ? new LogPosition(append.getPrevLogTerm(), append.getPrevLogIndex())
-            : LogPosition.START;
-    return Eras.mayHaveDiverged(
-        call.term(), leaderPosition, node.getLastPosition(), refreshAppliedEra());
   }
 
   private void restart(String reason) {
@@ -487,14 +364,13 @@ public final class RunningReplica<S extends ReplicatedState> {
       isCurrent = false;
       node.retrySave(disk.getVotes());
     }
-    if (appliedEra < Eras.getEra(getTerm())) {
-      var _ = refreshAppliedEra();
+    if (appliedPosition.getAppliedEra() < Eras.getEra(getTerm())) {
+      var _ = appliedPosition.refreshAppliedEra();
     }
     election.checkLeader();
     int leaderId = PeerIds.toNodeId(node.getLeaderId());
     if (leaderId == 0) {
-      resumeOwnRemoval();
-      excludeRetiredMajority();
+      quorumRepair.repairVoters();
     } else if (!isCurrent
         && host.getTransport().isReachable(leaderId)
         && isConfirming.compareAndSet(false, true)) {
@@ -538,50 +414,6 @@ public final class RunningReplica<S extends ReplicatedState> {
     }
   }
 
-  /**
-   * JRaft stops campaigning once it has logged its own removal. If that entry reached no other
-   * member, they still need this replica's vote, which their shorter logs cannot get. So it
-   * campaigns under the joint configuration, each of whose quorums is one of the new configuration
-   * too.
-   */
-  private void resumeOwnRemoval() {
-    long index = node.getLastConfiguration().getId().getIndex();
-    if (index > node.getAppliedIndex()
-        && !node.getVoters().listIds().contains(host.getLocalNodeId())) {
-      Voters previous = PeerIds.toVoters(node.getConfigurationAt(index - 1));
-      if (previous.isJointWith(host.getLocalNodeId())) {
-        node.forceVoters(previous);
-      }
-    }
-  }
-
-  /**
-   * Forms a group of the survivors once the operator has abandoned so many that no quorum is left.
-   */
-  private void excludeRetiredMajority() {
-    Voters voters = node.getVoters();
-    Set<Integer> retiredIds = host.getMembership().getRetiredIds();
-    if (voters.hasQuorum(id -> !retiredIds.contains(id))) {
-      return;
-    }
-    if (!excludableIds.containsAll(retiredIds)) {
-      restart("its group has no quorum without the abandoned nodes");
-      return;
-    }
-    List<Integer> survivorIds = voters.listIdsExcept(retiredIds);
-    if (survivorIds.isEmpty()) {
-      // The placement has replaced a member, and is the same on every node that it names.
-      survivorIds =
-          new Voters(List.of(host.getMembership().listMemberIds(options.getGroupId())))
-              .listIdsExcept(retiredIds);
-    }
-    if (!survivorIds.isEmpty()) {
-      LOG.warn(
-          "Reducing {} from the nodes {} to {}", node.getGroupId(), voters.listIds(), survivorIds);
-      node.forceVoters(new Voters(List.of(survivorIds)));
-    }
-  }
-
   @VisibleForTesting
   void markCurrent() {
     boolean wasCurrent = isCurrent;
@@ -608,7 +440,7 @@ public final class RunningReplica<S extends ReplicatedState> {
             }
           });
     } catch (IllegalStateException e) {
-      return fail("is stopping its replica of");
+      return failures.createFailedFuture("is stopping its replica of");
     }
     return read;
   }
@@ -619,14 +451,5 @@ public final class RunningReplica<S extends ReplicatedState> {
     } else {
       future.completeExceptionally(Futures.createUnavailable(node.getGroupId() + ": " + status));
     }
-  }
-
-  private <T> CompletableFuture<T> fail(String predicate) {
-    return CompletableFuture.failedFuture(createUnavailable(predicate));
-  }
-
-  private SqlException createUnavailable(String predicate) {
-    return Futures.createUnavailable(
-        "node " + host.getLocalNodeId() + " " + predicate + " " + node.getGroupId());
   }
 }

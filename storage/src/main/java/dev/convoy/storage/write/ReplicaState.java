@@ -88,6 +88,11 @@ public final class ReplicaState {
     return compactionJobs.isEmpty() ? horizon : compactionJobs.getFirst().horizon();
   }
 
+  /** Returns the heap that the recent rows of all tables take. */
+  public long getRecentBytes() {
+    return tables.values().stream().mapToLong(StoredTable::getRecentBytes).sum();
+  }
+
   public CommandResult apply(ShardCommand command) {
     switch (command) {
       case ShardCommand.Prepare prepare -> {
