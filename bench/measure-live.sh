@@ -25,16 +25,24 @@ list_cores_of_quarter() { (IFS=, && echo "${cores[*]:$1 * core_count:core_count}
 
 get_node_cpu_ticks() { for pid in "${node_pids[@]}"; do cat "/proc/$pid/stat" || true; done | awk '{ ticks += $14 + $15 } END { print ticks }'; }
 
-# Copies the driver's output, and adds the cores that the nodes used during each measured period.
+# Copies the driver's output, and adds the cores that the nodes used during each measured period. It divides all of that
+# time by the portal queries, and again by the changed rows, so each quotient is exact only in a run without other load.
 add_node_cpu() {
-  local line start_ticks
+  local line start_ticks duration used_cores
   while IFS= read -r line; do
     echo "$line"
-    [[ $line =~ ^running\ for\ ([0-9]+)\ \+\ ([0-9]+) ]] || continue
-    sleep "${BASH_REMATCH[1]}"
-    start_ticks=$(get_node_cpu_ticks)
-    sleep "${BASH_REMATCH[2]}"
-    awk "BEGIN { printf \"the nodes used %.2f cores\n\", ($(get_node_cpu_ticks) - $start_ticks) / $(getconf CLK_TCK) / ${BASH_REMATCH[2]} }"
+    if [[ $line =~ ^running\ for\ ([0-9]+)\ \+\ ([0-9]+) ]]; then
+      duration=${BASH_REMATCH[2]}
+      sleep "${BASH_REMATCH[1]}"
+      start_ticks=$(get_node_cpu_ticks)
+      sleep "$duration"
+      used_cores=$(awk "BEGIN { print ($(get_node_cpu_ticks) - $start_ticks) / $(getconf CLK_TCK) / $duration }")
+      awk "BEGIN { printf \"the nodes used %.2f cores\n\", $used_cores }"
+    elif [[ $line =~ ^portal\ +([0-9]+)\ +([0-9]+) ]] && ((BASH_REMATCH[1] > BASH_REMATCH[2])); then
+      awk "BEGIN { printf \"all node CPU for each answered portal query: %.2f ms\n\", 1e3 * $used_cores * $duration / $((BASH_REMATCH[1] - BASH_REMATCH[2])) }"
+    elif [[ $line =~ ^changed\ ([1-9][0-9]*)\ rows ]]; then
+      awk "BEGIN { printf \"all node CPU for each changed row: %.0f µs\n\", 1e6 * $used_cores / ${BASH_REMATCH[1]} }"
+    fi
   done
 }
 

@@ -234,7 +234,7 @@ final class Report {
             .toList();
     return String.format(
         Locale.ROOT,
-        "%-30s %7d %6d %9.1f %9.1f %9.1f %8.3f %11d",
+        "%-30s %7d %6d %9.1f %9.1f %9.1f %8.4f %11d",
         label,
         group.size(),
         group.size() - selectSuccesses(group).size(),
