@@ -15,6 +15,13 @@ it has compared its sample with those of the other members. A verified directory
 
 An entry counts as committed if the same log records its transaction's commit. The snapshot's index is not used, because a log can retain uncommitted entries below an installed snapshot.
 
-**Limits.** A shard with one replica has no peer, and two logs without a common index conflict only by their terms, or if one has a commit beyond the end of all others, of which there must be two.
-A shorter foreign log with lower terms looks like a lagging replica, and is replaced. Foreign directories win if they are the majority and no metadata member has their shards.
+**Second version** (issue 30, item 5). The first one let a shard with one replica pass, and let a foreign majority win. Three changes:
+
+- Each metadata member saves what its commit log says about the shards: the last 1,024 positions of each, with transaction and version, and each table's column types. A log that contradicts them, or has a commit beyond the last one, stays closed.
+- A majority decides nothing. A conflict that neither the commit log nor a verified directory resolves makes all sides wait.
+- A directory without a metadata replica is copied before it changes, so that its rows survive also where it passes for a lagging replica. Before, a refused directory kept the wrong id, and its own cluster refused it too.
+
+`ClusterIdAssignmentTest` starts four nodes on directories that 0.1.0 wrote.
+
+**Limits.** The commit log of format 1 has no value that depends on the content of a row. If every replica of a shard is foreign, and its log matches all that the commit log retains, the cluster serves its rows after a warning.
 A deposed leader that logged both its own copy of a prepare and that transaction's commit looks foreign; its node needs an empty directory.

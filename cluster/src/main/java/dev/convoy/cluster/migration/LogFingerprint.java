@@ -1,16 +1,20 @@
 package dev.convoy.cluster.migration;
 
+import com.google.common.collect.Streams;
+import dev.convoy.cluster.metadata.StoredCommitLog;
 import dev.convoy.cluster.migration.shard.LegacyShardLog;
 import dev.convoy.cluster.raft.StoredReplica;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.migration.LegacyCommand;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.Tag;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,28 +25,36 @@ import java.util.concurrent.atomic.LongAccumulator;
  *
  * @param entries keyed by log index
  * @param commitIndex the index of the last prepare whose commit the log records, or 0
+ * @param columnTypes by table id, as the prepares state them
  */
 @Tag("LogFingerprint")
-record LogFingerprint(Map<Long, Entry> entries, long commitIndex) {
+record LogFingerprint(
+    Map<Long, Entry> entries, long commitIndex, Map<Long, List<SqlType>> columnTypes) {
   /** The stride doubles with the distance from the end, so logs of any lengths share indexes. */
   private static final int SAMPLES_PER_STRIDE = 256;
 
   /** {@code checksum} is 0 for an entry without a command. */
   @Tag("Entry")
-  record Entry(long term, int checksum) {}
+  record Entry(long term, int checksum, long resolvedVersion, List<TransactionId> writers) {}
 
   static LogFingerprint readFrom(Path replicaDirectory) throws IOException {
     NavigableMap<Long, Entry> entries = new TreeMap<>();
     Map<TransactionId, Long> prepareIndexes = new HashMap<>();
+    Map<Long, List<SqlType>> columnTypes = new TreeMap<>();
     LongAccumulator commitIndex = new LongAccumulator(Math::max, 0);
     StoredReplica replica = new StoredReplica(replicaDirectory);
     replica.readRetainedEntries(
         (bytes, position) -> {
-          entries.put(
-              position.index(),
-              new Entry(position.term(), DurableFiles.computeChecksum(bytes, 0, bytes.length)));
           LegacyShardLog.ShardEntry entry =
               bytes.length == 0 ? null : LegacyShardLog.tryDecodeEntry(bytes).orElse(null);
+          List<TransactionId> writers = new ArrayList<>();
+          entries.put(
+              position.index(),
+              new Entry(
+                  position.term(),
+                  DurableFiles.computeChecksum(bytes, 0, bytes.length),
+                  entry == null ? 0 : entry.resolution().version(),
+                  writers));
           if (entry == null) {
             return;
           }
@@ -53,8 +65,15 @@ record LogFingerprint(Map<Long, Entry> entries, long commitIndex) {
             }
           }
           for (LegacyCommand command : entry.commands()) {
-            if (command instanceof LegacyCommand.Prepare prepare) {
-              prepareIndexes.putIfAbsent(prepare.transaction(), position.index());
+            switch (command) {
+              case LegacyCommand.Prepare prepare -> {
+                prepareIndexes.putIfAbsent(prepare.transaction(), position.index());
+                columnTypes.put(prepare.table().tableId(), prepare.table().getColumnTypes());
+                writers.add(prepare.transaction());
+              }
+              case LegacyCommand.PayloadChunk chunk -> writers.add(chunk.transaction());
+              case LegacyCommand.Rollback rollback -> writers.add(rollback.transaction());
+              default -> {}
             }
           }
         });
@@ -62,16 +81,37 @@ record LogFingerprint(Map<Long, Entry> entries, long commitIndex) {
     entries
         .keySet()
         .removeIf(index -> (lastIndex - index) / SAMPLES_PER_STRIDE >= Long.lowestOneBit(index));
-    return new LogFingerprint(entries, commitIndex.get());
+    return new LogFingerprint(entries, commitIndex.get(), columnTypes);
   }
 
-  boolean endsBefore(long index) {
-    return !entries.isEmpty() && Collections.max(entries.keySet()) < index;
+  boolean contradictsReference(StoredCommitLog.EntryReference reference) {
+    Entry entry = entries.get(reference.position().index());
+    if (entry == null) {
+      return false;
+    }
+    if (entry.term() != reference.position().term()) {
+      return reference.position().index() <= commitIndex;
+    }
+    return entry.resolvedVersion() < reference.minVersion()
+        || entry.resolvedVersion() > reference.maxVersion()
+        || (reference.transaction() != null && !entry.writers().contains(reference.transaction()));
   }
 
-  boolean sharesCommandWith(LogFingerprint other) {
+  /** In data format 1, a table id keeps the types of its columns. */
+  boolean contradictsTypes(Map<Long, List<SqlType>> catalogTypes) {
+    return columnTypes.entrySet().stream()
+        .anyMatch(
+            table ->
+                Streams.zip(
+                        table.getValue().stream(),
+                        catalogTypes.getOrDefault(table.getKey(), List.of()).stream(),
+                        SqlType::equals)
+                    .anyMatch(isEqual -> !isEqual));
+  }
+
+  boolean sharesWriteWith(LogFingerprint other) {
     return entries.entrySet().stream()
-        .filter(sample -> sample.getValue().checksum() != 0)
+        .filter(sample -> !sample.getValue().writers().isEmpty())
         .anyMatch(other.entries.entrySet()::contains);
   }
 

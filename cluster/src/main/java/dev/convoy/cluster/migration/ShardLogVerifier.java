@@ -3,6 +3,7 @@ package dev.convoy.cluster.migration;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.convoy.cluster.metadata.StoredCommitLog;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RaftHost;
@@ -17,17 +18,20 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A directory of format 1 without a metadata replica stores nothing that identifies its cluster. So
- * its replicas stay closed until their logs have been compared with those of the other members.
+ * its replicas stay closed until their logs have been compared with the commit log and with those
+ * of the other members.
  */
 public final class ShardLogVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLogVerifier.class);
@@ -38,6 +42,7 @@ public final class ShardLogVerifier {
       new Endpoint<>(
           "node.readLogFingerprints", TrafficClass.BULK, ReadRequest.class, ShardLogs.class);
 
+  private final Path dataDirectory;
   private final Path file;
   private final Transport transport;
   private final Stopwatch waitTime = Stopwatch.createUnstarted();
@@ -49,6 +54,7 @@ public final class ShardLogVerifier {
   private record ReadRequest() {}
 
   public ShardLogVerifier(Path dataDirectory, Transport transport) throws IOException {
+    this.dataDirectory = dataDirectory;
     this.transport = transport;
     file = dataDirectory.resolve(FILE_NAME);
     localLogs =
@@ -60,17 +66,23 @@ public final class ShardLogVerifier {
 
   /** Call before {@code dataDirectory} gets its cluster id. */
   public static void saveFingerprints(
-      Path dataDirectory, Path replicasDirectory, boolean isVerified) throws IOException {
+      Path dataDirectory, Path replicasDirectory, boolean hasMetadata) throws IOException {
+    String metadataName = RaftHost.getGroupName(Topology.METADATA_GROUP_ID);
+    StoredCommitLog commitLog =
+        hasMetadata ? StoredCommitLog.readFrom(replicasDirectory.resolve(metadataName)) : null;
+    if (!hasMetadata) {
+      OriginalDirectory.saveCopy(dataDirectory);
+    }
     Map<String, LogFingerprint> logs = new TreeMap<>();
     for (Path directory : DurableFiles.listDirectory(replicasDirectory)) {
       String name = directory.getFileName().toString();
-      if (Files.isDirectory(directory)
-          && !name.equals(RaftHost.getGroupName(Topology.METADATA_GROUP_ID))) {
+      if (Files.isDirectory(directory) && !name.equals(metadataName)) {
         logs.put(name, LogFingerprint.readFrom(directory));
       }
     }
     DurableFiles.writeFile(
-        dataDirectory.resolve(FILE_NAME), RecordCodec.encode(new ShardLogs(logs, isVerified)));
+        dataDirectory.resolve(FILE_NAME),
+        RecordCodec.encode(new ShardLogs(logs, commitLog, hasMetadata)));
   }
 
   /** Returns whether the shard replicas may be opened or deleted. Blocks; call from one thread. */
@@ -87,22 +99,45 @@ public final class ShardLogVerifier {
     }
     nextPollTime = elapsed.plus(RETRY_INTERVAL);
     Set<Integer> peerIds = Sets.difference(listPeerIds(topology), retiredIds);
+    Set<Integer> memberIds = Set.copyOf(topology.getGroup(Topology.METADATA_GROUP_ID).nodeIds());
     Map<Integer, ShardLogs> replies =
         Futures.await(
             Futures.collectSuccesses(
-                peerIds, nodeId -> transport.call(nodeId, READ_LOGS, new ReadRequest(), TIMEOUT)));
+                Sets.union(peerIds, memberIds),
+                nodeId -> transport.call(nodeId, READ_LOGS, new ReadRequest(), TIMEOUT)));
     Set<Integer> missingIds = Sets.difference(peerIds, replies.keySet());
-    if (!missingIds.isEmpty() && elapsed.compareTo(TIMEOUT) < 0) {
+    Collection<ShardLogs> members = Maps.filterKeys(replies, memberIds::contains).values();
+    if (members.size() <= memberIds.size() / 2
+        || (!missingIds.isEmpty() && elapsed.compareTo(TIMEOUT) < 0)) {
       return false;
     }
-    if (!localLogs.isConfirmedBy(replies.values(), !missingIds.isEmpty())) {
+    Predicate<ShardLogs> isConsistent =
+        logs -> !logs.contradictsCommitLog(members, memberIds.size());
+    if (!isConsistent.test(localLogs)) {
+      logReason(
+          "their logs contradict the commit log, so the directory belongs to another cluster. Start this node with its own directory");
+      return false;
+    }
+    if (!localLogs.isConfirmedBy(replies.values(), !missingIds.isEmpty(), isConsistent)) {
       Set<Integer> conflictingIds = Maps.filterValues(replies, localLogs::conflictsWith).keySet();
       logReason(
-          conflictingIds.isEmpty() && missingIds.isEmpty() ? peerIds : conflictingIds, missingIds);
+          missingIds.isEmpty()
+              ? "their logs conflict with those of the nodes %s, so a directory belongs to another cluster. Start its node with its own directory, or with an empty one"
+                  .formatted(conflictingIds)
+              : "their logs must be compared with those of the nodes %s. Start or abandon these nodes"
+                  .formatted(missingIds));
       return false;
     }
-    ShardLogs verified = new ShardLogs(localLogs.logs(), true);
+    ShardLogs verified = new ShardLogs(localLogs.logs(), null, true);
     try {
+      if (localLogs.isProvenBy(replies.values())) {
+        OriginalDirectory.deleteCopy(dataDirectory);
+      } else {
+        LOG.warn(
+            "The shard logs in {} agree with this cluster, but store no proof that they belong to it. {} keeps the directory as it was. Delete it once you have checked the data",
+            dataDirectory,
+            OriginalDirectory.getPath(dataDirectory));
+      }
       DurableFiles.writeFile(file, RecordCodec.encode(verified));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -119,15 +154,13 @@ public final class ShardLogVerifier {
         .collect(Collectors.toSet());
   }
 
-  private void logReason(Set<Integer> conflictingIds, Set<Integer> missingIds) {
-    String reason =
-        conflictingIds.isEmpty()
-            ? "their logs must be compared with those of the nodes %s. Start or abandon these nodes"
-                .formatted(missingIds)
-            : "their logs conflict with those of the nodes %s, so a directory belongs to another cluster. Start its node with its own directory, or with an empty one"
-                .formatted(conflictingIds);
+  private void logReason(String reason) {
     if (!reason.equals(loggedReason)) {
-      LOG.error("The shard replicas in {} stay closed: {}", file.getParent(), reason);
+      LOG.error(
+          "The shard replicas in {} stay closed: {}. {} keeps the directory as it was",
+          dataDirectory,
+          reason,
+          OriginalDirectory.getPath(dataDirectory));
       loggedReason = reason;
     }
   }

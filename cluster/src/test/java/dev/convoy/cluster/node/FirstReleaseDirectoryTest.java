@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
-import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
@@ -18,7 +17,6 @@ import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
@@ -89,35 +87,6 @@ final class FirstReleaseDirectoryTest {
         .hasMessageContaining("its topology does not match");
     Files.delete(foreign.resolve("topology"));
     assertThatThrownBy(() -> readClusterId(foreign, null)).hasMessageContaining("no cluster id");
-  }
-
-  @Test
-  void opensNoReplicaOfADataNodeWhoseLogsConflictWithItsPeers() throws Exception {
-    ClusterIdAssignment assignment = chooseAssignment(extractMember(OWN_FIXTURE, TOPOLOGY));
-    try (TestCluster cluster =
-        new TestCluster(directory, 4, 2, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
-      Accounts accounts = Accounts.create(cluster, "accounts");
-      cluster.stop(2, 3, 4);
-      for (int nodeId = 2; nodeId <= 4; nodeId++) {
-        Path dataNode =
-            extractDataNode(
-                nodeId == 4 ? FOREIGN_FIXTURE : "killed-duplicate-date-319dbab", TOPOLOGY);
-        var _ = readClusterId(dataNode, assignment);
-        FileUtils.copyFileToDirectory(
-            dataNode.resolve("log-fingerprints").toFile(), cluster.getDirectory(nodeId).toFile());
-      }
-      cluster.start(4, 2, 3);
-      TestCluster.waitUntil(
-          "nodes 2 and 3 are up",
-          () ->
-              IntStream.of(2, 3)
-                  .allMatch(nodeId -> cluster.getNode(nodeId).getState() == NodeState.UP));
-      accounts.commitInsert(2, 0, 10);
-      Thread.sleep(Duration.ofSeconds(2));
-
-      assertThat(cluster.getNode(4).getState()).isEqualTo(NodeState.RECOVERING);
-      assertThat(cluster.getNode(4).getMetrics()).containsEntry("convoy_replicas", 0L);
-    }
   }
 
   @Test

@@ -2,7 +2,9 @@ package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
@@ -76,6 +78,8 @@ final class TestCluster implements AutoCloseable {
 
   private final Set<Integer> isolatedIds = new HashSet<>();
   private UnaryOperator<Transport> transportDecorator = UnaryOperator.identity();
+
+  private ClusterIdAssignment clusterIdAssignment;
 
   private record Member(Transport transport, ClusterNode node, NodeResources resources) {}
 
@@ -185,6 +189,25 @@ final class TestCluster implements AutoCloseable {
     transportDecorator = decorator;
   }
 
+  /**
+   * Starts nodes with {@code assignment} from now on. They ignore the addresses that their
+   * directories have saved.
+   */
+  void assignClusterId(ClusterIdAssignment assignment) {
+    clusterIdAssignment = assignment;
+    decorateTransports(
+        transport ->
+            Reflection.newProxy(
+                Transport.class,
+                (_, method, arguments) -> {
+                  if (method.getName().equals("setPeer")) {
+                    NodeDescriptor peer = describeNode((Integer) arguments[0]);
+                    arguments[1] = new InetSocketAddress(peer.host(), peer.port());
+                  }
+                  return method.invoke(transport, arguments);
+                }));
+  }
+
   Transport getTransport(int nodeId) {
     return members.get(nodeId).transport();
   }
@@ -208,7 +231,7 @@ final class TestCluster implements AutoCloseable {
             ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
             replacementDelay,
             MAX_LOG_BYTES,
-            null,
+            clusterIdAssignment,
             new SyncRecordLocation(getSharedMemoryDirectory(processId), "test"));
     NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);
     members.put(
