@@ -4,10 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -57,22 +53,12 @@ class WriteRetryTest {
       Future<Long> insert =
           startStatement(client, "INSERT INTO archive SELECT id, md5(note) || note FROM notes");
       // The transaction begins when the query, which is then no longer retried, returns rows.
-      while (!insert.isDone()
-          && !readMetrics(cluster).contains("convoy_open_write_transactions 1")) {
+      while (!insert.isDone() && cluster.readMetric(1, "convoy_open_write_transactions") != 1) {
         Thread.sleep(5);
       }
       cluster.getProcess(3).destroyForcibly();
       assertThat(insert).succeedsWithin(TIMEOUT).isEqualTo(1_500_000L);
       assertThat(client.queryValue("SELECT count(*) FROM archive")).isEqualTo("1500000");
-    }
-  }
-
-  private static String readMetrics(TestCluster cluster) throws IOException {
-    try (InputStream page =
-        URI.create("http://127.0.0.1:" + cluster.getHttpPort(1) + "/metrics")
-            .toURL()
-            .openStream()) {
-      return new String(page.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 }

@@ -3,7 +3,10 @@ package dev.convoy.testing;
 import dev.convoy.server.NodePorts;
 import dev.convoy.testsupport.PortRange;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -104,6 +107,19 @@ public final class TestCluster implements AutoCloseable {
 
   public int getHttpPort(int nodeId) {
     return new NodePorts(getSqlPort(nodeId)).getHttpPort();
+  }
+
+  /** Returns the value of a node's Prometheus metric {@code name}, which has no labels. */
+  public double readMetric(int nodeId, String name) throws IOException {
+    try (InputStream page =
+        URI.create("http://127.0.0.1:" + getHttpPort(nodeId) + "/metrics").toURL().openStream()) {
+      return new String(page.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith(name + " "))
+          .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+          .findFirst()
+          .orElseThrow();
+    }
   }
 
   public String getJdbcUrl(int nodeId) {

@@ -88,7 +88,11 @@ public final class CachedAggregation {
 
     @Nullable Supplier<BatchSource> findEntry() {
       RecordedRows cached = cache.findRows(key, version);
-      return cached == null ? null : () -> cached.openReader(aggregate.getOutputColumns());
+      if (cached == null) {
+        return null;
+      }
+      cache.countAggregateHit();
+      return () -> cached.openReader(aggregate.getOutputColumns());
     }
 
     boolean hasFewGroups(int minRowsPerGroup) {

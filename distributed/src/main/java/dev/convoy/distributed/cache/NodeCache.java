@@ -4,7 +4,9 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import dev.convoy.types.vector.VectorHasher;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class NodeCache {
   private final Cache<ReductionKey, Reduction> reductions;
   private final Cache<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> segmentDigests;
   private final int[] requestedHashes = new int[1 << 14];
+  private final LongAdder aggregateHitCount = new LongAdder();
 
   private record Entry(Object version, RecordedRows rows, long byteCount) {}
 
@@ -54,9 +57,17 @@ public final class NodeCache {
         .build();
   }
 
-  /** Returns the size of the cached rows. */
-  public long getUsedBytes() {
-    return rows.asMap().values().stream().mapToLong(Entry::byteCount).sum();
+  /** Returns the cache's metrics, by Prometheus name. */
+  public Map<String, Long> getMetrics() {
+    return Map.of(
+        "convoy_cache_bytes",
+        rows.asMap().values().stream().mapToLong(Entry::byteCount).sum(),
+        "convoy_cached_aggregates_total",
+        aggregateHitCount.sum());
+  }
+
+  void countAggregateHit() {
+    aggregateHitCount.increment();
   }
 
   long getBookkeepingBytes() {

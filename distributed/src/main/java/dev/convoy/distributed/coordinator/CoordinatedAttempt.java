@@ -85,6 +85,7 @@ final class CoordinatedAttempt implements BatchSource {
             request.evaluationContext(),
             request.memoryLimitBytes(),
             request.isCacheEnabled(),
+            request.usesSummaries(),
             request.isProfiled(),
             request.isWarmUp(),
             request.isShort());

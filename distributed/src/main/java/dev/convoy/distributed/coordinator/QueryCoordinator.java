@@ -1,5 +1,6 @@
 package dev.convoy.distributed.coordinator;
 
+import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.cache.SubplanCache;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.QueryRequest;
@@ -106,9 +107,8 @@ public final class QueryCoordinator implements AutoCloseable {
     return registry.getStartedCount();
   }
 
-  /** Returns the size of the cached rows on this node. */
-  public long getCachedBytes() {
-    return registry.getCache().getUsedBytes();
+  public NodeCache getCache() {
+    return registry.getCache();
   }
 
   public int getWaitingQueryCount() {

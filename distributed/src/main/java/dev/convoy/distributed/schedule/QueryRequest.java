@@ -22,6 +22,7 @@ import java.util.function.IntFunction;
  * @param virtualTables all rows and columns of a virtual table
  * @param memoryLimitBytes the memory of the query on one node, past which operators spill
  * @param isCacheEnabled whether to use cached results; a profiled query never does
+ * @param usesSummaries whether aggregations may read the key summaries of segments
  * @param isProfiled whether to measure each operator
  * @param isWarmUp whether a node runs the query for its warm-up, and no client waits for it
  */
@@ -37,6 +38,7 @@ public record QueryRequest(
     EvaluationContext evaluationContext,
     long memoryLimitBytes,
     boolean isCacheEnabled,
+    boolean usesSummaries,
     boolean isProfiled,
     boolean isWarmUp,
     StragglerPolicy stragglerPolicy,
@@ -75,6 +77,7 @@ public record QueryRequest(
         evaluationContext,
         memoryLimitBytes,
         isCacheEnabled,
+        usesSummaries,
         isProfiled,
         isWarmUp,
         stragglerPolicy,

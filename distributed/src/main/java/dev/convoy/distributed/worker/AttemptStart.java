@@ -33,6 +33,7 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
       EvaluationContext evaluationContext,
       long memoryLimitBytes,
       boolean isCacheEnabled,
+      boolean usesSummaries,
       boolean isProfiled,
       boolean isWarmUp,
       boolean isShort) {}

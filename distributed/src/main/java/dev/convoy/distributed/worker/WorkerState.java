@@ -302,7 +302,7 @@ final class WorkerState {
 
   private BatchSource createAggregate(Aggregate aggregate, OperatorContext context) {
     SummarizedAggregation summarized =
-        TopKeyBound.tryCreate(aggregate) == null
+        node.program().usesSummaries() && TopKeyBound.tryCreate(aggregate) == null
             ? SummarizedAggregation.tryRewrite(aggregate, plan -> !isCached(plan))
             : null;
     return summarized == null

@@ -134,6 +134,7 @@ final class SimulatedCluster {
         EvaluationContext.DEFAULT,
         Long.MAX_VALUE,
         isCacheEnabled,
+        true,
         false,
         false,
         policy,

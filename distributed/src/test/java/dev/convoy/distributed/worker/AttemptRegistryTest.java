@@ -294,6 +294,7 @@ class AttemptRegistryTest {
         EvaluationContext.DEFAULT,
         16 << 20,
         false,
+        true,
         false,
         false,
         false);

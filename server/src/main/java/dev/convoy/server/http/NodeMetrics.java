@@ -36,7 +36,7 @@ public record NodeMetrics(NodeServices node, TrafficCounters traffic, WarmUp war
     values.put("convoy_running_query_attempts", node.coordinator().getRunningAttemptCount());
     values.put("convoy_waiting_queries", node.coordinator().getWaitingQueryCount());
     values.put("convoy_refused_queries_total", node.coordinator().getRefusedQueryCount());
-    values.put("convoy_cache_bytes", node.coordinator().getCachedBytes());
+    values.putAll(node.coordinator().getCache().getMetrics());
     values.put("convoy_runnable_tasks", node.resources().getRunnableTaskCount());
     values.put("convoy_reserved_memory_bytes", node.resources().getReservedMemoryBytes());
     values.put("convoy_spill_file_bytes", node.resources().getSpillBytes());

@@ -22,6 +22,7 @@ public enum Setting {
   FORWARDED_STREAM_SIZE("convoy.forwarded_stream_size", "32kB", Units.BYTES::normalize),
   ENABLE_CACHE("convoy.enable_cache", "on", Setting::normalizeBoolean),
   ENABLE_INDEXES("convoy.enable_indexes", "on", Setting::normalizeBoolean),
+  ENABLE_SUMMARIES("convoy.enable_summaries", "on", Setting::normalizeBoolean),
   MEMO_TASK_BUDGET(
       "convoy.memo_task_budget",
       Integer.toString(OptimizerSettings.DEFAULT_TASK_BUDGET),

@@ -292,6 +292,7 @@ public final class QueryRunner {
                     context.evaluation(),
                     memoryLimit == 0 ? Long.MAX_VALUE : memoryLimit,
                     isCacheEnabled,
+                    context.settings().isEnabled(Setting.ENABLE_SUMMARIES),
                     isProfiled,
                     context.session().isWarmUp(),
                     StragglerPolicy.valueOf(
