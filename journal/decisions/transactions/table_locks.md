@@ -26,3 +26,15 @@ what it has read fails if that has changed since.
   deleted and reloaded the rows, lost a concurrent insert that PostgreSQL delays. They now take PostgreSQL's modes, unless an index statement is the last of its transaction.
 - With 150 ms between nodes, a deadlock of two transactions was not detected in 15 s (0.3 s without the delay).
 - `REPEATABLE READ` first failed a write after any change of its table's definition, even an added column.
+
+## A query's result that overwrites a migration
+
+The one rule was not enough. A client read a table, a migration added and filled a column, and the client deleted and reinserted its rows. PostgreSQL delays that migration; here its values were lost.
+
+| Option | Result |
+|---|---|
+| A query in a transaction takes `ACCESS SHARE` if it is free | Not built. An idle dashboard transaction would block a migration, and all writers behind it. A query that found the lock taken would still need a check. |
+| Fail any write after any change of what was read | Not built. It would turn `READ COMMITTED` into a stricter level beside every change stream. |
+| Fail a statement that removes something, after a holder of `ACCESS EXCLUSIVE` has committed on a table that was read, if its rows or names differ | Chosen. It fails only in schedules that PostgreSQL would not have run. |
+
+A changed definition shows most such commits. `LOCK TABLE` followed by an `UPDATE` changes none, so that commit stores its transaction id in the catalog.

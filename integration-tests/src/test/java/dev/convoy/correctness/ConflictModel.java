@@ -14,6 +14,10 @@ final class ConflictModel {
   private final Set<String> changedTables = new HashSet<>();
   private final Set<String> indexedTables = new HashSet<>();
   private final Set<String> tablesChangedSinceRead = new HashSet<>();
+  private final Set<String> lockedTables = new HashSet<>();
+  private final Set<String> rewrittenTables = new HashSet<>();
+  private final Set<String> tablesLockedSinceRead = new HashSet<>();
+  private final Set<String> tablesRewrittenSinceRead = new HashSet<>();
   private final Set<String> tablesChangedSinceBegin = new HashSet<>();
 
   ConflictModel(boolean isRepeatableRead) {
@@ -28,6 +32,14 @@ final class ConflictModel {
     if (step.effects().contains(Effect.CHANGE) && (updateCount > 0 || !step.isWrite())) {
       changedTables.add(step.table());
     }
+    if (step.takesAccessExclusiveLock()) {
+      lockedTables.add(step.table());
+    }
+    if (step.effects().contains(Effect.REMOVAL)
+        || step.sql().endsWith("SET NOT NULL")
+        || (step.effects().contains(Effect.CHANGE) && updateCount > 0)) {
+      rewrittenTables.add(step.table());
+    }
     if (step.sql().startsWith("CREATE INDEX")) {
       indexedTables.add(step.table());
     }
@@ -37,6 +49,16 @@ final class ConflictModel {
     tablesChangedSinceBegin.addAll(other.changedTables);
     tablesChangedSinceBegin.addAll(other.indexedTables);
     other.changedTables.stream().filter(readTables::contains).forEach(tablesChangedSinceRead::add);
+    other.lockedTables.stream().filter(readTables::contains).forEach(tablesLockedSinceRead::add);
+    other.rewrittenTables.stream()
+        .filter(readTables::contains)
+        .forEach(tablesRewrittenSinceRead::add);
+  }
+
+  /** Returns whether {@code step} can overwrite a migration that PostgreSQL would have delayed. */
+  boolean canOverwriteMigration(Step step) {
+    return step.canRemoveRows()
+        && !Collections.disjoint(tablesLockedSinceRead, tablesRewrittenSinceRead);
   }
 
   boolean mustFail(Step step) {

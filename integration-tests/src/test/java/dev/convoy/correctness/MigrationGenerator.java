@@ -27,6 +27,14 @@ final class MigrationGenerator {
       return sql.matches("(INSERT|UPDATE|DELETE) .*");
     }
 
+    boolean canRemoveRows() {
+      return effects.contains(Effect.REMOVAL) || sql.matches("DELETE .*|.*UPDATE .*");
+    }
+
+    boolean takesAccessExclusiveLock() {
+      return sql.matches("(ALTER|DROP|TRUNCATE) .*|LOCK \\w+");
+    }
+
     boolean endsTransaction() {
       return sql.equals("COMMIT") || sql.equals("ROLLBACK");
     }

@@ -220,7 +220,9 @@ final class RandomMigrationTest {
   private void checkFailure(Session session, Step step, Outcome outcome) throws SQLException {
     assertThat(outcome.sqlState()).isEqualTo("40001");
     assertThat(step.isQuery()).as("a query fails").isFalse();
-    if (!session.model.mustFail(step) && !session.model.hasStaleSnapshot(step)) {
+    if (!session.model.mustFail(step)
+        && !session.model.hasStaleSnapshot(step)
+        && !session.model.canOverwriteMigration(step)) {
       assertDeadlockOnPostgres();
     }
     session.steps.clear();

@@ -104,6 +104,47 @@ class TableLockTest {
     assertThat(observer.queryRows("TABLE lock_a")).containsExactlyInAnyOrder("1|10", "2|20");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE lock_a ADD note int; UPDATE lock_a SET note = 1 | DELETE FROM lock_a
+          ALTER TABLE lock_a ADD note int; COMMIT; UPDATE lock_a SET note = 1 | DELETE FROM lock_a WHERE id = 1
+          LOCK lock_a; UPDATE lock_a SET amount = 1000 | UPDATE lock_a SET amount = 11 WHERE id = 1
+          LOCK lock_a; UPDATE lock_a SET amount = 1000 | INSERT INTO lock_a VALUES (1, 11) ON CONFLICT (id) DO UPDATE SET amount = 11
+          TRUNCATE lock_a; INSERT INTO lock_a VALUES (2, 20) | DELETE FROM lock_a
+          ALTER TABLE lock_a RENAME amount TO old; ALTER TABLE lock_a ADD amount int DEFAULT 7 | UPDATE lock_a SET amount = 11
+          INSERT INTO lock_a VALUES (2, 20); DELETE FROM lock_b; INSERT INTO lock_b TABLE lock_a; DROP TABLE lock_a | DELETE FROM lock_b
+          INSERT INTO lock_a VALUES (2, 20); DELETE FROM lock_b; INSERT INTO lock_b TABLE lock_a; DROP TABLE lock_a | TRUNCATE lock_b
+          INSERT INTO lock_a VALUES (2, 20); DELETE FROM lock_b; INSERT INTO lock_b TABLE lock_a; DROP TABLE lock_a | DROP TABLE lock_b
+          """)
+  void refusesToOverwriteAMigrationThatFollowedAQuery(String migration, String overwrite)
+      throws SQLException {
+    first.execute("BEGIN; TABLE lock_a");
+    second.execute("BEGIN; " + migration + "; COMMIT");
+    assertThatThrownBy(() -> first.execute(overwrite))
+        .hasFieldOrPropertyWithValue("SQLState", "40001")
+        .hasMessageContaining("\"lock_a\" since this transaction read it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE lock_a SET amount = 20",
+        "ALTER TABLE lock_a ADD note int",
+        "CREATE INDEX ON lock_a (amount); UPDATE lock_a SET amount = 20",
+        "LOCK lock_a IN EXCLUSIVE MODE; UPDATE lock_a SET amount = 20",
+        "TRUNCATE lock_a; ROLLBACK; UPDATE lock_a SET amount = 20",
+        "LOCK lock_b; UPDATE lock_a SET amount = 20; DROP TABLE lock_b"
+      })
+  void writesAfterAQueryAndAChangeThatIsNoMigrationOfItsRows(String change) throws SQLException {
+    first.execute("BEGIN; TABLE lock_a");
+    second.execute("BEGIN; " + change + "; COMMIT");
+    first.execute("UPDATE lock_a SET amount = 11 WHERE id = 1; COMMIT");
+    assertThat(observer.queryRows("SELECT amount FROM lock_a")).containsExactly("11");
+  }
+
   @Test
   void createsIndexesInTwoOpenTransactions() throws SQLException {
     first.execute("BEGIN; CREATE INDEX lock_first ON lock_a (amount)");

@@ -20,6 +20,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -129,6 +130,7 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void deleteRows(TableDescriptor table, Batch keys) {
+    reads.checkDelete();
     writes.deleteRows(table, keys);
   }
 
@@ -311,9 +313,25 @@ final class GatewayTransaction implements Transaction {
       }
       context.requireNoAcceptedLoss();
       reads.checkRemovals();
+      recordExclusiveWrites();
       return OptionalLong.of(commit.commit());
     } finally {
       close();
+    }
+  }
+
+  /** Lets {@link TransactionReads} detect a migration that leaves a definition unchanged. */
+  private void recordExclusiveWrites() {
+    for (long relationId : locks.listExclusiveRelationIds()) {
+      Optional<RelationDescriptor> relation = schema.getSchema().findRelation(relationId);
+      if (!writes.listChanges().isEmpty()
+          && relation.isPresent()
+          && relation.equals(context.getCommittedSchema().findRelation(relationId))) {
+        schema.changeSchema(
+            new SchemaChange.Put(
+                CatalogMap.EXCLUSIVE_WRITERS.createEntry(
+                    relationId, context.getParticipants().getTransaction())));
+      }
     }
   }
 

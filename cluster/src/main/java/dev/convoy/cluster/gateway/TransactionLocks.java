@@ -127,6 +127,14 @@ final class TransactionLocks implements TableLocks {
                     .createStatus(participants.getTransaction(), List.copyOf(heldLocks.keySet())));
   }
 
+  /** Returns the ids of the relations that are locked in ACCESS EXCLUSIVE mode. */
+  List<Long> listExclusiveRelationIds() {
+    return heldLocks.keySet().stream()
+        .filter(lock -> lock.mode() == LockMode.ACCESS_EXCLUSIVE)
+        .map(RelationLock::relationId)
+        .toList();
+  }
+
   int getLockCount() {
     return heldLocks.size();
   }

@@ -1,11 +1,16 @@
 package dev.convoy.cluster.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +18,8 @@ import java.util.Optional;
 
 /**
  * The tables that one transaction has read. A query takes no lock, so the transaction may hold a
- * copy that lacks later commits. It must then not remove the original.
+ * copy that lacks later commits. It must then not remove the original. After a migration, which
+ * PostgreSQL would have delayed until the end of the transaction, it must not remove anything.
  */
 final class TransactionReads {
   private final Gateway gateway;
@@ -26,6 +32,9 @@ final class TransactionReads {
 
   /** The snapshot version of the first read of each table's rows, by relation id. */
   private final Map<Long, Long> rowVersions = new HashMap<>();
+
+  /** The entry of {@link CatalogMap#EXCLUSIVE_WRITERS} at that read, by relation id. */
+  private final Map<Long, Optional<TransactionId>> exclusiveWriters = new HashMap<>();
 
   /** The first table that was read under each name, which another may have taken since. */
   private final Map<CatalogContents.Name, Long> relationIdsByName = new HashMap<>();
@@ -44,6 +53,9 @@ final class TransactionReads {
       relationIdsByName.putIfAbsent(getName(table), relationId);
       if (includesRows) {
         rowVersions.putIfAbsent(relationId, context.getMetadata().version());
+        exclusiveWriters.putIfAbsent(
+            relationId,
+            context.getCommittedSchema().find(CatalogMap.EXCLUSIVE_WRITERS, relationId));
       }
     }
   }
@@ -55,8 +67,55 @@ final class TransactionReads {
         .ifPresent(
             relation -> {
               checkReads(relation);
+              checkMigrations(gateway.getMetadataReader().getLatestMetadata());
               removedRelations.add(relation);
             });
+  }
+
+  /** Under REPEATABLE READ, a delete conflicts with every change since the read by itself. */
+  void checkDelete() {
+    if (!context.isRepeatableRead()) {
+      checkMigrations(context.getMetadata());
+    }
+  }
+
+  private void checkMigrations(MetadataSnapshot latest) {
+    for (long relationId : rowVersions.keySet()) {
+      RelationDescriptor.Table table = requireNonNull(definitions.get(relationId));
+      if (isMigrated(table, latest)) {
+        throw createStaleReadFailure(table);
+      }
+    }
+  }
+
+  /** A migration that keeps all names matters only once a row has changed too. */
+  private boolean isMigrated(RelationDescriptor.Table table, MetadataSnapshot latest) {
+    CatalogContents schema = latest.catalog().schema();
+    long relationId = table.relationId();
+    if (!(schema.findRelation(relationId).orElse(null)
+        instanceof RelationDescriptor.Table latestTable)) {
+      return true;
+    }
+    if (latestTable.equals(table)) {
+      return !schema
+              .find(CatalogMap.EXCLUSIVE_WRITERS, relationId)
+              .equals(exclusiveWriters.get(relationId))
+          && hasChangedRows(table, latest);
+    }
+    return !extendsTable(latestTable, table) || hasChangedRows(table, latest);
+  }
+
+  private static boolean extendsTable(
+      RelationDescriptor.Table latest, RelationDescriptor.Table table) {
+    return latest.descriptor().tableId() == table.descriptor().tableId()
+        && getName(latest).equals(getName(table))
+        && latest.droppedColumnIds().equals(table.droppedColumnIds())
+        && Collections.indexOfSubList(latest.columnNames(), table.columnNames()) == 0;
+  }
+
+  private boolean hasChangedRows(RelationDescriptor.Table table, MetadataSnapshot latest) {
+    return latest.tableVersions().getOrDefault(table.descriptor().tableId(), 0L)
+        > rowVersions.getOrDefault(table.relationId(), Long.MAX_VALUE);
   }
 
   int getRemovalCount() {
@@ -85,14 +144,17 @@ final class TransactionReads {
     RelationDescriptor.Table table = definitions.get(relationId);
     if (table != null
         && (!latest.catalog().schema().findRelation(relationId).equals(Optional.of(table))
-            || latest.tableVersions().getOrDefault(table.descriptor().tableId(), 0L)
-                > rowVersions.getOrDefault(relationId, Long.MAX_VALUE))) {
-      throw SqlException.createConflict(
-          ConflictReason.STALE_READ,
-          "could not serialize access due to a concurrent change of \"%s\" since this transaction read it"
-              .formatted(table.name()),
-          null);
+            || hasChangedRows(table, latest))) {
+      throw createStaleReadFailure(table);
     }
+  }
+
+  private static SqlException createStaleReadFailure(RelationDescriptor.Table table) {
+    return SqlException.createConflict(
+        ConflictReason.STALE_READ,
+        "could not serialize access due to a concurrent change of \"%s\" since this transaction read it"
+            .formatted(table.name()),
+        null);
   }
 
   private static CatalogContents.Name getName(RelationDescriptor relation) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
@@ -80,6 +81,9 @@ public sealed interface CatalogEntry {
 
   @Tag("Reservation")
   record Reservation(Long key, @Nullable Integer value) implements CatalogEntry {}
+
+  @Tag("ExclusiveWriter")
+  record ExclusiveWriter(Long key, @Nullable TransactionId value) implements CatalogEntry {}
 
   @Tag("DamagedShards")
   record DamagedShards(Long key, @Nullable List<Integer> value) implements CatalogEntry {}

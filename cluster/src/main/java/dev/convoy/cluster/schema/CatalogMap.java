@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.storage.TransactionId;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,6 +68,10 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   public static final CatalogMap<Long, Integer> ROW_RESERVATIONS =
       new CatalogMap<>(CatalogEntry.Reservation.class, CatalogEntry.Reservation::new);
 
+  /** The last transaction that wrote while it held ACCESS EXCLUSIVE on a table, by relation id. */
+  public static final CatalogMap<Long, TransactionId> EXCLUSIVE_WRITERS =
+      new CatalogMap<>(CatalogEntry.ExclusiveWriter.class, CatalogEntry.ExclusiveWriter::new);
+
   /** The shard ids of {@link DamagedCopies}, by table id. */
   public static final CatalogMap<Long, List<Integer>> DAMAGED_COPIES =
       new CatalogMap<>(CatalogEntry.DamagedShards.class, CatalogEntry.DamagedShards::new);
@@ -89,7 +94,7 @@ public final class CatalogMap<K extends Comparable<K>, V> {
 
   /** The maps by relation id whose entries are dropped with their relation. */
   static final List<CatalogMap<Long, ?>> RELATION_ATTRIBUTES =
-      List.of(FIXED_OIDS, RECOVERED_TABLES, RELATION_PRIVILEGES);
+      List.of(FIXED_OIDS, RECOVERED_TABLES, RELATION_PRIVILEGES, EXCLUSIVE_WRITERS);
 
   private final EntryFactory<K, V> entryFactory;
 
