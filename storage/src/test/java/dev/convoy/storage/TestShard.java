@@ -3,6 +3,7 @@ package dev.convoy.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
@@ -72,6 +73,18 @@ final class TestShard implements AutoCloseable {
             .toList();
     return new TableDescriptor(
         1, "public", "t", columns, TableDistribution.SHARDED, 0, primaryKey, sortKey);
+  }
+
+  static TableDescriptor createIndexStorage(long indexId, int timeOrdinal, SqlType... types) {
+    return new TableDescriptor(
+        indexId,
+        IndexDescriptor.STORAGE_SCHEMA,
+        "i",
+        createTable(List.of(), List.of(), types).columns(),
+        TableDistribution.SHARDED,
+        0,
+        List.of(),
+        List.of(timeOrdinal));
   }
 
   static TableDescriptor addColumn(TableDescriptor table, SqlType type, Object initialValue) {

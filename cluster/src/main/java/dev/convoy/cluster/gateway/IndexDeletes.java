@@ -3,12 +3,14 @@ package dev.convoy.cluster.gateway;
 import dev.convoy.cluster.index.IndexRouter;
 import dev.convoy.cluster.index.RemoteScan;
 import dev.convoy.cluster.index.RemoteScanService;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.storage.RowIds;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Collects the rows to delete from an index, and finds their shards. A row that may be on several
@@ -36,14 +39,17 @@ final class IndexDeletes {
   private final TableDescriptor storage;
   private final Map<Integer, Lookup> lookups = new TreeMap<>();
   private Map<Integer, LongVector> locatedIds = new TreeMap<>();
+  // Updates skip only indexes that are ready.
+  private final boolean mayHavePredecessors;
+  // Whether the index has a row for each deleted table row.
   private boolean isEveryRowPresent;
   private int rowCount;
 
-  /** {@code isEveryRowPresent} says that the index has a row for each deleted table row. */
-  IndexDeletes(WriteContext context, TableDescriptor storage, boolean isEveryRowPresent) {
+  IndexDeletes(WriteContext context, IndexDescriptor index) {
     this.context = context;
-    this.storage = storage;
-    this.isEveryRowPresent = isEveryRowPresent;
+    storage = index.storage();
+    mayHavePredecessors = index.isReady();
+    isEveryRowPresent = index.predicateSql() == null && index.isReady();
   }
 
   void expectMissingRows() {
@@ -142,13 +148,14 @@ final class IndexDeletes {
         hints.add(RemoteScan.createComparison(time, ComparisonOperator.GREATER_OR_EQUAL, minTime));
         hints.add(RemoteScan.createComparison(time, ComparisonOperator.LESS_OR_EQUAL, maxTime));
       }
+      LongStream tableIds = Arrays.stream(rowIds.getValues(), 0, rowIds.getRowCount());
       return new RemoteScan(
           groupId,
           context.createReadToken(groupId),
           storage,
           List.of(TableDescriptor.ROW_ID_ORDINAL),
           Expressions.createConjunction(hints),
-          Arrays.copyOf(rowIds.getValues(), rowIds.getRowCount()));
+          (mayHavePredecessors ? tableIds.flatMap(RowIds::streamGenerations) : tableIds).toArray());
     }
   }
 }

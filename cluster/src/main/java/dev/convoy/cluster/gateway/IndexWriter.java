@@ -73,8 +73,7 @@ final class IndexWriter {
                 .orElse(state)
                 .descriptor(),
             context.getShardMap().shardCount());
-    deletes =
-        new IndexDeletes(context, index.storage(), index.predicateSql() == null && index.isReady());
+    deletes = new IndexDeletes(context, index);
     sample = KeySample.canSpread(table, router) ? new KeySample() : null;
     // A partial index may be far smaller than its table, and one that is being built will grow.
     long countedId = index.isReady() ? index.getIndexId() : table.tableId();

@@ -4,9 +4,12 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.KeyFilter;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +60,37 @@ public record ScanRequest(
         ordinals,
         columns.size(),
         Constant.TRUE,
+        List.of(),
+        EvaluationContext.DEFAULT);
+  }
+
+  /**
+   * Returns a scan of the columns at {@code ordinals}, for the rows with {@code primaryKeys}, which
+   * have the types of the key's columns. Of a composite key, it may also return other combinations
+   * of the given values.
+   */
+  public static ScanRequest createKeyLookup(
+      TableDescriptor table, List<Integer> ordinals, Batch primaryKeys) {
+    List<Integer> readOrdinals = new ArrayList<>(ordinals);
+    table.primaryKey().stream()
+        .filter(ordinal -> !ordinals.contains(ordinal))
+        .forEach(readOrdinals::add);
+    List<Column> columns = createUnfiltered(table, readOrdinals).columns();
+    List<Expression> conjuncts = new ArrayList<>();
+    for (int i = 0; i < table.primaryKey().size(); i++) {
+      Column column = columns.get(readOrdinals.indexOf(table.primaryKey().get(i)));
+      List<Constant> keys = new ArrayList<>(primaryKeys.getRowCount());
+      for (int row = 0; row < primaryKeys.getRowCount(); row++) {
+        keys.add(new Constant(column.type(), primaryKeys.getVector(i).getValue(row)));
+      }
+      conjuncts.add(keys.isEmpty() ? Constant.FALSE : new InList(column, keys));
+    }
+    return new ScanRequest(
+        table,
+        columns,
+        readOrdinals,
+        ordinals.size(),
+        Expressions.createConjunction(conjuncts),
         List.of(),
         EvaluationContext.DEFAULT);
   }

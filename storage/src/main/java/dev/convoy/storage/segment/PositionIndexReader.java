@@ -2,6 +2,7 @@ package dev.convoy.storage.segment;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,11 @@ public final class PositionIndexReader {
   private final LongVector foundKeys = new LongVector(SqlType.BIGINT);
   private int[] positions = new int[0];
   private byte[] lines = new byte[0];
+
+  /** Receives the rows that a search finds. */
+  public interface MatchVisitor {
+    void visitMatch(long rowId, int position);
+  }
 
   /**
    * Returns the ascending positions of the rows whose column is among {@code keys}, or null if the
@@ -43,15 +49,11 @@ public final class PositionIndexReader {
     long[] probes = Arrays.copyOfRange(sorted, start, end);
     int count =
         storedOrdinal == Segment.ROW_ID_ORDINAL
-            ? retainMembers(segment.getRowIdRanges(), probes)
+            ? segment.getRowIdRanges().selectMembers(probes, probes)
             : index.bloomLineCount() > 0
                 ? retainBloomMatches(segment, index, probes)
                 : probes.length;
-    foundKeys.clear();
-    while (buffersByHeight.size() <= index.height()) {
-      buffersByHeight.add(new byte[0]);
-    }
-    if (count > 0 && !trySearchNode(segment, index.root(), index.height(), probes, 0, count)) {
+    if (!trySearchTree(segment, index, probes, count)) {
       return null;
     }
     int[] found = Arrays.copyOf(positions, foundKeys.getRowCount());
@@ -59,23 +61,51 @@ public final class PositionIndexReader {
     return found;
   }
 
-  /** Returns the row ids that the last lookup of row ids has found. */
-  public LongVector getFoundKeys() {
-    return foundKeys;
+  /** Visits the rows whose ids are among the ascending, distinct {@code rowIds[0, count)}. */
+  public void visitRowIds(Segment segment, long[] rowIds, int count, MatchVisitor visitor) {
+    PositionIndex index = segment.findPositionIndex(Segment.ROW_ID_ORDINAL);
+    if (index != null
+        && count <= getMaxMatchCount(segment)
+        && trySearchTree(segment, index, rowIds, count)) {
+      for (int i = 0; i < foundKeys.getRowCount(); i++) {
+        visitor.visitMatch(foundKeys.getValues()[i], positions[i]);
+      }
+    } else {
+      scanRowIds(segment, ValueSet.ofValues(Arrays.copyOf(rowIds, count)), visitor);
+    }
+  }
+
+  private static void scanRowIds(Segment segment, ValueSet rowIds, MatchVisitor visitor) {
+    segment.loadColumns(List.of(Segment.ROW_ID_ORDINAL));
+    ColumnReader reader = new ColumnReader(SqlType.BIGINT, Segment.ROW_ID_ORDINAL);
+    reader.open(segment);
+    ValueSelector selector = new ValueSelector();
+    RowSelection selection = new RowSelection();
+    int[] rows = new int[Batch.MAX_ROW_COUNT];
+    for (int block = 0; block < segment.getBlockCount(); block++) {
+      if (rowIds.overlaps(reader.getMinimum(block), reader.getMaximum(block))) {
+        selection.selectBlock(block, segment.getBlockRowCount(block));
+        LongVector blockIds = reader.readCodes(selection);
+        int count =
+            selector.selectRows(
+                rowIds, blockIds, reader.getMinimum(block), reader.getMaximum(block), rows);
+        for (int i = 0; i < count; i++) {
+          visitor.visitMatch(blockIds.getValues()[rows[i]], segment.getBlockStart(block) + rows[i]);
+        }
+      }
+    }
+  }
+
+  private boolean trySearchTree(Segment segment, PositionIndex index, long[] probes, int count) {
+    foundKeys.clear();
+    while (buffersByHeight.size() <= index.height()) {
+      buffersByHeight.add(new byte[0]);
+    }
+    return count == 0 || trySearchNode(segment, index.root(), index.height(), probes, 0, count);
   }
 
   private static int getMaxMatchCount(Segment segment) {
     return Math.max(PositionIndex.FANOUT, segment.getRowCount() / MIN_ROWS_PER_KEY);
-  }
-
-  private static int retainMembers(ValueSet members, long[] probes) {
-    int count = 0;
-    for (long probe : probes) {
-      if (members.overlaps(probe, probe)) {
-        probes[count++] = probe;
-      }
-    }
-    return count;
   }
 
   /**

@@ -40,7 +40,7 @@ public final class SearchKeys {
   }
 
   /** Returns the distinct keys, which must be LONG, in ascending order. */
-  long[] getValues() {
+  public long[] getValues() {
     if (values == null) {
       values = sortDistinct(Arrays.copyOf(((LongVector) keys).getValues(), keys.getRowCount()));
     }

@@ -152,6 +152,27 @@ public final class ValueSet {
         || (index < bounds.length && bounds[index] <= low && high <= bounds[index + 1]);
   }
 
+  /**
+   * Copies the members among the ascending, distinct {@code values} to {@code members}, and returns
+   * their count.
+   */
+  public int selectMembers(long[] values, long[] members) {
+    int count = 0;
+    for (int index = 0;
+        index < values.length
+            && bounds.length > 0
+            && values[index] <= bounds[bounds.length - 1]; ) {
+      int range = values[index] <= bounds[1] ? 0 : findRange(values[index]);
+      int first = Arrays.binarySearch(values, index, values.length, bounds[range]);
+      for (index = first < 0 ? ~first : first;
+          index < values.length && values[index] <= bounds[range + 1];
+          index++) {
+        members[count++] = values[index];
+      }
+    }
+    return count;
+  }
+
   /** Returns the index in {@code bounds} of the first range that ends at or after {@code value}. */
   private int findRange(long value) {
     int low = 0;

@@ -1,9 +1,11 @@
 package dev.convoy.storage.table;
 
+import dev.convoy.storage.RowIds;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.segment.SearchKeys;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +20,25 @@ public record RowLocations(int[] recentRows, List<SegmentRows> segmentRows, int 
 
   /**
    * Finds the copy of each row that {@code transaction} has inserted, else the committed one, else
-   * a pending one of another transaction. Recent rows of other transactions are always included.
+   * a pending one of another transaction. Recent rows of other transactions are always included. In
+   * an index, a row that is absent or deleted is sought under the predecessors of its id.
    */
   public static RowLocations find(StoredTable table, long[] rowIds, TransactionId transaction) {
-    Predicate<WriteStamp> isOwn =
-        stamp -> stamp.isPending() && !stamp.isPendingElsewhere(transaction);
-    Predicate<WriteStamp> isForeign = stamp -> stamp.isPendingElsewhere(transaction);
-    RowSearch search = new RowSearch(table, rowIds);
-    search.addRecentRows(isOwn);
-    search.addSegmentRows(isOwn);
-    search.excludeFoundIds();
-    search.addRecentRows(WriteStamp::isCommitted);
-    search.addSegmentRows(WriteStamp::isCommitted);
-    search.includeAllIds();
-    search.addRecentRows(isForeign);
-    search.addSegmentRows(isForeign);
+    long[] sortedIds = SearchKeys.ofValues(rowIds).getValues();
+    boolean followsPredecessors =
+        table.getDescriptor().isIndexStorage() && RowIds.isSuccessor(sortedIds[0]);
+    RowSearch search = new RowSearch(table, transaction, followsPredecessors);
+    long[] missingIds = search.addRows(sortedIds);
+    // No row may be found for two of the ids.
+    LongPredicate hasFreePredecessor =
+        rowId ->
+            RowIds.isSuccessor(rowId)
+                && Arrays.binarySearch(sortedIds, RowIds.getPredecessor(rowId)) < 0;
+    while (followsPredecessors
+        && missingIds.length > 0
+        && Arrays.stream(missingIds).allMatch(hasFreePredecessor)) {
+      missingIds = search.addRows(Arrays.stream(missingIds).map(RowIds::getPredecessor).toArray());
+    }
     return search.getLocations();
   }
 

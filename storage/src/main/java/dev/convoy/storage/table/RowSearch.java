@@ -1,127 +1,151 @@
 package dev.convoy.storage.table;
 
-import dev.convoy.storage.segment.ColumnReader;
+import com.google.common.primitives.Ints;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.segment.PositionIndexReader;
-import dev.convoy.storage.segment.RowSelection;
-import dev.convoy.storage.segment.SearchKeys;
 import dev.convoy.storage.segment.Segment;
-import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Collects {@link RowLocations}. Segments are read only while fewer rows than ids are found. */
+/**
+ * Collects {@link RowLocations}. A segment is read only for the ids in its ranges that are still
+ * missing.
+ */
 final class RowSearch {
   private final RecentRows recent;
-  private final long[] rowIds;
-  private final ValueSet allIds;
-  private final int[] recentCandidates;
-  private final List<StoredSegment> segmentCandidates;
-  private final ValueSelector selector = new ValueSelector();
+  private final SegmentIndex segments;
+  private final TransactionId transaction;
+  private final boolean ignoresDeletedRows;
   private final IntStream.Builder recentRows = IntStream.builder();
-  private final List<RowLocations.SegmentRows> segmentRows = new ArrayList<>();
-  private final LongVector foundIds = new LongVector(SqlType.BIGINT);
+  private final Map<Long, RowLocations.SegmentRows> segmentRowsById = new LinkedHashMap<>();
   private final PositionIndexReader indexReader = new PositionIndexReader();
-  private final SearchKeys allKeys;
-  private SearchKeys searchedKeys;
-  private ValueSet searchedIds;
+  // The ids that have been found, but not yet removed from missingIds.
+  private final LongVector foundIds = new LongVector(SqlType.BIGINT);
+  private long[] missingIds = new long[0];
+  private int rowCount;
 
-  RowSearch(StoredTable table, long[] rowIds) {
-    this.rowIds = rowIds;
+  /**
+   * @param ignoresDeletedRows whether a row with a committed delete counts as absent, as it does
+   *     after its compaction
+   */
+  RowSearch(StoredTable table, TransactionId transaction, boolean ignoresDeletedRows) {
     recent = table.getRecentRows();
-    allIds = ValueSet.ofValues(rowIds);
-    searchedIds = allIds;
-    allKeys = SearchKeys.ofValues(rowIds);
-    searchedKeys = allKeys;
-    recentCandidates = recent.findRows(Segment.ROW_ID_ORDINAL, allIds);
+    segments = table.getSegmentIndex();
+    this.transaction = transaction;
+    this.ignoresDeletedRows = ignoresDeletedRows;
+  }
+
+  /**
+   * Adds the rows with the ascending, distinct {@code rowIds}, and returns the ids that have none.
+   */
+  long[] addRows(long[] rowIds) {
+    Predicate<WriteStamp> isOwn =
+        stamp -> stamp.isPending() && !stamp.isPendingElsewhere(transaction);
+    Predicate<WriteStamp> isForeign = stamp -> stamp.isPendingElsewhere(transaction);
+    ValueSet idSet = ValueSet.ofValues(rowIds);
+    int[] recentCandidates = recent.findRows(Segment.ROW_ID_ORDINAL, idSet);
     // Recent days are changed most, and come last.
-    segmentCandidates =
-        table.getSegmentIndex().findSegments(node -> allIds.overlaps(node.getRowIds())).reversed();
-  }
-
-  void addRecentRows(Predicate<WriteStamp> isInsertIncluded) {
-    for (int row : recentCandidates) {
-      long rowId = recent.getRowId(row);
-      if (isInsertIncluded.test(recent.getInsertStamp(row)) && searchedIds.overlaps(rowId, rowId)) {
-        recentRows.add(row);
-        foundIds.appendLong(rowId);
-      }
+    List<StoredSegment> candidates =
+        segments.findSegments(node -> idSet.overlaps(node.getRowIds())).reversed();
+    missingIds = rowIds;
+    for (Predicate<WriteStamp> isIncluded :
+        List.<Predicate<WriteStamp>>of(isOwn, WriteStamp::isCommitted)) {
+      addRecentRows(recentCandidates, isIncluded, missingIds);
+      addSegmentRows(candidates, isIncluded);
     }
-  }
-
-  void addSegmentRows(Predicate<WriteStamp> isInsertIncluded) {
-    for (int i = 0; i < segmentCandidates.size() && !isComplete(); i++) {
-      StoredSegment stored = segmentCandidates.get(i);
-      if (isInsertIncluded.test(stored.stamp())
-          && searchedIds.overlaps(stored.segment().getRowIdRanges())) {
-        int[] positions = findPositions(stored.segment());
-        if (positions.length > 0) {
-          segmentRows.add(new RowLocations.SegmentRows(stored, positions));
-        }
-      }
-    }
-  }
-
-  /** Makes the following calls ignore further copies of the rows that were found. */
-  void excludeFoundIds() {
-    if (foundIds.getRowCount() > 0) {
-      ValueSet found =
-          ValueSet.ofValues(Arrays.copyOf(foundIds.getValues(), foundIds.getRowCount()));
-      long[] remainingIds = Arrays.stream(rowIds).filter(id -> !found.overlaps(id, id)).toArray();
-      searchedIds = ValueSet.ofValues(remainingIds);
-      searchedKeys = SearchKeys.ofValues(remainingIds);
-    }
-  }
-
-  void includeAllIds() {
-    searchedKeys = allKeys;
-    searchedIds = allIds;
+    addRecentRows(recentCandidates, isForeign, rowIds);
+    addSegmentRows(candidates, isForeign);
+    return missingIds;
   }
 
   RowLocations getLocations() {
-    return new RowLocations(recentRows.build().toArray(), segmentRows, foundIds.getRowCount());
+    return new RowLocations(
+        recentRows.build().toArray(), List.copyOf(segmentRowsById.values()), rowCount);
   }
 
-  private boolean isComplete() {
-    return foundIds.getRowCount() >= rowIds.length;
+  private static boolean isCommitted(@Nullable WriteStamp delete) {
+    return delete != null && delete.isCommitted();
   }
 
-  private int[] findPositions(Segment segment) {
-    int[] positions = indexReader.findPositions(segment, Segment.ROW_ID_ORDINAL, searchedKeys);
-    if (positions == null) {
-      return scanRowIds(segment);
-    }
-    foundIds.appendAll(indexReader.getFoundKeys());
-    return positions;
-  }
-
-  private int[] scanRowIds(Segment segment) {
-    segment.loadColumns(List.of(Segment.ROW_ID_ORDINAL));
-    ColumnReader reader = new ColumnReader(SqlType.BIGINT, Segment.ROW_ID_ORDINAL);
-    reader.open(segment);
-    RowSelection selection = new RowSelection();
-
-    int[] rows = new int[Batch.MAX_ROW_COUNT];
-    IntStream.Builder positions = IntStream.builder();
-    for (int block = 0; block < segment.getBlockCount() && !isComplete(); block++) {
-      if (searchedIds.overlaps(reader.getMinimum(block), reader.getMaximum(block))) {
-        selection.selectBlock(block, segment.getBlockRowCount(block));
-        LongVector blockIds = reader.readCodes(selection);
-        int count =
-            selector.selectRows(
-                searchedIds, blockIds, reader.getMinimum(block), reader.getMaximum(block), rows);
-        for (int i = 0; i < count; i++) {
-          positions.add(segment.getBlockStart(block) + rows[i]);
-        }
-        foundIds.appendSelected(blockIds, rows, 0, count);
+  private void addRecentRows(
+      int[] candidates, Predicate<WriteStamp> isInsertIncluded, long[] rowIds) {
+    for (int row : candidates) {
+      if (isInsertIncluded.test(recent.getInsertStamp(row))
+          && Arrays.binarySearch(rowIds, recent.getRowId(row)) >= 0
+          && !(ignoresDeletedRows && isCommitted(recent.findDeleteStamp(row)))) {
+        recentRows.add(row);
+        foundIds.appendLong(recent.getRowId(row));
       }
     }
-    return positions.build().toArray();
+    removeFoundIds();
+  }
+
+  private void addSegmentRows(
+      List<StoredSegment> candidates, Predicate<WriteStamp> isInsertIncluded) {
+    long[] probes = new long[missingIds.length];
+    for (int i = 0; i < candidates.size() && missingIds.length > 0; i++) {
+      StoredSegment stored = candidates.get(i);
+      int count =
+          isInsertIncluded.test(stored.stamp())
+              ? stored.segment().getRowIdRanges().selectMembers(missingIds, probes)
+              : 0;
+      if (count > 0) {
+        searchSegment(stored, probes, count);
+      }
+      // A removal copies the missing ids, so it waits until it removes a share of them.
+      if (foundIds.getRowCount() >= missingIds.length / Long.SIZE) {
+        removeFoundIds();
+      }
+    }
+    removeFoundIds();
+  }
+
+  private void searchSegment(StoredSegment stored, long[] probes, int probeCount) {
+    IntStream.Builder positions = IntStream.builder();
+    int previousCount = foundIds.getRowCount();
+    indexReader.visitRowIds(
+        stored.segment(),
+        probes,
+        probeCount,
+        (rowId, position) -> {
+          if (!(ignoresDeletedRows && isCommitted(stored.marks().findStamp(position)))) {
+            positions.add(position);
+            foundIds.appendLong(rowId);
+          }
+        });
+    if (foundIds.getRowCount() > previousCount) {
+      RowLocations.SegmentRows earlier = segmentRowsById.get(stored.id());
+      int[] found = positions.build().toArray();
+      int[] all = earlier == null ? found : Ints.concat(earlier.positions(), found);
+      Arrays.sort(all);
+      segmentRowsById.put(stored.id(), new RowLocations.SegmentRows(stored, all));
+    }
+  }
+
+  private void removeFoundIds() {
+    int foundCount = foundIds.getRowCount();
+    if (foundCount == 0) {
+      return;
+    }
+    long[] found = foundIds.getValues();
+    Arrays.sort(found, 0, foundCount);
+    long[] remaining = new long[missingIds.length];
+    int count = 0;
+    for (long rowId : missingIds) {
+      if (Arrays.binarySearch(found, 0, foundCount, rowId) < 0) {
+        remaining[count++] = rowId;
+      }
+    }
+    missingIds = Arrays.copyOf(remaining, count);
+    rowCount += foundCount;
+    foundIds.clear();
   }
 }

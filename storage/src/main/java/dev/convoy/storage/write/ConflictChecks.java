@@ -110,7 +110,7 @@ final class ConflictChecks {
       Visibility visibility,
       Function<WriteStamp, CommandResult> onLock) {
     TableDescriptor descriptor = table.getDescriptor();
-    if (keys.getColumnCount() == 0 || isOutsideStoredRange(table, keys)) {
+    if (keys.getRowCount() == 0 || isOutsideStoredRange(table, keys)) {
       return CommandResult.ACCEPTED;
     }
     List<Integer> ordinals = new ArrayList<>(descriptor.primaryKey());

@@ -1,6 +1,7 @@
 package dev.convoy.storage.write;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.RowIds;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
@@ -18,6 +19,7 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,22 +55,42 @@ public final class PayloadEncoder {
 
   /**
    * As {@link #encodeRows(TableDescriptor, Batch, long)}, and writes each row's id to {@code
-   * rowIds}. {@code isBulk} means that {@code rows} filled a buffer, so that more may follow.
+   * rowIds}.
+   *
+   * @param rows may end with a further column: the id of the row that each replaces, or NULL. That
+   *     row has the same primary key and shard key, and the same or an earlier prepare deletes it.
+   *     See {@link RowIds}.
+   * @param isBulk whether {@code rows} filled a buffer, so that more may follow
    */
   public static byte[] encodeRows(
       TableDescriptor table, Batch rows, long firstRowId, LongVector rowIds, boolean isBulk) {
     int rowCount = rows.getRowCount();
+    int columnCount = table.columns().size();
     checkDistinctKeys(table, rows);
     TableDescriptor storedTable = StoredColumns.describe(table);
-    Batch storedRows = StoredColumns.insertDroppedColumns(table, rows);
+    Batch storedRows =
+        StoredColumns.insertDroppedColumns(
+            table, rows.selectColumns(IntStream.range(0, columnCount).toArray()));
     RowLayout layout = chooseLayout(storedTable, storedRows, isBulk);
     rowIds.reset(rowCount);
-    // Ids follow the stored order, so they take no space.
+    // Original ids follow the stored order, so they take no space.
     for (int position = 0; position < rowCount; position++) {
       rowIds.getValues()[layout == null ? position : layout.rows()[position]] =
           firstRowId + position;
     }
+    if (rows.getColumnCount() > columnCount) {
+      assignSuccessors((LongVector) rows.getVector(columnCount).flatten(), rowIds);
+    }
     return writePayload(appendColumns(storedRows, rowIds), layout, storedTable);
+  }
+
+  private static void assignSuccessors(LongVector replacedIds, LongVector rowIds) {
+    for (int row = 0; row < rowIds.getRowCount(); row++) {
+      long replacedId = replacedIds.getValues()[row];
+      if (!replacedIds.isNull(row) && RowIds.hasSuccessor(replacedId)) {
+        rowIds.getValues()[row] = RowIds.getSuccessor(replacedId);
+      }
+    }
   }
 
   /** Encodes the rows of an index, whose last column holds their ids. */
@@ -133,7 +155,7 @@ public final class PayloadEncoder {
       minimum = Math.min(minimum, ids[row]);
       maximum = Math.max(maximum, ids[row]);
     }
-    return maximum - minimum < MAX_ID_RANGE_LENGTH
+    return Long.compareUnsigned(maximum - minimum, MAX_ID_RANGE_LENGTH) < 0
         ? ValueSet.ofRange(minimum, maximum)
         : ValueSet.ofValues(Arrays.copyOf(ids, rowIds.getRowCount())).coarsen(MAX_ID_RANGE_COUNT);
   }

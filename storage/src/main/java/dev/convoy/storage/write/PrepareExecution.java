@@ -3,6 +3,7 @@ package dev.convoy.storage.write;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.Outcome;
+import dev.convoy.storage.RowIds;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.Segment;
@@ -17,8 +18,14 @@ import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.Vector;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,18 +231,38 @@ final class PrepareExecution {
     return result;
   }
 
-  private CommandResult checkPrimaryKeys(StoredTable table, byte[] payload, Supplier<Batch> keys) {
-    return PayloadEncoder.isReinserted(payload)
+  /** {@code readColumns} returns the payload's columns at some stored ordinals. */
+  private CommandResult checkPrimaryKeys(
+      StoredTable table, byte[] payload, Function<List<Integer>, Batch> readColumns) {
+    List<Integer> primaryKey = table.getDescriptor().primaryKey();
+    return primaryKey.isEmpty() || PayloadEncoder.isReinserted(payload)
         ? CommandResult.ACCEPTED
         : runReadingSegments(
             () ->
                 ConflictChecks.checkPrimaryKeys(
                     table,
-                    keys.get(),
+                    selectNewKeys(
+                        readColumns.apply(primaryKey),
+                        readColumns.apply(List.of(Segment.ROW_ID_ORDINAL)).getVector(0)),
                     prepare.transaction(),
                     createKeyVisibility(),
                     this::handleLock),
             CommandResult.ACCEPTED);
+  }
+
+  /** The key of a successor needs no check: the delete of its predecessor has locked it. */
+  private static Batch selectNewKeys(Batch keys, Vector rowIds) {
+    long[] ids = ((LongVector) rowIds.flatten()).getValues();
+    int[] rows =
+        IntStream.range(0, keys.getRowCount())
+            .filter(row -> !RowIds.isSuccessor(ids[row]))
+            .toArray();
+    if (rows.length == keys.getRowCount()) {
+      return keys;
+    }
+    BatchBuilder selected = new BatchBuilder(keys.getTypes());
+    selected.appendSelected(keys, rows, 0, rows.length);
+    return selected.toBatch();
   }
 
   /**
@@ -250,7 +277,17 @@ final class PrepareExecution {
     Batch rows = PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns));
     CommandResult result =
         checkPrimaryKeys(
-            table, payload, () -> PayloadEncoder.selectPrimaryKey(table.getDescriptor(), rows));
+            table,
+            payload,
+            ordinals ->
+                rows.selectColumns(
+                    ordinals.stream()
+                        .mapToInt(
+                            ordinal ->
+                                ordinal == Segment.ROW_ID_ORDINAL
+                                    ? rows.getColumnCount() - 1
+                                    : ordinal)
+                        .toArray()));
     if (result instanceof CommandResult.Accepted) {
       table.appendRows(rows, stamp);
     }
@@ -262,9 +299,7 @@ final class PrepareExecution {
     Segment segment = state.files.create(payload, payload.length - 1);
     CommandResult result =
         checkPrimaryKeys(
-            table,
-            payload,
-            () -> TableScan.readSegment(segment, descriptor, descriptor.primaryKey()));
+            table, payload, ordinals -> TableScan.readSegment(segment, descriptor, ordinals));
     if (result instanceof CommandResult.Accepted) {
       String checksum = SegmentFiles.computeChecksum(payload, payload.length - 1);
       long segmentId = state.nextSegmentId++;
