@@ -3,6 +3,7 @@ package dev.convoy.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.node.NodeDirectory;
+import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,6 +69,12 @@ final class ClusterCommand {
         description = "The replicas per shard. Default: 3, or the node count if that is lower.")
     private @Nullable Integer replicaCount;
 
+    @Option(
+        names = "--zones",
+        description =
+            "Deals the nodes into this many zones, at least 3. A running node gets its zone at its next start. Default: none.")
+    private @Nullable Integer zoneCount;
+
     @Option(names = "--port", description = "The first of three ports per node. Default: 5544.")
     private @Nullable Integer port;
 
@@ -109,6 +116,11 @@ final class ClusterCommand {
               : createCluster();
       NodeCommand.checkRange("--nodes", cluster.nodeCount(), MAX_NODE_COUNT);
       NodeCommand.checkLayout(cluster.founderCount(), cluster.shardCount(), cluster.replicaCount());
+      if (zoneCount != null) {
+        NodeCommand.checkRange("--zones", zoneCount, cluster.nodeCount());
+        InitialPlacement.requireZoneRule(
+            PeerList.parse(cluster.formatPeers(cluster.nodeCount())), cluster.replicaCount());
+      }
       List<String> options = new ArrayList<>(nodeOptions);
       if (assignsClusterId) {
         NodeDirectory.chooseAssignment(
@@ -127,6 +139,7 @@ final class ClusterCommand {
           nodes,
           requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
           requireNonNullElse(replicaCount, Math.min(3, nodes)),
+          requireNonNullElse(zoneCount, 0),
           requireNonNullElse(port, NodePorts.DEFAULT_SQL_PORT),
           requireNonNullElse(memory, DEFAULT_MEMORY),
           coreCount);
@@ -153,6 +166,7 @@ final class ClusterCommand {
           nodes,
           cluster.shardCount(),
           cluster.replicaCount(),
+          requireNonNullElse(zoneCount, cluster.zoneCount()),
           cluster.firstPort(),
           requireNonNullElse(memory, cluster.memory()),
           coreCount == null ? cluster.coreCount() : coreCount);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster of background processes on loopback, described by a file in its directory.
  *
  * @param founderCount the node count at creation; later nodes have joined
+ * @param zoneCount the nodes are dealt into this many zones; 0 for none
  * @param coreCount the cores of one node, or null for an equal share of the machine
  */
 record LocalCluster(
@@ -44,6 +46,7 @@ record LocalCluster(
     int nodeCount,
     int shardCount,
     int replicaCount,
+    int zoneCount,
     int firstPort,
     String memory,
     @Nullable Integer coreCount) {
@@ -80,6 +83,7 @@ record LocalCluster(
         number.applyAsInt("nodes"),
         number.applyAsInt("shards"),
         number.applyAsInt("replicas"),
+        properties.containsKey("zones") ? number.applyAsInt("zones") : 0,
         number.applyAsInt("port"),
         properties.getProperty("memory"),
         properties.containsKey("cores") ? number.applyAsInt("cores") : null);
@@ -117,11 +121,40 @@ record LocalCluster(
       }
     }
     store();
-    String peers =
-        getNodes().stream()
-            .limit(founderCount)
-            .map(node -> node.nodeId() + "=" + LocalNode.HOST + ":" + node.ports().sqlPort())
-            .collect(Collectors.joining(","));
+
+    Map<LocalNode, Process> processes = new LinkedHashMap<>();
+    for (LocalNode node : stoppedNodes) {
+      processes.put(node, startNode(node, nodeOptions));
+    }
+    waitUntilUp(members, processes);
+    if (members.isEmpty()) {
+      throw new IOException("every node in " + directory + " was removed from the cluster");
+    }
+    return members.getFirst();
+  }
+
+  /** Returns the value of {@code --peers}. */
+  String formatPeers(int peerCount) {
+    return getNodes().stream()
+        .limit(peerCount)
+        .map(
+            node ->
+                node.nodeId()
+                    + "="
+                    + LocalNode.HOST
+                    + ":"
+                    + node.ports().sqlPort()
+                    + findZone(node).map(zone -> "@" + zone).orElse(""))
+        .collect(Collectors.joining(","));
+  }
+
+  private Optional<String> findZone(LocalNode node) {
+    return zoneCount == 0
+        ? Optional.empty()
+        : Optional.of("zone-" + ((node.nodeId() - 1) % zoneCount + 1));
+  }
+
+  Process startNode(LocalNode node, List<String> nodeOptions) throws IOException {
     int cores =
         coreCount != null
             ? coreCount
@@ -129,28 +162,15 @@ record LocalCluster(
     List<String> options =
         new ArrayList<>(
             List.of(
-                "--peers",
-                peers,
-                "--cluster-name",
-                name,
-                "--shards",
-                Integer.toString(shardCount),
-                "--replicas",
-                Integer.toString(replicaCount),
-                "--memory",
-                memory,
-                "--cores",
-                Integer.toString(cores)));
+                "--peers", formatPeers(founderCount),
+                "--cluster-name", name,
+                "--shards", Integer.toString(shardCount),
+                "--replicas", Integer.toString(replicaCount),
+                "--memory", memory,
+                "--cores", Integer.toString(cores)));
+    findZone(node).ifPresent(zone -> options.addAll(List.of("--zone", zone)));
     options.addAll(nodeOptions);
-    Map<LocalNode, Process> processes = new LinkedHashMap<>();
-    for (LocalNode node : stoppedNodes) {
-      processes.put(node, node.startProcess(options));
-    }
-    waitUntilUp(members, processes);
-    if (members.isEmpty()) {
-      throw new IOException("every node in " + directory + " was removed from the cluster");
-    }
-    return members.getFirst();
+    return node.startProcess(options);
   }
 
   /** A {@code startedProcess} may not have locked its pid file yet. */
@@ -281,6 +301,8 @@ record LocalCluster(
             shardCount,
             "replicas",
             replicaCount,
+            "zones",
+            zoneCount,
             "port",
             firstPort,
             "memory",

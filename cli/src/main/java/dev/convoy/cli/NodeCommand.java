@@ -6,6 +6,8 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.SyncRecordLocation;
+import dev.convoy.cluster.node.NodeDirectory;
+import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.Node;
 import dev.convoy.server.NodeConfiguration;
@@ -46,7 +48,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--peers",
       description =
-          "The founding nodes, the same on every node: ID=HOST[:PORT][/ROLE],... Without peers, the node is a cluster by itself.")
+          "The founding nodes, the same on every node: ID=HOST[:PORT][/ROLE][@ZONE],... Without peers, the node is a cluster by itself.")
   private @Nullable String peers;
 
   @Option(names = "--peers-file", description = "A file with the entries of --peers, one per line.")
@@ -73,6 +75,12 @@ final class NodeCommand implements Callable<Integer> {
       names = "--role",
       description = "For a node that is not among the peers: all, data, metadata or gateway.")
   private PeerList.Role role = PeerList.Role.ALL;
+
+  @Option(
+      names = "--zone",
+      description =
+          "The node's failure domain. Replicas move until no zone holds half of a group. Default: that of its peer entry.")
+  private @Nullable String zone;
 
   @Option(names = "--shards", description = "The shard count, fixed when the cluster is created.")
   private int shardCount = 8;
@@ -266,10 +274,13 @@ final class NodeCommand implements Callable<Integer> {
         (int) initialNodes.stream().filter(peer -> peer.hasRole(NodeRole.DATA)).count();
     int replicas = replicaCount != null ? replicaCount : Math.min(3, dataNodeCount);
     checkLayout(dataNodeCount, shardCount, replicas);
+    if (listed.isPresent() && !NodeDirectory.hasTopology(directory)) {
+      InitialPlacement.requireZoneRule(founders, replicas);
+    }
     checkRange("--max-connections", maxConnectionCount, 30_000);
     ClusterConfig cluster =
         new ClusterConfig(
-            localNode,
+            zone == null ? localNode : localNode.withZone(PeerList.parseZone(zone)),
             directory.toAbsolutePath(),
             initialNodes,
             ShardMap.createInitial(shardCount),

@@ -12,8 +12,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The syntax of a list of nodes: entries {@code ID=HOST[:PORT][/ROLE]}, separated by commas or
- * white space.
+ * The syntax of a list of nodes: entries {@code ID=HOST[:PORT][/ROLE][@ZONE]}, separated by commas
+ * or white space.
  */
 final class PeerList {
   /** What a node stores. */
@@ -35,7 +35,8 @@ final class PeerList {
 
   private static final Pattern ENTRY =
       Pattern.compile(
-          "(\\d{1,5})=(?:\\[([\\p{XDigit}:.]+)]|([\\w.-]+))(?::(\\d{1,5}))?(?:/(all|data|metadata|gateway))?");
+          "(\\d{1,5})=(?:\\[([\\p{XDigit}:.]+)]|([\\w.-]+))(?::(\\d{1,5}))?(?:/(all|data|metadata|gateway))?(?:@(.*))?");
+  private static final Pattern ZONE = Pattern.compile("[\\w.-]{1,63}");
 
   private PeerList() {}
 
@@ -63,21 +64,32 @@ final class PeerList {
     return new NodeDescriptor(nodeId, host, ports.getClusterPort(), role.toNodeRoles());
   }
 
+  static String parseZone(String name) {
+    if (!ZONE.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "invalid zone \"" + name + "\": expected 1 to 63 letters, digits, '.', '_' or '-'");
+    }
+    return name;
+  }
+
   private static NodeDescriptor parseEntry(String entry) {
     Matcher matcher = ENTRY.matcher(entry);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(
-          "invalid peer \"" + entry + "\": expected ID=HOST[:PORT][/all|data|metadata|gateway]");
+          "invalid peer \""
+              + entry
+              + "\": expected ID=HOST[:PORT][/all|data|metadata|gateway][@ZONE]");
     }
     return createNode(
-        Integer.parseInt(matcher.group(1)),
-        matcher.group(2) != null ? matcher.group(2) : matcher.group(3),
-        new NodePorts(
-            matcher.group(4) == null
-                ? NodePorts.DEFAULT_SQL_PORT
-                : Integer.parseInt(matcher.group(4))),
-        matcher.group(5) == null
-            ? Role.ALL
-            : Role.valueOf(matcher.group(5).toUpperCase(Locale.ROOT)));
+            Integer.parseInt(matcher.group(1)),
+            matcher.group(2) != null ? matcher.group(2) : matcher.group(3),
+            new NodePorts(
+                matcher.group(4) == null
+                    ? NodePorts.DEFAULT_SQL_PORT
+                    : Integer.parseInt(matcher.group(4))),
+            matcher.group(5) == null
+                ? Role.ALL
+                : Role.valueOf(matcher.group(5).toUpperCase(Locale.ROOT)))
+        .withZone(matcher.group(6) == null ? null : parseZone(matcher.group(6)));
   }
 }

@@ -86,6 +86,12 @@ public interface Cluster extends AutoCloseable {
    */
   void handOverLeadership();
 
+  /**
+   * Returns, by zone, whether the nodes that are up in other zones are a majority of each of its
+   * groups. Does not block.
+   */
+  Map<String, Boolean> checkZoneLosses();
+
   /** Returns the current value of each counter and gauge, by Prometheus metric name. */
   Map<String, Long> getMetrics();
 

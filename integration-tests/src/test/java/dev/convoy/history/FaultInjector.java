@@ -30,6 +30,13 @@ final class FaultInjector {
   private static final List<FaultKind> RESTART_KINDS =
       List.of(FaultKind.KILL, FaultKind.STOP, FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
 
+  private static final Set<FaultKind> LONG_KINDS =
+      Set.of(
+          FaultKind.LONG_PAUSE,
+          FaultKind.LONG_ISOLATE,
+          FaultKind.KILL_ZONE,
+          FaultKind.ISOLATE_ZONE);
+
   private final FaultyCluster cluster;
   private final History history;
   private final Random random;
@@ -82,7 +89,7 @@ final class FaultInjector {
     Duration duration =
         Duration.ofMillis(faultRandom.nextInt(MIN_FAULT_MILLISECONDS, MAX_FAULT_MILLISECONDS))
             .plus(
-                kind == FaultKind.LONG_PAUSE || kind == FaultKind.LONG_ISOLATE
+                LONG_KINDS.contains(kind)
                     ? FaultyCluster.REPLACEMENT_DELAY.plusSeconds(2)
                     : Duration.ZERO);
     long startTime = System.nanoTime();
@@ -103,6 +110,7 @@ final class FaultInjector {
     Set<Integer> affectedNodeIds =
         switch (kind) {
           case CLOCK_JUMP, DUPLICATE_PROCESS, REMOVE_RECEIVER -> Set.of();
+          case KILL_ZONE, ISOLATE_ZONE -> Set.copyOf(selectZone(kind));
           case FLAPPING_LINKS,
               CORRUPT_LOGS,
               POWER_LOSS,
@@ -245,6 +253,12 @@ final class FaultInjector {
               .cutPower(
                   List.of(duration.plusMillis(MAX_FAULT_MILLISECONDS), Duration.ZERO),
                   this::awaitService);
+      case KILL_ZONE -> restartNodes(selectZone(kind), duration);
+      case ISOLATE_ZONE -> {
+        List<Integer> zone = selectZone(kind);
+        blockLinks(
+            (source, destination) -> zone.contains(source) != zone.contains(destination), duration);
+      }
       case KILL_TWO -> restartNodes(List.of(target, other), duration);
       case RESTART_CLUSTER -> restartNodes(cluster.getNodeIds(), duration);
       case RESTART_CLUSTER_WITH_LOST_DISK ->
@@ -271,6 +285,14 @@ final class FaultInjector {
             .contains(kind)
         ? " with node " + other
         : "";
+  }
+
+  /** Returns the nodes of the zone after that of the last finished fault of {@code kind}. */
+  private List<Integer> selectZone(FaultKind kind) {
+    List<List<Integer>> zones = cluster.getLayout().listZones();
+    long finishedCount =
+        history.faults.stream().filter(fault -> fault.getKindName().equals(kind.name())).count();
+    return zones.get((int) (finishedCount % zones.size()));
   }
 
   private void blockLinks(BiPredicate<Integer, Integer> isBlocked, Duration duration)

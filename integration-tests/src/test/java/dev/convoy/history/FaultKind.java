@@ -74,11 +74,16 @@ enum FaultKind {
   /** The target cannot save its terms and votes. */
   UNSAVED_TERM,
   /** All nodes die and lose their unsynced writes, twice. It needs loop devices. */
-  POWER_LOSS;
+  POWER_LOSS,
+  /** All nodes of one zone die for longer than the replacement delay. The zones take turns. */
+  KILL_ZONE,
+  /** The same for a zone whose nodes reach only each other. */
+  ISOLATE_ZONE;
 
-  /** Returns the kinds of {@code suite} that this machine can inject. */
+  /** Returns the kinds of {@code suite} that this machine can inject without zones. */
   static List<FaultKind> listAvailable(Suite suite) {
     return Arrays.stream(values())
+        .filter(kind -> kind != KILL_ZONE && kind != ISOLATE_ZONE)
         .filter(kind -> kind != CLOCK_JUMP || FaultyCluster.findClockLibrary().isPresent())
         .filter(kind -> kind != POWER_LOSS || LoopVolume.findUnavailabilityReason().isEmpty())
         .filter(kind -> suite != Suite.BASIC || kind.compareTo(ONE_WAY_LINK) < 0)

@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
@@ -76,7 +77,30 @@ final class FaultyCluster implements AutoCloseable {
       new Thread(() -> processes.values().forEach(Process::destroyForcibly));
 
   /** {@code founderRoles} has the roles of the nodes from 1 on. */
-  record Layout(List<String> founderRoles, int shardCount, Duration replacementDelay) {
+  record Layout(
+      List<String> founderRoles, int shardCount, Duration replacementDelay, int zoneCount) {
+    Layout(List<String> founderRoles, int shardCount, Duration replacementDelay) {
+      this(founderRoles, shardCount, replacementDelay, 0);
+    }
+
+    Layout withZones(int count) {
+      return new Layout(founderRoles, shardCount, replacementDelay, count);
+    }
+
+    /** Returns the founders of each zone, which have consecutive ids. */
+    List<List<Integer>> listZones() {
+      return List.copyOf(
+          IntStream.rangeClosed(1, founderRoles.size())
+              .boxed()
+              .collect(
+                  Collectors.groupingBy(this::formatZoneSuffix, TreeMap::new, Collectors.toList()))
+              .values());
+    }
+
+    private String formatZoneSuffix(int founderId) {
+      return zoneCount == 0 ? "" : "@z" + (founderId - 1) * zoneCount / founderRoles.size();
+    }
+
     /** With a {@code metadataNodeCount} of 0, every node has all roles. */
     static Layout create(int nodeCount, int metadataNodeCount) {
       List<String> roles = new ArrayList<>(Collections.nCopies(metadataNodeCount, "metadata"));
@@ -168,6 +192,10 @@ final class FaultyCluster implements AutoCloseable {
     return CommandResult.run(TestCluster.getLauncherEnvironment(), command);
   }
 
+  Layout getLayout() {
+    return layout;
+  }
+
   PartitionProxy getProxy() {
     return proxy;
   }
@@ -224,7 +252,8 @@ final class FaultyCluster implements AutoCloseable {
                         + ":"
                         + getPorts(id).sqlPort()
                         + "/"
-                        + layout.founderRoles().get(id - 1))
+                        + layout.founderRoles().get(id - 1)
+                        + layout.formatZoneSuffix(id))
             .collect(Collectors.joining(","));
     ProcessBuilder builder =
         new ProcessBuilder(

@@ -80,6 +80,11 @@ public final class HistoryMain implements Callable<Integer> {
   private int metadataNodeCount;
 
   @Option(
+      names = "--zones",
+      description = "The zone count, for the kinds KILL_ZONE and ISOLATE_ZONE.")
+  private int zoneCount;
+
+  @Option(
       names = "--tls",
       description =
           "Gives local clusters credentials. It omits clock jumps, which would invalidate new certificates.")
@@ -87,7 +92,8 @@ public final class HistoryMain implements Callable<Integer> {
 
   @Option(
       names = "--max-write-gap-ms",
-      description = "The longest time without a commit that the kill of one node may cause.")
+      description =
+          "The longest time without a commit that the kill of one node, or the loss of a zone, may cause.")
   private int maxWriteGapMillis = 3000;
 
   @Option(names = "--seed", description = "The first seed.")
@@ -130,7 +136,7 @@ public final class HistoryMain implements Callable<Integer> {
       History history =
           recordHistory(
               clusterDirectory,
-              FaultyCluster.Layout.create(nodeCount, metadataNodeCount),
+              FaultyCluster.Layout.create(nodeCount, metadataNodeCount).withZones(zoneCount),
               firstPort != null ? firstPort : PortRange.reserve().getFirstPort(),
               usesTls,
               seed,

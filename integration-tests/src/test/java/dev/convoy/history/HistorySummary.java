@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -47,7 +48,7 @@ final class HistorySummary {
             + countBy(violations, Violation::promise));
     Map<String, Long> writeGaps =
         history.faults.stream()
-            .filter(fault -> fault.affectedNodeIds().size() == 1)
+            .filter(fault -> fault.affectedNodeIds().size() == 1 || isZoneLoss(fault))
             .collect(
                 Collectors.toMap(
                     History.Fault::getKindName,
@@ -56,7 +57,7 @@ final class HistorySummary {
                     TreeMap::new));
     if (!writeGaps.isEmpty()) {
       lines.add(
-          "longest time without a multi-shard commit during a fault of one node, in ms: "
+          "longest time without a multi-shard commit during a fault of one node or zone, in ms: "
               + writeGaps);
     }
     violations.stream()
@@ -73,12 +74,15 @@ final class HistorySummary {
     return String.join("\n", lines);
   }
 
-  /** Returns the kills of one node during which no write committed for over {@code maxGap}. */
+  /**
+   * Returns the kills of one node, and the losses of a zone, during which no write committed for
+   * over {@code maxGap}.
+   */
   static List<Violation> findSlowResumptions(History history, Duration maxGap) {
     List<Violation> violations = new ArrayList<>();
     for (History.Fault fault : history.faults) {
       Gap gap = findLongestWriteGap(history, fault);
-      if (fault.getKindName().equals(FaultKind.KILL.name())
+      if ((fault.getKindName().equals(FaultKind.KILL.name()) || isZoneLoss(fault))
           && gap.getMillis() > maxGap.toMillis()) {
         violations.add(
             new Violation(
@@ -93,6 +97,11 @@ final class HistorySummary {
       }
     }
     return violations;
+  }
+
+  private static boolean isZoneLoss(History.Fault fault) {
+    return Set.of(FaultKind.KILL_ZONE.name(), FaultKind.ISOLATE_ZONE.name())
+        .contains(fault.getKindName());
   }
 
   private static List<String> describePendingWrites(History history, long time) {

@@ -42,6 +42,7 @@ final class GatewayMonitor {
   private final Map<Integer, Report> reports = new ConcurrentHashMap<>();
   private volatile long startNanos;
   private volatile List<Integer> suspectNodeIds = List.of();
+  private volatile List<Integer> unavailableNodeIds = List.of();
   private volatile List<Integer> fullNodeIds = List.of();
   private volatile boolean hasIncompleteShard;
 
@@ -68,6 +69,7 @@ final class GatewayMonitor {
         state.getVersion(),
         state.findNewerTopology(heartbeat.knownTopologyVersion()),
         suspectNodeIds,
+        unavailableNodeIds,
         fullNodeIds,
         hasIncompleteShard,
         loads);
@@ -90,6 +92,11 @@ final class GatewayMonitor {
             .toList();
     hasIncompleteShard = findIncompleteShard();
     Topology topology = state.getTopology();
+    unavailableNodeIds =
+        topology.nodes().stream()
+            .map(NodeDescriptor::nodeId)
+            .filter(nodeId -> getNodeState(nodeId) != NodeState.UP)
+            .toList();
     Duration timeout = Heartbeat.getInterval(topology).plus(SUSPICION_DELAY);
     suspectNodeIds =
         topology.nodes().stream()

@@ -29,6 +29,7 @@ public record Heartbeat(
    * Every field is true of some past moment, so a deposed leader may send it.
    *
    * @param suspectNodeIds the nodes that are recovering or have missed a heartbeat
+   * @param unavailableNodeIds the nodes that are not up
    * @param fullNodeIds the nodes whose disks have no room for inserts
    * @param hasIncompleteShard whether the committed writes of some shard are on no running node
    */
@@ -38,6 +39,7 @@ public record Heartbeat(
       long version,
       @Nullable Topology topology,
       List<Integer> suspectNodeIds,
+      List<Integer> unavailableNodeIds,
       List<Integer> fullNodeIds,
       boolean hasIncompleteShard,
       EncodedLoads loads) {}

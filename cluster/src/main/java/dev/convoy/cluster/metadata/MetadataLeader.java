@@ -2,8 +2,10 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.membership.HistoryMark;
+import dev.convoy.cluster.placement.NodeCondition;
 import dev.convoy.cluster.placement.RepairPlanner;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.placement.ZoneOutages;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.Resolution;
@@ -40,6 +42,7 @@ final class MetadataLeader {
   private final ShardClient shards;
   private final Duration replacementDelay;
   private final GatewayMonitor monitor;
+  private final ZoneOutages zoneOutages;
   private final CommitPacer pacer =
       new CommitPacer(this::propose, interval -> Futures.delay(interval.toMillis()));
   private final Set<Integer> busyGroupIds = ConcurrentHashMap.newKeySet();
@@ -59,6 +62,7 @@ final class MetadataLeader {
     this.term = term;
     this.shards = shards;
     this.replacementDelay = replacementDelay;
+    zoneOutages = new ZoneOutages(replacementDelay);
     monitor = new GatewayMonitor(state, System::nanoTime, isReachable);
   }
 
@@ -248,11 +252,13 @@ final class MetadataLeader {
             .map(NodeDescriptor::nodeId)
             .filter(nodeId -> monitor.isSilent(nodeId, replacementDelay))
             .collect(Collectors.toSet());
+    Map<Integer, NodeCondition> conditions = monitor.describeNodes();
     Topology planned =
         RepairPlanner.planRepairs(
             topology,
-            monitor.describeNodes(),
+            conditions,
             lostNodeIds,
+            zoneOutages.detectLostZones(topology, conditions.keySet(), System.nanoTime()),
             nodeId -> monitor.isDrained(nodeId, topology));
     if (planned.version() != topology.version()) {
       var _ = execute(new MetadataCommand.ReplaceTopology(topology.version(), planned));

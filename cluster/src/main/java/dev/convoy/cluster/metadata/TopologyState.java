@@ -3,7 +3,7 @@ package dev.convoy.cluster.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.NodeDescriptor;
-import dev.convoy.cluster.placement.RepairPlanner;
+import dev.convoy.cluster.placement.RemovalCheck;
 import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.types.SqlException;
@@ -64,7 +64,7 @@ final class TopologyState {
   void removeNode(int nodeId) {
     if (!isRetired(nodeId)) {
       getTopology().requireNode(nodeId);
-      RepairPlanner.requireReplacements(getTopology(), nodeId);
+      RemovalCheck.requireReplacements(getTopology(), nodeId);
       publishTopology(getTopology().withLeavingNode(nodeId, false));
     }
   }

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.node;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
@@ -13,6 +14,7 @@ import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.Zones;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
@@ -60,6 +62,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** One running node: its gateway, its replicas and its background work. */
@@ -93,6 +96,7 @@ public final class ClusterNode implements Cluster {
   private final RemoteScanService scans;
   private final IndexBuilder indexBuilder;
   private volatile boolean hasIncompleteShard;
+  private volatile List<Integer> unavailableNodeIds = List.of();
 
   private ClusterNode(
       ClusterConfig config,
@@ -173,6 +177,7 @@ public final class ClusterNode implements Cluster {
     addSuspectListener(transport::probe);
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
     gateway.addHeartbeatListener(reply -> hasIncompleteShard = reply.hasIncompleteShard());
+    gateway.addHeartbeatListener(reply -> unavailableNodeIds = reply.unavailableNodeIds());
     heartbeats = new HeartbeatSender(gateway, topology);
     groups = new GroupReconciler(nodeId, host, topology, gateway, metadata);
     commands = new RecoveryCommands(transport, exchange, peers, metadata);
@@ -358,6 +363,11 @@ public final class ClusterNode implements Cluster {
     gateway.addHeartbeatListener(reply -> listener.accept(reply.loads().decode()));
   }
 
+  /** Calls {@code listener} at least once a second. */
+  public void addZoneListener(Consumer<Zones> listener) {
+    gateway.addHeartbeatListener(_ -> listener.accept(new Zones(topology.getTopology().nodes())));
+  }
+
   @Override
   public NodeState getState() {
     return hasIncompleteShard ? NodeState.RECOVERING : getLocalState();
@@ -449,13 +459,32 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public ClusterStatus getKnownMembers() {
+    return describeMembers(_ -> NodeState.DOWN);
+  }
+
+  @Override
+  public Map<String, Boolean> checkZoneLosses() {
+    ClusterStatus status =
+        describeMembers(
+            nodeId ->
+                gateway.isInContact() && !unavailableNodeIds.contains(nodeId)
+                    ? NodeState.UP
+                    : NodeState.DOWN);
+    return Maps.transformValues(
+        status.createZones().getNodeIdsByZone(),
+        nodeIds -> status.listGroupsDependingOn(nodeIds).isEmpty());
+  }
+
+  private ClusterStatus describeMembers(IntFunction<NodeState> states) {
     Topology known = topology.getTopology();
     return new ClusterStatus(
         known.nodes().stream()
             .map(
                 node ->
                     new ClusterStatus.NodeStatus(
-                        node, NodeState.DOWN, known.leavingNodeIds().contains(node.nodeId())))
+                        node,
+                        states.apply(node.nodeId()),
+                        known.leavingNodeIds().contains(node.nodeId())))
             .toList(),
         known.metadataGroup().nodeIds(),
         0,

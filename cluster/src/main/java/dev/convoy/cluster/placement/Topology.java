@@ -3,6 +3,7 @@ package dev.convoy.cluster.placement;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +86,34 @@ public record Topology(
         .toList();
   }
 
-  /** Adds {@code node}, or changes its address. */
+  /** Returns the nodes that hold or are receiving a replica of any group. */
+  Set<Integer> collectHostIds() {
+    return listGroupIds().stream()
+        .flatMap(groupId -> getGroup(groupId).listHostIds().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the nodes with {@code role} that are not leaving. */
+  List<Integer> listRemainingNodeIds(NodeRole role) {
+    return nodes.stream()
+        .filter(node -> node.hasRole(role))
+        .map(NodeDescriptor::nodeId)
+        .filter(nodeId -> !leavingNodeIds.contains(nodeId))
+        .toList();
+  }
+
+  /** Returns the remaining nodes that could become members of {@code groupId}. */
+  List<Integer> listSpareNodeIds(int groupId) {
+    return listRemainingNodeIds(getRequiredRole(groupId)).stream()
+        .filter(nodeId -> !getGroup(groupId).nodeIds().contains(nodeId))
+        .toList();
+  }
+
+  static NodeRole getRequiredRole(int groupId) {
+    return groupId == METADATA_GROUP_ID ? NodeRole.METADATA : NodeRole.DATA;
+  }
+
+  /** Adds {@code node}, or changes its address or zone. */
   public Topology withNode(NodeDescriptor node) {
     if (nodes.contains(node)) {
       return this;

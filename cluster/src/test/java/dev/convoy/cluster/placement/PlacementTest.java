@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.ShardMap;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ final class PlacementTest {
   }
 
   /** Completes the planned moves until none is left. */
-  private static Topology converge(Topology start, Set<Integer> lostIds) {
+  static Topology converge(Topology start, Set<Integer> lostIds) {
     Set<Integer> liveIds =
         start.nodes().stream()
             .map(NodeDescriptor::nodeId)
@@ -47,7 +48,11 @@ final class PlacementTest {
             .collect(Collectors.toSet());
     Topology topology =
         RepairPlanner.planRepairs(
-            start, Maps.asMap(liveIds, _ -> new NodeCondition(true, 200)), lostIds, _ -> true);
+            start,
+            Maps.asMap(liveIds, _ -> new NodeCondition(true, 200)),
+            lostIds,
+            new ZoneOutages(Duration.ZERO).detectLostZones(start, liveIds, 0),
+            _ -> true);
     if (topology.equals(start)) {
       return topology;
     }
@@ -104,7 +109,7 @@ final class PlacementTest {
     Topology topology =
         InitialPlacement.createTopology(
             describeNodes(1, 5, NodeRole.values()), ShardMap.createInitial(4), 3);
-    RepairPlanner.requireReplacements(topology, 1);
+    RemovalCheck.requireReplacements(topology, 1);
     topology = converge(topology.withLeavingNode(1, false), Set.of());
     assertThat(topology.retiredNodeIds()).containsExactly(1);
     assertThat(topology.metadataGroup().nodeIds()).containsExactly(2, 3, 4, 5);
@@ -120,7 +125,8 @@ final class PlacementTest {
                 describeNodes(1, 4, NodeRole.values()), ShardMap.createInitial(1), 3)
             .withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(1, 2, 4)));
     assertThat(
-            RepairPlanner.planRepairs(topology, describeCapacities(9, 9, 9), Set.of(4), _ -> true)
+            RepairPlanner.planRepairs(
+                    topology, describeCapacities(9, 9, 9), Set.of(4), Set.of(), _ -> true)
                 .getGroup(0))
         .isEqualTo(ReplicaSet.createStable(List.of(1, 2, 3)));
   }
@@ -131,10 +137,12 @@ final class PlacementTest {
         InitialPlacement.createTopology(
             describeNodes(1, 6, NodeRole.values()), ShardMap.createInitial(2), 3);
     assertThat(
-            RepairPlanner.planRepairs(topology, describeCapacities(1, 1, 1), Set.of(6), _ -> true))
+            RepairPlanner.planRepairs(
+                topology, describeCapacities(1, 1, 1), Set.of(6), Set.of(), _ -> true))
         .isEqualTo(topology);
     assertThat(
-            RepairPlanner.planRepairs(topology, describeCapacities(1, 2, 1), Set.of(6), _ -> true)
+            RepairPlanner.planRepairs(
+                    topology, describeCapacities(1, 2, 1), Set.of(6), Set.of(), _ -> true)
                 .getGroup(1)
                 .targetNodeIds())
         .containsExactly(4, 5, 2);
@@ -149,22 +157,22 @@ final class PlacementTest {
     Topology swapping = moving.withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(6, 2, 3)));
     assertThat(
             RepairPlanner.planRepairs(
-                    moving, describeCapacities(2, 2, 2, 2, 2), Set.of(), _ -> true)
+                    moving, describeCapacities(2, 2, 2, 2, 2), Set.of(), Set.of(), _ -> true)
                 .shards())
         .isEqualTo(moving.shards());
     assertThat(
             RepairPlanner.planRepairs(
-                    moving, describeCapacities(1, 1, 1, 1, 1), Set.of(6), _ -> true)
+                    moving, describeCapacities(1, 1, 1, 1, 1), Set.of(6), Set.of(), _ -> true)
                 .shards())
         .isEqualTo(stable.shards());
     assertThat(
             RepairPlanner.planRepairs(
-                    moving, describeCapacities(2, 2, 2, 2, 2, 2), Set.of(), _ -> true)
+                    moving, describeCapacities(2, 2, 2, 2, 2, 2), Set.of(), Set.of(), _ -> true)
                 .shards())
         .isEqualTo(stable.shards());
     assertThat(
             RepairPlanner.planRepairs(
-                    swapping, describeCapacities(1, 1, 1, 1, 1, 1), Set.of(), _ -> true)
+                    swapping, describeCapacities(1, 1, 1, 1, 1, 1), Set.of(), Set.of(), _ -> true)
                 .shards())
         .isEqualTo(stable.shards());
   }

@@ -108,7 +108,7 @@ final class ModelMetadata {
     }
     Topology planned =
         RepairPlanner.planRepairs(
-            topology, conditions, lostIds, nodeId -> isDrained(nodeId, topology));
+            topology, conditions, lostIds, Set.of(), nodeId -> isDrained(nodeId, topology));
     if (planned.version() != topology.version()) {
       world.trace(
           "node %d plans %s and %s", process.nodeId, planned.metadataGroup(), planned.shards());

@@ -16,6 +16,7 @@ import dev.convoy.runtime.QueryResources;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.WriteBatch;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -135,6 +136,11 @@ public final class QueryCoordinator implements AutoCloseable {
    */
   public void recordLoads(Map<Integer, Integer> loadPercents) {
     selector.recordLoads(loadPercents);
+  }
+
+  /** Takes the node ids of each zone. */
+  public void recordZones(Collection<Set<Integer>> nodeIdsByZone) {
+    selector.recordZones(nodeIdsByZone);
   }
 
   int getLeaseCount() {

@@ -17,10 +17,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaSelector {
   private final ReplicaWeights weights = new ReplicaWeights();
+  private final ZoneSelector zones;
   private final Transport transport;
   private final NodeResources resources;
   private final LongSupplier clock;
@@ -47,6 +50,7 @@ public final class ReplicaSelector {
     this.transport = transport;
     this.resources = resources;
     this.clock = clock;
+    zones = new ZoneSelector(transport.getLocalNodeId());
     recordCoreCount(transport.getLocalNodeId(), resources.getCoreCount());
   }
 
@@ -55,7 +59,7 @@ public final class ReplicaSelector {
       QueryRequest request, QueryTopology topology, Map<Integer, Integer> failureCountsByNode) {
     Map<Integer, Integer> preferredIds = new HashMap<>();
     if (!request.prefersFixedReplicas() && !topology.usesCentralChoice()) {
-      spreadShards(topology, failureCountsByNode, null)
+      spreadShards(request, topology, failureCountsByNode, null)
           .forEach((nodeId, shardIds) -> shardIds.forEach(id -> preferredIds.put(id, nodeId)));
     }
     List<int[]> candidates = new ArrayList<>();
@@ -101,7 +105,7 @@ public final class ReplicaSelector {
         topology,
         isLocal
             ? Map.of(localId, topology.getShardIds())
-            : spreadShards(topology, failureCountsByNode, chosenIds),
+            : spreadShards(request, topology, failureCountsByNode, chosenIds),
         nodeId -> coreCounts.getOrDefault(nodeId, resources.getCoreCount()),
         nodeId -> isHealthy(nodeId, failureCountsByNode),
         localId);
@@ -167,7 +171,12 @@ public final class ReplicaSelector {
     failureNanos.put(nodeId, clock.getAsLong());
   }
 
+  public void recordZones(Collection<Set<Integer>> nodeIdsByZone) {
+    zones.recordZones(nodeIdsByZone);
+  }
+
   private Map<Integer, List<Integer>> spreadShards(
+      QueryRequest request,
       QueryTopology topology,
       Map<Integer, Integer> failureCountsByNode,
       int @Nullable [] grantedNodeIds) {
@@ -175,6 +184,22 @@ public final class ReplicaSelector {
     List<List<Integer>> replicaLists = List.copyOf(topology.replicaNodeIds().values());
     double draw = grantedNodeIds == null ? selectDraw(replicaLists) : 0;
     int fairShare = Math.ceilDiv(shardIds.size(), Math.max(1, topology.nodeCount()));
+    if (grantedNodeIds == null) {
+      // Fewer nodes do not slow a query as long as each of its workers has a core.
+      IntUnaryOperator capacities =
+          id ->
+              isHealthy(id, failureCountsByNode) && weights.hasFullWeight(id)
+                  ? Math.max(
+                      fairShare,
+                      coreCounts.getOrDefault(id, resources.getCoreCount())
+                          / request.plan().workersPerShard())
+                  : 0;
+      Optional<Map<Integer, List<Integer>>> inOneZone =
+          zones.findAssignment(topology, capacities, id -> activeShardCounts.getOrDefault(id, 0));
+      if (inOneZone.isPresent()) {
+        return inOneZone.get();
+      }
+    }
     // The share of an unavailable replica goes to both of its neighbours.
     int step = ThreadLocalRandom.current().nextBoolean() ? 1 : -1;
     Map<Integer, List<Integer>> shardsByNode = new TreeMap<>();

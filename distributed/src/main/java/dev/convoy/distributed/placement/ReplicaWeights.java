@@ -41,6 +41,10 @@ final class ReplicaWeights {
                     MAX_LOG_WEIGHT)));
   }
 
+  boolean hasFullWeight(int nodeId) {
+    return logWeights.getOrDefault(nodeId, 0.0) >= -TOLERANCE;
+  }
+
   /** Returns whether a node has been much busier than the rest for several reports. */
   boolean isOverloaded(int nodeId) {
     return logWeights.getOrDefault(nodeId, 0.0) < OVERLOADED_LOG_WEIGHT;

@@ -7,6 +7,7 @@ import dev.convoy.transport.TrafficCounters;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.lang.management.GarbageCollectorMXBean;
@@ -51,10 +52,25 @@ public record NodeMetrics(NodeServices node, TrafficCounters traffic, WarmUp war
                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                 .sum()
             / 1e3);
-    return new MetricSnapshots(
-        values.entrySet().stream()
-            .map(entry -> createSnapshot(entry.getKey(), entry.getValue().doubleValue()))
-            .toList());
+    MetricSnapshots.Builder snapshots =
+        MetricSnapshots.builder().metricSnapshot(createZoneSnapshot());
+    values.forEach(
+        (name, value) -> snapshots.metricSnapshot(createSnapshot(name, value.doubleValue())));
+    return snapshots.build();
+  }
+
+  private MetricSnapshot createZoneSnapshot() {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("convoy_survives_zone_loss");
+    node.cluster()
+        .checkZoneLosses()
+        .forEach(
+            (zone, survives) ->
+                gauge.dataPoint(
+                    GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                        .labels(Labels.of("zone", zone))
+                        .value(survives ? 1 : 0)
+                        .build()));
+    return gauge.build();
   }
 
   private static MetricSnapshot createSnapshot(String name, double value) {

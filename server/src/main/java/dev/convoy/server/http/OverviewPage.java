@@ -4,6 +4,7 @@ import static dev.convoy.server.http.Pages.formatDuration;
 import static dev.convoy.server.http.Pages.formatOutcome;
 import static dev.convoy.server.http.Pages.formatStartTime;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeState;
@@ -73,6 +74,7 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable RoleIden
         renderReplicaWarnings(status.orElse(observed)),
         renderRunningStatements(observed),
         renderStatements("Slowest statements of the last hour", ranking.statements().stream()),
+        renderZones(status.orElse(observed)),
         renderNodes(status.orElse(observed)),
         renderStatements(
             "Recent statements on this node",
@@ -108,10 +110,33 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable RoleIden
             .map(entry -> renderWarning(true, entry.getKey() + entry.getValue())));
   }
 
+  private static Html renderZones(ClusterStatus cluster) {
+    Map<String, Set<Integer>> nodeIdsByZone = cluster.createZones().getNodeIdsByZone();
+    return nodeIdsByZone.isEmpty()
+        ? Html.of("")
+        : Html.createTable(
+            "Zones",
+            List.of("Zone", "Nodes", "The cluster survives its loss"),
+            nodeIdsByZone.entrySet().stream()
+                .map(
+                    zone -> {
+                      List<String> groupNames = cluster.listGroupsDependingOn(zone.getValue());
+                      return Html.createRow(
+                          zone.getKey(),
+                          zone.getValue().size(),
+                          groupNames.isEmpty()
+                              ? Html.of("yes")
+                              : Html.fill(
+                                  "<span class=\"down\">no</span>: needed by %s",
+                                  String.join(", ", groupNames)));
+                    }));
+  }
+
   private static Html renderNodes(ClusterStatus cluster) {
     return Html.createTable(
         "Nodes",
-        List.of("Node", "Host", "State", "Metadata group", "Shard replicas (leaders in bold)"),
+        List.of(
+            "Node", "Host", "Zone", "State", "Metadata group", "Shard replicas (leaders in bold)"),
         cluster.nodes().stream().map(status -> renderNode(status, cluster)));
   }
 
@@ -122,6 +147,7 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable RoleIden
     return Html.createRow(
         nodeId,
         status.node().host(),
+        requireNonNullElse(status.node().zone(), ""),
         Html.fill(
             "<span class=\"%s\">%s</span>%s", state, state, status.isLeaving() ? ", leaving" : ""),
         cluster.metadataLeaderId() == nodeId ? "leader" : membership,

@@ -57,6 +57,7 @@ public record NodeServices(
     cluster.addSuspectListener(coordinator::avoidNode);
     cluster.trackQueries(coordinator::getOldestAttemptAge);
     cluster.addLoadListener(coordinator::recordLoads);
+    cluster.addZoneListener(zones -> coordinator.recordZones(zones.getNodeIdsByZone().values()));
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
     long replyCacheBytes = HeapShare.PLAN_CACHE.getBytes() / 4;
     PlanCache planCache = new PlanCache(HeapShare.PLAN_CACHE.getBytes() - replyCacheBytes);

@@ -6,6 +6,7 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.Zones;
 import dev.convoy.cluster.schema.LossReport;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -13,6 +14,7 @@ import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** The tables of the schema {@code convoy}. */
 final class ConvoyTables {
@@ -23,6 +25,8 @@ final class ConvoyTables {
       return status.node().nodeId();
     }
   }
+
+  private record ShardRow(ClusterStatus.ShardStatus status, Zones zones) {}
 
   private ConvoyTables() {}
 
@@ -36,22 +40,34 @@ final class ConvoyTables {
             .addColumn("node_id", INTEGER, table -> TemporarySchema.getNodeId(table.schema()))
             .addColumn("schema_name", TEXT, TableDescriptor::schema)
             .addColumn("name", TEXT, TableDescriptor::name),
-        new VirtualTable<>(SCHEMA, "shards", context -> context.cluster().getStatus().shards())
-            .addColumn("shard_id", INTEGER, ClusterStatus.ShardStatus::shardId)
-            .addColumn(
-                "replica_node_ids",
-                SqlType.createArray(INTEGER),
-                ClusterStatus.ShardStatus::replicaNodeIds)
-            .addColumn(
-                "leader_node_id",
-                INTEGER,
-                shard -> shard.leaderNodeId() == 0 ? null : shard.leaderNodeId()),
+        createShardTable(),
         new VirtualTable<>(SCHEMA, "definitions", Definition::listAll)
             .addColumn("creation_order", INTEGER, Definition::creationOrder)
             .addColumn("kind", TEXT, Definition::kind)
             .addColumn("name", TEXT, Definition::name)
             .addColumn("definition", TEXT, Definition::sql),
         createLossTable());
+  }
+
+  private static VirtualTable<ShardRow> createShardTable() {
+    return new VirtualTable<>(SCHEMA, "shards", ConvoyTables::listShards)
+        .addColumn("shard_id", INTEGER, row -> row.status().shardId())
+        .addColumn(
+            "replica_node_ids", SqlType.createArray(INTEGER), row -> row.status().replicaNodeIds())
+        .addColumn(
+            "leader_node_id",
+            INTEGER,
+            row -> row.status().leaderNodeId() == 0 ? null : row.status().leaderNodeId())
+        .addColumn(
+            "survives_zone_loss",
+            BOOLEAN,
+            row -> row.zones().survivesZoneLoss(row.status().replicaNodeIds()));
+  }
+
+  private static List<ShardRow> listShards(SystemContext context) {
+    ClusterStatus cluster = context.cluster().getStatus();
+    Zones zones = cluster.createZones();
+    return cluster.shards().stream().map(status -> new ShardRow(status, zones)).toList();
   }
 
   private static VirtualTable<LossReport.Item> createLossTable() {
@@ -95,7 +111,12 @@ final class ConvoyTables {
             row ->
                 row.cluster().shards().stream()
                     .filter(shard -> shard.replicaNodeIds().contains(row.getNodeId()))
-                    .count());
+                    .count())
+        .addColumn("zone", TEXT, row -> row.status().node().zone())
+        .addColumn(
+            "is_safe_to_stop",
+            BOOLEAN,
+            row -> row.cluster().listGroupsDependingOn(Set.of(row.getNodeId())).isEmpty());
   }
 
   private static List<TableDescriptor> listTemporaryTables(SystemContext context) {
