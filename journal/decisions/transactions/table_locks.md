@@ -38,3 +38,4 @@ The one rule was not enough. A client read a table, a migration added and filled
 | Fail a statement that removes something, after a holder of `ACCESS EXCLUSIVE` has committed on a table that was read, if its rows or names differ | Chosen. It fails only in schedules that PostgreSQL would not have run. |
 
 A changed definition shows most such commits. `LOCK TABLE` followed by an `UPDATE` changes none, so that commit stores its transaction id in the catalog.
+The first version also failed the swap of a table that had been copied after an unrelated migration. A transaction may now remove a table's rows if it has read their current state.

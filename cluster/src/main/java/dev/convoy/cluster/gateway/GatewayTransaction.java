@@ -130,7 +130,7 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void deleteRows(TableDescriptor table, Batch keys) {
-    reads.checkDelete();
+    reads.checkDelete(table.tableId());
     writes.deleteRows(table, keys);
   }
 

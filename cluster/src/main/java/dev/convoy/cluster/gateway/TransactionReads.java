@@ -19,7 +19,8 @@ import java.util.Optional;
 /**
  * The tables that one transaction has read. A query takes no lock, so the transaction may hold a
  * copy that lacks later commits. It must then not remove the original. After a migration, which
- * PostgreSQL would have delayed until the end of the transaction, it must not remove anything.
+ * PostgreSQL would have delayed until the end of the transaction, it may remove only what it has
+ * read in its current state.
  */
 final class TransactionReads {
   private final Gateway gateway;
@@ -67,19 +68,26 @@ final class TransactionReads {
         .ifPresent(
             relation -> {
               checkReads(relation);
-              checkMigrations(gateway.getMetadataReader().getLatestMetadata());
+              checkMigrations(relation, gateway.getMetadataReader().getLatestMetadata());
               removedRelations.add(relation);
             });
   }
 
   /** Under REPEATABLE READ, a delete conflicts with every change since the read by itself. */
-  void checkDelete() {
+  void checkDelete(long tableId) {
     if (!context.isRepeatableRead()) {
-      checkMigrations(context.getMetadata());
+      context
+          .getCommittedSchema()
+          .findRelationOfTable(tableId)
+          .ifPresent(target -> checkMigrations(target, context.getMetadata()));
     }
   }
 
-  private void checkMigrations(MetadataSnapshot latest) {
+  private void checkMigrations(RelationDescriptor target, MetadataSnapshot latest) {
+    if (rowVersions.containsKey(target.relationId())
+        && !hasChanged(requireNonNull(definitions.get(target.relationId())), latest)) {
+      return;
+    }
     for (long relationId : rowVersions.keySet()) {
       RelationDescriptor.Table table = requireNonNull(definitions.get(relationId));
       if (isMigrated(table, latest)) {
@@ -113,6 +121,11 @@ final class TransactionReads {
         && Collections.indexOfSubList(latest.columnNames(), table.columnNames()) == 0;
   }
 
+  private boolean hasChanged(RelationDescriptor.Table table, MetadataSnapshot latest) {
+    return !latest.catalog().schema().findRelation(table.relationId()).equals(Optional.of(table))
+        || hasChangedRows(table, latest);
+  }
+
   private boolean hasChangedRows(RelationDescriptor.Table table, MetadataSnapshot latest) {
     return latest.tableVersions().getOrDefault(table.descriptor().tableId(), 0L)
         > rowVersions.getOrDefault(table.relationId(), Long.MAX_VALUE);
@@ -142,9 +155,7 @@ final class TransactionReads {
   private void checkRead(long relationId) {
     MetadataSnapshot latest = gateway.getMetadataReader().getLatestMetadata();
     RelationDescriptor.Table table = definitions.get(relationId);
-    if (table != null
-        && (!latest.catalog().schema().findRelation(relationId).equals(Optional.of(table))
-            || hasChangedRows(table, latest))) {
+    if (table != null && hasChanged(table, latest)) {
       throw createStaleReadFailure(table);
     }
   }
