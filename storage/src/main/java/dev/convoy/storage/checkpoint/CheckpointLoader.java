@@ -191,9 +191,10 @@ public final class CheckpointLoader {
       long deleteStamp = entry.deleteStamps()[row];
       table
           .getRecentRows()
-          .appendRow(
+          .appendRows(
               rows,
               row,
+              1,
               getStamp(entry.insertStamps()[row]),
               deleteStamp == Outcome.ABORTED ? null : getStamp(deleteStamp));
     }

@@ -8,6 +8,7 @@ import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.storage.table.DeleteFilter;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.RecentRows;
 import dev.convoy.storage.table.RecentValues;
@@ -164,6 +165,7 @@ public final class Compaction implements AutoCloseable {
         && inputs.stream().allMatch(input -> input.isDeletedThrough(job.horizon()))) {
       return;
     }
+    reserveRows();
     int inputCount = 0;
     while (inputCount < inputs.size() && tryAppendSurvivors(inputs.get(inputCount))) {
       inputCount++;
@@ -178,7 +180,9 @@ public final class Compaction implements AutoCloseable {
     // No snapshot can tell versions through the horizon apart, and a constant column takes no
     // space.
     long[] versions = ((LongVector) rows.getVector(types.size() - 1)).getValues();
-    Arrays.setAll(versions, row -> versions[row] <= job.horizon() ? 0 : versions[row]);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      versions[row] = versions[row] <= job.horizon() ? 0 : versions[row];
+    }
     Batch batch = rows.toBatch();
     long[] splitValues = job.command().splitValues();
     int orderOrdinal = Partitioning.findOrdinal(descriptor);
@@ -200,20 +204,39 @@ public final class Compaction implements AutoCloseable {
             ((LongVector) source.getVector(types.size() - 2)).getValues(), source.getRowCount()));
   }
 
+  /** Makes room for the surviving rows, unless the job may stop before it has read all. */
+  private void reserveRows() {
+    if (inputs.stream().mapToLong(input -> input.segment().estimateDecodedBytes(descriptor)).sum()
+        <= MAX_MERGE_BYTES) {
+      rows.reserveRows(
+          rows.getRowCount()
+              + inputs.stream()
+                  .mapToInt(
+                      input ->
+                          input.segment().getRowCount() - input.countDeletesThrough(job.horizon()))
+                  .sum());
+    }
+  }
+
   private void writeOutput(Batch batch, int[] sourceRows, ValueSet rowIdRanges) {
     RowLayout layout = RowLayout.compute(descriptor, batch, job.command().clusteringOrdinal());
-    ByteWriter bytes = new ByteWriter();
+    ByteWriter bytes =
+        new ByteWriter(Math.toIntExact(256 + SegmentWriter.estimateDecodedBytes(batch) / 4));
     SegmentWriter.writeSegment(
         batch,
         layout,
         rowIdRanges.coarsen(MAX_ROW_ID_RANGE_COUNT),
         job.clusterVersion().isAtLeast(ClusterVersion.V4) ? descriptor : null,
         bytes);
+    int[] rowsInOrder = new int[sourceRows.length];
+    for (int position = 0; position < rowsInOrder.length; position++) {
+      rowsInOrder[position] = sourceRows[layout.rows()[position]];
+    }
     outputs.add(
         new Output(
             files.create(bytes.getBuffer(), bytes.getSize()),
             SegmentFiles.computeChecksum(bytes.getBuffer(), bytes.getSize()),
-            Arrays.stream(layout.rows()).map(row -> sourceRows[row]).toArray()));
+            rowsInOrder));
   }
 
   private boolean tryAppendSurvivors(StoredSegment input) {
@@ -234,18 +257,21 @@ public final class Compaction implements AutoCloseable {
     }
     long[] versions = ((LongVector) batch.getVector(types.size() - 1)).getValues();
     long segmentVersion = input.stamp().getVersion();
-    Arrays.setAll(versions, position -> Math.max(versions[position], segmentVersion));
     int[] rowIndexes = new int[batch.getRowCount()];
     input
         .marks()
-        .forEachMark(
-            (stamp, position) -> rowIndexes[position] = isCollectable(stamp) ? DROPPED : 0);
-    for (int start = 0, end; start < rowIndexes.length; start = end + 1) {
-      for (end = start; end < rowIndexes.length && rowIndexes[end] != DROPPED; end++) {
-        rowIndexes[end] = rows.getRowCount() + end - start;
-      }
-      rows.appendRange(batch, start, end - start);
+        .collectPositions(DeleteFilter.selectThrough(job.horizon()))
+        .forEach((int position) -> rowIndexes[position] = DROPPED);
+    int[] survivors = new int[rowIndexes.length];
+    int count = 0;
+    for (int position = 0; position < rowIndexes.length; position++) {
+      versions[position] = Math.max(versions[position], segmentVersion);
+      survivors[count] = position;
+      // DROPPED has all bits set, so this needs no branch.
+      rowIndexes[position] |= rows.getRowCount() + count;
+      count += ~rowIndexes[position] >>> (Integer.SIZE - 1);
     }
+    rows.appendSelected(batch, survivors, 0, count);
     rowsByPosition.add(rowIndexes);
     return true;
   }

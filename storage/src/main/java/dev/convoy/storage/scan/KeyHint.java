@@ -36,7 +36,7 @@ final class KeyHint {
   private final SearchKeys searchKeys;
   private long searchedRowCount;
   private final FlatVector keys;
-  private final long @Nullable [] hashes;
+  private long @Nullable [] hashes;
   private @Nullable DigitPattern cachedPattern;
   private ValueSet digitCodes = ValueSet.EMPTY;
   private @Nullable ValueSet prefixCodes;
@@ -45,16 +45,22 @@ final class KeyHint {
     this.columnIndex = columnIndex;
     this.keys = keys;
     searchKeys = new SearchKeys(keys);
-    if (keys.getRowCount() <= MAX_BLOOM_KEY_COUNT) {
-      hashes = new long[keys.getRowCount()];
-      VectorHasher.hashVector(keys, hashes);
-    } else {
-      hashes = null;
-    }
   }
 
   int getColumnIndex() {
     return columnIndex;
+  }
+
+  int getKeyCount() {
+    return keys.getRowCount();
+  }
+
+  long[] getHashes() {
+    if (hashes == null) {
+      hashes = new long[keys.getRowCount()];
+      VectorHasher.hashVector(keys, hashes);
+    }
+    return hashes;
   }
 
   /** Returns whether the keys are few among the possible values of {@code column}. */
@@ -73,7 +79,7 @@ final class KeyHint {
   }
 
   boolean mayMatch(Segment segment, int storedOrdinal) {
-    return hashes == null || segment.mayContainAny(storedOrdinal, hashes);
+    return getKeyCount() > MAX_BLOOM_KEY_COUNT || segment.mayContainAny(storedOrdinal, getHashes());
   }
 
   /**

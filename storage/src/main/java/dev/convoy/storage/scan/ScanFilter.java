@@ -227,6 +227,22 @@ public final class ScanFilter implements RowFilter {
     return keyHints;
   }
 
+  @Override
+  public List<ColumnKeys> listKeyHashes(int maxKeyCount) {
+    List<ColumnKeys> columns = new ArrayList<>();
+    for (KeyHint hint : keyHints) {
+      int storedOrdinal = storedOrdinals[hint.getColumnIndex()];
+      boolean isKey =
+          storedOrdinal == Segment.ROW_ID_ORDINAL
+              || storedOrdinal == request.table().getStoredOrdinal(request.table().shardKey())
+              || isPrimaryKeyColumn(hint.getColumnIndex());
+      if (isKey && hint.getKeyCount() <= maxKeyCount) {
+        columns.add(new ColumnKeys(storedOrdinal, hint.getHashes()));
+      }
+    }
+    return columns;
+  }
+
   /** Returns the other conjuncts, in the order in which they have to be evaluated. */
   List<Residual> getResiduals() {
     return residuals;

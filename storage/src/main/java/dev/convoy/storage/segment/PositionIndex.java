@@ -2,6 +2,8 @@ package dev.convoy.storage.segment;
 
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes an immutable B+tree from the values of one column to their positions in a segment. A
@@ -13,8 +15,43 @@ import dev.convoy.types.io.ByteWriter;
  * @param bloomLineCount 0 if the tree has no {@link BloomLines}
  */
 record PositionIndex(
-    int storedOrdinal, int hashBits, int height, Chunk root, int bloomOffset, int bloomLineCount) {
+    int storedOrdinal,
+    int hashBits,
+    int height,
+    Chunk root,
+    int bloomOffset,
+    int bloomLineCount,
+    AtomicReference<@Nullable LeafDirectory> cachedLeaves) {
   static final int FANOUT = 128;
+
+  PositionIndex(
+      int storedOrdinal,
+      int hashBits,
+      int height,
+      Chunk root,
+      int bloomOffset,
+      int bloomLineCount) {
+    this(
+        storedOrdinal,
+        hashBits,
+        height,
+        root,
+        bloomOffset,
+        bloomLineCount,
+        new AtomicReference<>());
+  }
+
+  /**
+   * The result takes one bit for each row, for as long as {@code segment} keeps its decoded header.
+   */
+  LeafDirectory getLeaves(Segment segment) {
+    LeafDirectory leaves = cachedLeaves.get();
+    if (leaves == null) {
+      leaves = new LeafDirectory(segment, root, height);
+      cachedLeaves.set(leaves);
+    }
+    return leaves;
+  }
 
   void write(ByteWriter output) {
     output.writeVarLong(storedOrdinal);

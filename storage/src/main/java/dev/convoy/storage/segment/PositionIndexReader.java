@@ -4,7 +4,6 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +16,10 @@ public final class PositionIndexReader {
   private static final int MIN_ROWS_PER_KEY = 8;
   private static final int MAX_BUFFERED_LINE_COUNT = 64;
 
-  private final List<byte[]> buffersByHeight = new ArrayList<>();
+  private byte[] leafBytes = new byte[0];
   private final LongVector foundKeys = new LongVector(SqlType.BIGINT);
   private int[] positions = new int[0];
   private byte[] lines = new byte[0];
-
-  /** Receives the rows that a search finds. */
-  public interface MatchVisitor {
-    void visitMatch(long rowId, int position);
-  }
 
   /**
    * Returns the ascending positions of the rows whose column is among {@code keys}, or null if the
@@ -46,14 +40,7 @@ public final class PositionIndexReader {
     if (end - start > getMaxMatchCount(segment)) {
       return null;
     }
-    long[] probes = Arrays.copyOfRange(sorted, start, end);
-    int count =
-        storedOrdinal == Segment.ROW_ID_ORDINAL
-            ? segment.getRowIdRanges().selectMembers(probes, probes)
-            : index.bloomLineCount() > 0
-                ? retainBloomMatches(segment, index, probes)
-                : probes.length;
-    if (!trySearchTree(segment, index, probes, count)) {
+    if (!trySearchTree(segment, index, Arrays.copyOfRange(sorted, start, end))) {
       return null;
     }
     int[] found = Arrays.copyOf(positions, foundKeys.getRowCount());
@@ -61,21 +48,38 @@ public final class PositionIndexReader {
     return found;
   }
 
-  /** Visits the rows whose ids are among the ascending, distinct {@code rowIds[0, count)}. */
-  public void visitRowIds(Segment segment, long[] rowIds, int count, MatchVisitor visitor) {
+  /**
+   * Finds the rows whose ids are among the ascending, distinct {@code rowIds[0, count)}, and
+   * returns the number of these <em>matches</em>.
+   */
+  public int findRowIds(Segment segment, long[] rowIds, int count) {
+    foundKeys.clear();
     PositionIndex index = segment.findPositionIndex(Segment.ROW_ID_ORDINAL);
-    if (index != null
-        && count <= getMaxMatchCount(segment)
-        && trySearchTree(segment, index, rowIds, count)) {
-      for (int i = 0; i < foundKeys.getRowCount(); i++) {
-        visitor.visitMatch(foundKeys.getValues()[i], positions[i]);
+    if (segment.hasConsecutiveRowIds()) {
+      for (int i = 0; i < count; i++) {
+        long position = rowIds[i] - segment.getMinimumRowId();
+        if (Long.compareUnsigned(position, segment.getRowCount()) < 0) {
+          addMatch(rowIds[i], (int) position);
+        }
       }
-    } else {
-      scanRowIds(segment, ValueSet.ofValues(Arrays.copyOf(rowIds, count)), visitor);
+    } else if (index == null
+        || count > getMaxMatchCount(segment)
+        || !trySearchTree(segment, index, Arrays.copyOf(rowIds, count))) {
+      foundKeys.clear();
+      scanRowIds(segment, ValueSet.ofValues(Arrays.copyOf(rowIds, count)));
     }
+    return foundKeys.getRowCount();
   }
 
-  private static void scanRowIds(Segment segment, ValueSet rowIds, MatchVisitor visitor) {
+  public long getFoundKey(int match) {
+    return foundKeys.getValues()[match];
+  }
+
+  public int getFoundPosition(int match) {
+    return positions[match];
+  }
+
+  private void scanRowIds(Segment segment, ValueSet rowIds) {
     segment.loadColumns(List.of(Segment.ROW_ID_ORDINAL));
     ColumnReader reader = new ColumnReader(SqlType.BIGINT, Segment.ROW_ID_ORDINAL);
     reader.open(segment);
@@ -90,18 +94,32 @@ public final class PositionIndexReader {
             selector.selectRows(
                 rowIds, blockIds, reader.getMinimum(block), reader.getMaximum(block), rows);
         for (int i = 0; i < count; i++) {
-          visitor.visitMatch(blockIds.getValues()[rows[i]], segment.getBlockStart(block) + rows[i]);
+          addMatch(blockIds.getValues()[rows[i]], segment.getBlockStart(block) + rows[i]);
         }
       }
     }
   }
 
-  private boolean trySearchTree(Segment segment, PositionIndex index, long[] probes, int count) {
+  /** Overwrites {@code probes}. Returns false if there are too many matches. */
+  private boolean trySearchTree(Segment segment, PositionIndex index, long[] probes) {
     foundKeys.clear();
-    while (buffersByHeight.size() <= index.height()) {
-      buffersByHeight.add(new byte[0]);
+    int count =
+        index.bloomLineCount() > 0 ? retainBloomMatches(segment, index, probes) : probes.length;
+    if (count == 0) {
+      return true;
     }
-    return count == 0 || trySearchNode(segment, index.root(), index.height(), probes, 0, count);
+    LeafDirectory leaves = index.getLeaves(segment);
+    for (int probe = 0, leaf = 0; probe < count; leaf++) {
+      leaf = leaves.findLeaf(probes[probe], leaf);
+      if (leaf == leaves.getLeafCount()) {
+        break;
+      }
+      probe = searchLeaf(segment, leaves.getChunk(leaf), probes, probe, count);
+      if (foundKeys.getRowCount() > getMaxMatchCount(segment)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static int getMaxMatchCount(Segment segment) {
@@ -137,39 +155,27 @@ public final class PositionIndexReader {
     return count;
   }
 
-  /** Collects the matches of {@code probes[start, end)}. Returns false if there are too many. */
-  private boolean trySearchNode(
-      Segment segment, Chunk node, int height, long[] probes, int start, int end) {
-    byte[] bytes = segment.readChunk(node.offset(), node.length(), buffersByHeight.get(height));
-    buffersByHeight.set(height, bytes);
-    ByteReader input = new ByteReader(bytes, 0, node.length());
+  /**
+   * Collects the matches of {@code probes[start, end)}, and returns the first probe that a later
+   * leaf may match.
+   */
+  private int searchLeaf(Segment segment, Chunk leaf, long[] probes, int start, int end) {
+    leafBytes = segment.readChunk(leaf.offset(), leaf.length(), leafBytes);
+    ByteReader input = new ByteReader(leafBytes, 0, leaf.length());
     int entryCount = input.readVarInt();
     PackedLongs.View keys = PackedLongs.readView(input, entryCount);
-    PackedLongs.View pointers = PackedLongs.readView(input, entryCount + Integer.signum(height));
+    PackedLongs.View pointers = PackedLongs.readView(input, entryCount);
     int entry = 0;
-    for (int probe = start; probe < end; entry++) {
+    for (int probe = start; probe < end; probe++) {
       entry = keys.findLowerBound(probes[probe], entry, entryCount);
+      for (; entry < entryCount && keys.getValue(entry) == probes[probe]; entry++) {
+        addMatch(probes[probe], (int) pointers.getValue(entry));
+      }
       if (entry == entryCount) {
-        break;
-      }
-      long key = keys.getValue(entry);
-      int firstProbe = probe;
-      // A probe that equals the key may also match the next entry.
-      while (probe < end && probes[probe] < key) {
-        probe++;
-      }
-      boolean isMatch = probe < end && probes[probe] == key;
-      if (height > 0) {
-        Chunk child = Chunk.ofBounds(pointers.getValue(entry), pointers.getValue(entry + 1));
-        if (!trySearchNode(
-            segment, child, height - 1, probes, firstProbe, isMatch ? probe + 1 : probe)) {
-          return false;
-        }
-      } else if (isMatch) {
-        addMatch(key, (int) pointers.getValue(entry));
+        return probe;
       }
     }
-    return foundKeys.getRowCount() <= getMaxMatchCount(segment);
+    return end;
   }
 
   private void addMatch(long key, int position) {

@@ -1,6 +1,7 @@
 package dev.convoy.storage.segment;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.RowIds;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
@@ -22,6 +23,7 @@ final class PositionIndexWriter {
   private static final int MIN_HASHED_DISTANCE = 1 << 20;
   // The bits of a hashed key beyond those of the row count.
   private static final int FINGERPRINT_BITS = 7;
+  private static final int MAX_FILTERED_ROW_ID_COUNT = 1 << 15;
 
   private final RowLayout layout;
   private final ByteWriter output;
@@ -49,8 +51,15 @@ final class PositionIndexWriter {
               : Double.POSITIVE_INFINITY);
     }
     int rowIdIndex = rows.getColumnCount() - Segment.HIDDEN_COLUMN_COUNT;
-    // Row ids are stored exactly, and the header's ranges replace a Bloom filter.
-    writeIndex(Segment.ROW_ID_ORDINAL, rows.getVector(rowIdIndex).flatten(), 0);
+    // Row ids are stored exactly. The header's ranges replace a Bloom filter, except among the
+    // small segments of updated rows, whose ranges overlap.
+    boolean hasScatteredIds =
+        RowIds.isSuccessor(columns.get(rowIdIndex).minimum())
+            && rows.getRowCount() <= MAX_FILTERED_ROW_ID_COUNT;
+    writeIndex(
+        Segment.ROW_ID_ORDINAL,
+        rows.getVector(rowIdIndex).flatten(),
+        hasScatteredIds ? MIN_BLOOM_DISTANCE : 0);
     return indexes;
   }
 

@@ -55,9 +55,11 @@ public record RowLayout(
     if (!table.primaryKey().isEmpty()) {
       keys.add(table.primaryKey().getFirst());
     }
-    for (int ordinal : keys.reversed()) {
-      RowSorter.sortRows(batch.getVector(ordinal).flatten(), rows, 0, rows.length);
-    }
+    RowSorter.sortRows(
+        keys.stream().map(ordinal -> batch.getVector(ordinal).flatten()).toList(),
+        rows,
+        0,
+        rows.length);
     IntStream.Builder blockEnds = IntStream.builder();
     int blockRowCount = computeBlockRowCount(batch);
     List<int[]> days =

@@ -53,6 +53,8 @@ public final class Segment implements AutoCloseable {
   private final long orderMinimum;
   private final long orderMaximum;
   private final ValueSet rowIdRanges;
+  private final long minimumRowId;
+  private final boolean hasConsecutiveRowIds;
   private volatile @Nullable SegmentHeader header;
   private volatile @Nullable SegmentMapping mapping;
   private boolean isClosed;
@@ -71,9 +73,12 @@ public final class Segment implements AutoCloseable {
     this.directory = directory;
     this.fileNumber = fileNumber;
     this.corruptionListener = corruptionListener;
+    int formatVersion;
     try (RandomAccessFile file = new RandomAccessFile(getPath().toFile(), "r")) {
       byteCount = Math.toIntExact(file.length());
       encodedHeader = readHeader(file);
+      formatVersion =
+          new ByteReader(readBytes(file, byteCount - 2 * Integer.BYTES, Integer.BYTES)).readInt();
     }
     SegmentHeader decoded = SegmentHeader.decode(encodedHeader);
     decodedByteCount = decoded.decodedByteCount();
@@ -84,6 +89,13 @@ public final class Segment implements AutoCloseable {
     orderMinimum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).minimum();
     orderMaximum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).maximum();
     rowIdRanges = decoded.rowIdRanges();
+    minimumRowId = decoded.getColumn(ROW_ID_ORDINAL).minimum();
+    // A writer of position indexes omits only those of ascending columns.
+    hasConsecutiveRowIds =
+        formatVersion > UNINDEXED_FORMAT_VERSION
+            && decoded.getColumn(ROW_ID_ORDINAL).maximum() - minimumRowId == rowCount - 1L
+            && decoded.positionIndexes().stream()
+                .noneMatch(index -> index.storedOrdinal() == ROW_ID_ORDINAL);
   }
 
   /**
@@ -292,6 +304,15 @@ public final class Segment implements AutoCloseable {
   /** Returns a superset of the row ids. */
   public ValueSet getRowIdRanges() {
     return rowIdRanges;
+  }
+
+  long getMinimumRowId() {
+    return minimumRowId;
+  }
+
+  /** Returns true only if each row's id is {@link #getMinimumRowId} plus its position. */
+  boolean hasConsecutiveRowIds() {
+    return hasConsecutiveRowIds;
   }
 
   /** Returns a table column, or one of the two hidden columns. */

@@ -22,6 +22,7 @@ final class RecentColumn {
   private final FlatVector values;
   private @Nullable Object initialValue;
   private int @Nullable [] storedRows;
+  private @Nullable RecentKeyIndex keyIndex;
   private long minimum = Long.MAX_VALUE;
   private long maximum = Long.MIN_VALUE;
 
@@ -42,11 +43,31 @@ final class RecentColumn {
     return column;
   }
 
-  /** Sets {@code row}, which follows all rows set so far, to a row of {@code source}. */
-  void appendValue(int row, Vector source, int sourceRow) {
-    if (storedRows == null || !Objects.equals(initialValue, source.getValue(sourceRow))) {
-      storeValue(row, source, sourceRow);
+  /**
+   * Sets {@code count} rows from {@code firstRow} on, which follow all rows set so far, to those of
+   * {@code source} from {@code offset} on.
+   */
+  void appendValues(int firstRow, Vector source, int offset, int count) {
+    if (storedRows == null) {
+      values.appendRange(source, offset, count);
+      includeInRange(values.getRowCount() - count);
+      return;
     }
+    for (int i = 0; i < count; i++) {
+      if (!Objects.equals(initialValue, source.getValue(offset + i))) {
+        storeValue(firstRow + i, source, offset + i);
+      }
+    }
+  }
+
+  /** See {@link RecentKeyIndex#findRows}. */
+  int @Nullable [] findKeyRows(long[] hashes) {
+    return storedRows == null ? getKeyIndex().findRows(values, hashes) : null;
+  }
+
+  private synchronized RecentKeyIndex getKeyIndex() {
+    keyIndex = keyIndex == null ? new RecentKeyIndex() : keyIndex;
+    return keyIndex;
   }
 
   private void storeValue(int row, Vector source, int sourceRow) {
@@ -99,6 +120,13 @@ final class RecentColumn {
     return set.overlaps(minimum, maximum);
   }
 
+  /** The column must be LONG. */
+  boolean isMember(int row, ValueSet set) {
+    return values.isNull(findIndex(row))
+        ? set.containsNull()
+        : set.overlaps(getLong(row), getLong(row));
+  }
+
   /** Returns the rows {@code [start, end)}, which may be a view until the next append. */
   FlatVector readRange(int start, int end) {
     if (storedRows == null && start == 0 && end == values.getRowCount()) {
@@ -146,6 +174,7 @@ final class RecentColumn {
   long estimateHeapBytes() {
     return OVERHEAD_BYTES
         + values.getRetainedBytes()
+        + (keyIndex == null ? 0 : keyIndex.estimateHeapBytes())
         + (storedRows == null ? 0 : (long) Integer.BYTES * storedRows.length);
   }
 }

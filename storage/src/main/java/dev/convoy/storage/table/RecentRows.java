@@ -9,6 +9,7 @@ import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecentRows {
   // Two references to stamps, and a share of one stamp.
   private static final int ROW_OVERHEAD_BYTES = 32;
+  // Looking up a key or testing a single row costs about as much as scanning this many rows.
+  private static final int MIN_ROWS_PER_LOOKUP = 8;
 
   private final TableDescriptor table;
   // The table's stored columns, then the row id. Empty while there is no row.
@@ -131,18 +134,24 @@ public final class RecentRows {
   }
 
   /** The last column of {@code batch} has the row ids. Added columns before it may be absent. */
-  public void appendRow(
-      Batch batch, int row, WriteStamp insertStamp, @Nullable WriteStamp deleteStamp) {
+  public void appendRows(
+      Batch batch,
+      int offset,
+      int count,
+      WriteStamp insertStamp,
+      @Nullable WriteStamp deleteStamp) {
     if (columns.isEmpty()) {
       columns = completeColumns(List.of(), RecentColumn.createDense(SqlType.BIGINT));
     }
     int rowIdIndex = batch.getColumnCount() - 1;
     for (int i = 0; i < rowIdIndex; i++) {
-      columns.get(i).appendValue(getRowCount(), batch.getVector(i), row);
+      columns.get(i).appendValues(getRowCount(), batch.getVector(i), offset, count);
     }
-    columns.getLast().appendValue(getRowCount(), batch.getVector(rowIdIndex), row);
-    insertStamps.add(insertStamp);
-    deleteStamps.add(deleteStamp);
+    columns.getLast().appendValues(getRowCount(), batch.getVector(rowIdIndex), offset, count);
+    for (int i = 0; i < count; i++) {
+      insertStamps.add(insertStamp);
+      deleteStamps.add(deleteStamp);
+    }
   }
 
   /** Returns whether a LONG column may have a non-NULL value in {@code values}. */
@@ -150,8 +159,21 @@ public final class RecentRows {
     return !columns.isEmpty() && columns.get(getColumnIndex(storedOrdinal)).mayOverlap(values);
   }
 
+  /** Returns the ascending indexes of the rows with {@code rowIds}, and perhaps of a few others. */
+  int[] findRowIds(long[] rowIds) {
+    if (columns.isEmpty()) {
+      return new int[0];
+    }
+    long[] hashes = new long[rowIds.length];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = VectorHasher.hashLong(rowIds[i]);
+    }
+    int[] rows = columns.getLast().findKeyRows(hashes);
+    return rows != null ? rows : findRows(Segment.ROW_ID_ORDINAL, ValueSet.ofValues(rowIds));
+  }
+
   /** Returns the ascending indexes of the rows whose LONG column has a value in {@code values}. */
-  int[] findRows(int storedOrdinal, ValueSet values) {
+  private int[] findRows(int storedOrdinal, ValueSet values) {
     if (columns.isEmpty() || (!values.containsNull() && !mayOverlap(storedOrdinal, values))) {
       return new int[0];
     }
@@ -169,26 +191,10 @@ public final class RecentRows {
   }
 
   /**
-   * Returns a copy of the columns at {@code storedOrdinals}, for the visible rows within {@code
-   * valueSets}, which are keyed by column index.
+   * Returns a copy of the columns of {@code filter}, for the visible rows within its value sets.
    */
-  RecentValues copyVisibleRows(
-      int[] storedOrdinals, Map<Integer, ValueSet> valueSets, Visibility visibility) {
-    int[] candidates = null;
-    for (Map.Entry<Integer, ValueSet> entry : valueSets.entrySet()) {
-      int[] matches = findRows(storedOrdinals[entry.getKey()], entry.getValue());
-      candidates =
-          candidates == null
-              ? matches
-              : Arrays.copyOf(
-                  candidates,
-                  RowSelection.intersectRows(
-                      candidates, candidates.length, matches, matches.length));
-      if (candidates.length == 0) {
-        return RecentValues.EMPTY;
-      }
-    }
-    int[] selected = candidates == null ? IntStream.range(0, getRowCount()).toArray() : candidates;
+  RecentValues copyVisibleRows(RowFilter filter, Visibility visibility) {
+    int[] selected = columns.isEmpty() ? new int[0] : findCandidates(filter);
     int count = 0;
     for (int row : selected) {
       if (visibility.seesRow(insertStamps.get(row), deleteStamps.get(row))) {
@@ -198,8 +204,46 @@ public final class RecentRows {
     return count == 0
         ? RecentValues.EMPTY
         : getValues()
-            .selectColumns(Arrays.stream(storedOrdinals).map(this::getColumnIndex).toArray())
+            .selectColumns(
+                Arrays.stream(filter.getStoredOrdinals()).map(this::getColumnIndex).toArray())
             .copyRows(Arrays.copyOf(selected, count));
+  }
+
+  private int[] findCandidates(RowFilter filter) {
+    int[] storedOrdinals = filter.getStoredOrdinals();
+    for (Map.Entry<Integer, ValueSet> entry : filter.getValueSets().entrySet()) {
+      if (!entry.getValue().containsNull()
+          && !mayOverlap(storedOrdinals[entry.getKey()], entry.getValue())) {
+        return new int[0];
+      }
+    }
+    int[] candidates = null;
+    for (RowFilter.ColumnKeys keys : filter.listKeyHashes(getRowCount() / MIN_ROWS_PER_LOOKUP)) {
+      candidates =
+          intersectRows(
+              candidates,
+              columns.get(getColumnIndex(keys.storedOrdinal())).findKeyRows(keys.hashes()));
+    }
+    for (Map.Entry<Integer, ValueSet> entry : filter.getValueSets().entrySet()) {
+      int storedOrdinal = storedOrdinals[entry.getKey()];
+      RecentColumn column = columns.get(getColumnIndex(storedOrdinal));
+      candidates =
+          candidates != null && candidates.length <= getRowCount() / MIN_ROWS_PER_LOOKUP
+              ? Arrays.stream(candidates)
+                  .filter(row -> column.isMember(row, entry.getValue()))
+                  .toArray()
+              : intersectRows(candidates, findRows(storedOrdinal, entry.getValue()));
+    }
+    return candidates == null ? IntStream.range(0, getRowCount()).toArray() : candidates;
+  }
+
+  /** Null stands for all rows. */
+  private static int @Nullable [] intersectRows(int @Nullable [] rows, int @Nullable [] others) {
+    if (rows == null || others == null) {
+      return rows == null ? others : rows;
+    }
+    return Arrays.copyOf(
+        rows, RowSelection.intersectRows(rows, rows.length, others, others.length));
   }
 
   /** Returns whether a flush through {@code version} may move or drop {@code row}. */

@@ -2,6 +2,8 @@ package dev.convoy.storage.table;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.vector.VectorHasher;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -15,6 +17,12 @@ public interface RowFilter {
 
   /** Returns the values that LONG columns must have, by column index. */
   Map<Integer, ValueSet> getValueSets();
+
+  /** The {@link VectorHasher} hashes of the only values of a column that the scan needs. */
+  record ColumnKeys(int storedOrdinal, long[] hashes) {}
+
+  /** Returns the key columns of which the scan needs at most {@code maxKeyCount} values. */
+  List<ColumnKeys> listKeyHashes(int maxKeyCount);
 
   /** Returns false only if no row of the segments in {@code node} matches. */
   boolean mayMatch(SegmentIndex node);

@@ -1,9 +1,8 @@
 package dev.convoy.storage.table;
 
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.ImmutableIntArray;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.segment.PositionIndexReader;
-import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.LongVector;
@@ -12,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +22,7 @@ final class RowSearch {
   private final SegmentIndex segments;
   private final TransactionId transaction;
   private final boolean ignoresDeletedRows;
-  private final IntStream.Builder recentRows = IntStream.builder();
+  private final ImmutableIntArray.Builder recentRows = ImmutableIntArray.builder();
   private final Map<Long, RowLocations.SegmentRows> segmentRowsById = new LinkedHashMap<>();
   private final PositionIndexReader indexReader = new PositionIndexReader();
   // The ids that have been found, but not yet removed from missingIds.
@@ -51,7 +49,7 @@ final class RowSearch {
         stamp -> stamp.isPending() && !stamp.isPendingElsewhere(transaction);
     Predicate<WriteStamp> isForeign = stamp -> stamp.isPendingElsewhere(transaction);
     ValueSet idSet = ValueSet.ofValues(rowIds);
-    int[] recentCandidates = recent.findRows(Segment.ROW_ID_ORDINAL, idSet);
+    int[] recentCandidates = recent.findRowIds(rowIds);
     // Recent days are changed most, and come last.
     List<StoredSegment> candidates =
         segments.findSegments(node -> idSet.overlaps(node.getRowIds())).reversed();
@@ -109,24 +107,27 @@ final class RowSearch {
   }
 
   private void searchSegment(StoredSegment stored, long[] probes, int probeCount) {
-    IntStream.Builder positions = IntStream.builder();
-    int previousCount = foundIds.getRowCount();
-    indexReader.visitRowIds(
-        stored.segment(),
-        probes,
-        probeCount,
-        (rowId, position) -> {
-          if (!(ignoresDeletedRows && isCommitted(stored.marks().findStamp(position)))) {
-            positions.add(position);
-            foundIds.appendLong(rowId);
-          }
-        });
-    if (foundIds.getRowCount() > previousCount) {
-      RowLocations.SegmentRows earlier = segmentRowsById.get(stored.id());
-      int[] found = positions.build().toArray();
-      int[] all = earlier == null ? found : Ints.concat(earlier.positions(), found);
-      Arrays.sort(all);
-      segmentRowsById.put(stored.id(), new RowLocations.SegmentRows(stored, all));
+    int matchCount = indexReader.findRowIds(stored.segment(), probes, probeCount);
+    if (matchCount == 0) {
+      return;
+    }
+    RowLocations.SegmentRows earlier = segmentRowsById.get(stored.id());
+    int count = earlier == null ? 0 : earlier.positions().length;
+    int[] positions =
+        earlier == null
+            ? new int[matchCount]
+            : Arrays.copyOf(earlier.positions(), count + matchCount);
+    for (int match = 0; match < matchCount; match++) {
+      int position = indexReader.getFoundPosition(match);
+      if (!(ignoresDeletedRows && isCommitted(stored.marks().findStamp(position)))) {
+        positions[count++] = position;
+        foundIds.appendLong(indexReader.getFoundKey(match));
+      }
+    }
+    if (count > 0) {
+      Arrays.sort(positions, 0, count);
+      segmentRowsById.put(
+          stored.id(), new RowLocations.SegmentRows(stored, Arrays.copyOf(positions, count)));
     }
   }
 

@@ -71,6 +71,19 @@ public final class SegmentIndex {
     totals = sum;
   }
 
+  /** Creates a node that differs from {@code original} only in delete marks. */
+  private SegmentIndex(
+      SegmentIndex original,
+      List<StoredSegment> members,
+      List<SegmentIndex> children,
+      long addedMarkBytes) {
+    this.members = members;
+    this.children = children;
+    totals = original.totals.add(new Totals(0, 0, addedMarkBytes, Long.MAX_VALUE, Long.MIN_VALUE));
+    ranges = original.ranges;
+    rowIds = original.rowIds;
+  }
+
   static SegmentIndex of(List<StoredSegment> segments) {
     return createRoot(createLeaves(segments.stream().sorted(ORDER).toList()));
   }
@@ -150,6 +163,44 @@ public final class SegmentIndex {
 
   SegmentIndex remove(StoredSegment stored) {
     return createRoot(change(stored, true));
+  }
+
+  /**
+   * Replaces the segments with the ids of {@code marked}, from which they differ only in their
+   * delete marks.
+   */
+  SegmentIndex replaceMarks(List<StoredSegment> marked) {
+    List<StoredSegment> sorted = new ArrayList<>(marked);
+    sorted.sort(ORDER);
+    return sorted.isEmpty() ? this : replaceSortedMarks(sorted);
+  }
+
+  private SegmentIndex replaceSortedMarks(List<StoredSegment> marked) {
+    long addedBytes = 0;
+    if (children.isEmpty()) {
+      List<StoredSegment> changed = new ArrayList<>(members);
+      for (StoredSegment stored : marked) {
+        StoredSegment replaced =
+            changed.set(Collections.binarySearch(changed, stored, ORDER), stored);
+        addedBytes += stored.marks().estimateHeapBytes() - replaced.marks().estimateHeapBytes();
+      }
+      return new SegmentIndex(this, changed, children, addedBytes);
+    }
+    List<SegmentIndex> changed = new ArrayList<>(children);
+    for (int index = children.size() - 1, end = marked.size(); end > 0; index--) {
+      SegmentIndex child = children.get(index);
+      StoredSegment first = child.getFirstSegment();
+      int start = end;
+      while (start > 0 && ORDER.compare(marked.get(start - 1), first) >= 0) {
+        start--;
+      }
+      if (start < end) {
+        changed.set(index, child.replaceSortedMarks(marked.subList(start, end)));
+        addedBytes += changed.get(index).totals.markBytes() - child.totals.markBytes();
+      }
+      end = start;
+    }
+    return new SegmentIndex(this, members, changed, addedBytes);
   }
 
   /** Returns the nodes that replace this one: none, one or two. */

@@ -8,6 +8,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -182,7 +183,7 @@ public final class StoredTable {
                     .allMatch(ordinal -> ordinal < descriptor.columns().size())
                 ? recentRows
                 : recentRows.widenTo(filter.getTable()))
-            .copyVisibleRows(filter.getStoredOrdinals(), filter.getValueSets(), visibility);
+            .copyVisibleRows(filter, visibility);
     return new Contents(segments.findSegments(filter::mayMatch), recent, files.pin());
   }
 
@@ -210,9 +211,7 @@ public final class StoredTable {
   }
 
   public synchronized void appendRows(Batch rows, WriteStamp stamp) {
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      recentRows.appendRow(rows, row, stamp, null);
-    }
+    recentRows.appendRows(rows, 0, rows.getRowCount(), stamp, null);
     recentBytes = recentRows.estimateHeapBytes();
   }
 
@@ -303,10 +302,11 @@ public final class StoredTable {
     for (int row : locations.recentRows()) {
       recentRows.markDeleted(row, stamp);
     }
+    List<StoredSegment> marked = new ArrayList<>(locations.segmentRows().size());
     for (RowLocations.SegmentRows rows : locations.segmentRows()) {
-      segments =
-          segments.put(
-              rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp, horizon)));
+      marked.add(
+          rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp, horizon)));
     }
+    segments = segments.replaceMarks(marked);
   }
 }

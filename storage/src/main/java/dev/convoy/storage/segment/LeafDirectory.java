@@ -1,0 +1,68 @@
+package dev.convoy.storage.segment;
+
+import dev.convoy.types.io.ByteReader;
+import java.util.stream.LongStream;
+
+/**
+ * The leaves of a {@link PositionIndex}, decoded from its other nodes, so that a lookup reads only
+ * one chunk. Immutable.
+ */
+final class LeafDirectory {
+  // For each leaf, its offset and its last key. Then the end of the last leaf.
+  private final long[] entries;
+
+  LeafDirectory(Segment segment, Chunk root, int height) {
+    LongStream.Builder builder = LongStream.builder();
+    builder.add(addLeaves(segment, root, height, Long.MAX_VALUE, builder));
+    entries = builder.build().toArray();
+  }
+
+  /** Returns the end of the last leaf under {@code node}. */
+  private static int addLeaves(
+      Segment segment, Chunk node, int height, long lastKey, LongStream.Builder entries) {
+    if (height == 0) {
+      entries.add(node.offset()).add(lastKey);
+      return node.getEnd();
+    }
+    ByteReader input = new ByteReader(segment.readChunk(node));
+    int childCount = input.readVarInt();
+    PackedLongs.View keys = PackedLongs.readView(input, childCount);
+    PackedLongs.View bounds = PackedLongs.readView(input, childCount + 1);
+    int end = 0;
+    for (int child = 0; child < childCount; child++) {
+      end =
+          addLeaves(
+              segment,
+              Chunk.ofBounds(bounds.getValue(child), bounds.getValue(child + 1)),
+              height - 1,
+              keys.getValue(child),
+              entries);
+    }
+    return end;
+  }
+
+  int getLeafCount() {
+    return entries.length / 2;
+  }
+
+  /**
+   * Returns the first leaf from {@code firstLeaf} on that may have {@code key} or a larger one, or
+   * the leaf count.
+   */
+  int findLeaf(long key, int firstLeaf) {
+    int low = firstLeaf;
+    for (int high = getLeafCount(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (entries[2 * middle + 1] < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  Chunk getChunk(int leaf) {
+    return Chunk.ofBounds(entries[2 * leaf], entries[2 * leaf + 2]);
+  }
+}
