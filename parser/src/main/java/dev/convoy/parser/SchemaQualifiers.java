@@ -1,6 +1,7 @@
 package dev.convoy.parser;
 
 import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayDeque;
@@ -43,18 +44,16 @@ final class SchemaQualifiers {
     String text = Lexemes.getSourceText(name);
     throw switch (name) {
       case PostgresParser.FunctionNameContext _ ->
-          new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + text + " does not exist");
+          new ErrorDetail.UndefinedName(ErrorDetail.ObjectKind.FUNCTION, text, null)
+              .createError("function " + text + " does not exist");
       case PostgresParser.OtherOperatorContext _ ->
           new SqlException(SqlState.UNDEFINED_FUNCTION, "operator does not exist: " + text);
       default ->
-          new SqlException(
-              SqlState.UNDEFINED_OBJECT,
-              "%s \"%s\" does not exist"
-                  .formatted(
-                      name.getParent() instanceof PostgresParser.BaseTypeContext
-                          ? "type"
-                          : "collation",
-                      text));
+          ErrorDetail.UndefinedName.createError(
+              name.getParent() instanceof PostgresParser.BaseTypeContext
+                  ? ErrorDetail.ObjectKind.TYPE
+                  : ErrorDetail.ObjectKind.COLLATION,
+              text);
     };
   }
 

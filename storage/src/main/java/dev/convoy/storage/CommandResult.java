@@ -1,7 +1,10 @@
 package dev.convoy.storage;
 
+import dev.convoy.types.ErrorDetail;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** The reply to a command. Only a prepare is ever rejected, and then it stores nothing. */
 @Tag("CommandResult")
@@ -25,5 +28,18 @@ public sealed interface CommandResult {
 
   /** The statement fails, for example with a duplicate key. */
   @Tag("Failed")
-  record Failed(SqlState state, String message) implements CommandResult {}
+  record Failed(SqlState state, String message, @Nullable ErrorDetail detail)
+      implements CommandResult {
+    public Failed(SqlState state, String message) {
+      this(state, message, null);
+    }
+
+    public Failed(SqlException error) {
+      this(error.getState(), error.getMessage(), error.getDetail());
+    }
+
+    public SqlException toException() {
+      return SqlException.createDetailed(state, message, detail);
+    }
+  }
 }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.checkpoint.Checkpoint;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -83,7 +84,12 @@ class TransactionTest {
                 SqlState.UNIQUE_VIOLATION,
                 "duplicate key value violates unique constraint \"t_pkey\": key (c0)=("
                     + (storedCount - 1)
-                    + ") already exists"));
+                    + ") already exists",
+                new ErrorDetail.ViolatedConstraint(
+                    "public",
+                    "t",
+                    "t_pkey",
+                    "Key (c0)=(" + (storedCount - 1) + ") already exists.")));
     assertThat(shard.store.getPendingTransactions()).isEmpty();
   }
 

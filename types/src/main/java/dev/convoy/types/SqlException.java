@@ -16,6 +16,7 @@ public final class SqlException extends RuntimeException {
   private final SqlState state;
   private int position;
   private @Nullable ConflictReason conflictReason;
+  private @Nullable ErrorDetail detail;
 
   public SqlException(SqlState state, String message) {
     this(state, message, null);
@@ -30,6 +31,13 @@ public final class SqlException extends RuntimeException {
   /** Returns the refusal of a construct that is not implemented. */
   public static SqlException createUnsupported(String construct) {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
+  }
+
+  public static SqlException createDetailed(
+      SqlState state, String message, @Nullable ErrorDetail detail) {
+    SqlException error = new SqlException(state, message);
+    error.detail = detail;
+    return error;
   }
 
   /** Returns a 40001 with {@code reason}. */
@@ -70,6 +78,7 @@ public final class SqlException extends RuntimeException {
     SqlException copy = new SqlException(state, getMessage(), getCause());
     copy.position = newPosition;
     copy.conflictReason = conflictReason;
+    copy.detail = detail;
     return copy;
   }
 
@@ -80,6 +89,10 @@ public final class SqlException extends RuntimeException {
 
   public @Nullable ConflictReason getConflictReason() {
     return conflictReason;
+  }
+
+  public @Nullable ErrorDetail getDetail() {
+    return detail;
   }
 
   public SqlState getState() {

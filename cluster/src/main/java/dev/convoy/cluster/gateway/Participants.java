@@ -376,8 +376,7 @@ final class Participants {
       switch (reply.result()) {
         case CommandResult.Accepted _ ->
             request.succeed(() -> recordPrepare(shard, write, reply.entry()));
-        case CommandResult.Failed(SqlState state, String message) ->
-            throw new SqlException(state, message);
+        case CommandResult.Failed failed -> throw failed.toException();
         case CommandResult.Conflict _ -> throw SqlException.createConcurrentUpdate(null);
         case CommandResult.Blocked(TransactionId holder) -> retryLater(holder);
       }

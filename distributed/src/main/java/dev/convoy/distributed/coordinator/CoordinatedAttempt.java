@@ -287,7 +287,7 @@ final class CoordinatedAttempt implements BatchSource {
   private SqlException createException() {
     NodeReport.Failure failure = requireNonNull(local.getFailure());
     suspectNodeIds.add(failure.suspectNodeId());
-    return new SqlException(failure.state(), failure.message());
+    return failure.toException();
   }
 
   private @Nullable Batch readRoot() {
@@ -343,7 +343,7 @@ final class CoordinatedAttempt implements BatchSource {
       if (failure != null && local.getFailure() == null) {
         // Either end of a broken link may be the cause.
         suspectNodeIds.add(nodeId);
-        local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
+        local.fail(failure.toException(), failure.suspectNodeId());
       }
     }
     requireNonNull(pendingReports.get(nodeId)).complete(Optional.ofNullable(report));

@@ -212,7 +212,8 @@ public final class NodeAttempt {
             : SqlException.from(cause);
     if (failure.compareAndSet(
         null,
-        new NodeReport.Failure(exception.getState(), exception.getMessage(), suspectNodeId))) {
+        new NodeReport.Failure(
+            exception.getState(), exception.getMessage(), exception.getDetail(), suspectNodeId))) {
       resources.cancel(exception);
       forwardingEnd.complete(null);
       if (exception.getState() == SqlState.INTERNAL_ERROR || cause instanceof OutOfMemoryError) {

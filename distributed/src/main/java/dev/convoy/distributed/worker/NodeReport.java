@@ -1,6 +1,8 @@
 package dev.convoy.distributed.worker;
 
 import dev.convoy.plan.node.OperatorProfile;
+import dev.convoy.types.ErrorDetail;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
 import java.util.List;
@@ -31,5 +33,10 @@ public record NodeReport(
 
   /** An error, and the node that a retry should avoid. */
   @Tag("Failure")
-  public record Failure(SqlState state, String message, int suspectNodeId) {}
+  public record Failure(
+      SqlState state, String message, @Nullable ErrorDetail detail, int suspectNodeId) {
+    public SqlException toException() {
+      return SqlException.createDetailed(state, message, detail);
+    }
+  }
 }

@@ -14,6 +14,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -244,7 +245,7 @@ final class BindingContext {
   }
 
   static SqlException createUndefinedRelation(QualifiedName name) {
-    return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    return ErrorDetail.UndefinedName.createError(ErrorDetail.ObjectKind.RELATION, name.toString());
   }
 
   Expression coerce(Expression value, SqlType type, CoercionContext coercion) {

@@ -22,6 +22,7 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.expression.Repeatability;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -326,8 +327,7 @@ public final class IndexBinder {
   private static int getOrdinal(TableDescriptor table, String columnName) {
     int ordinal = FromBinder.getColumnNames(table).indexOf(columnName);
     if (ordinal < 0) {
-      throw new SqlException(
-          SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
+      throw ErrorDetail.UndefinedName.createError(ErrorDetail.ObjectKind.COLUMN, columnName);
     }
     return ordinal;
   }

@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashMap;
@@ -56,8 +57,9 @@ record Scope(
     if (parts.size() > 1) {
       Column column = Namespace.findColumn(getFields(parts.subList(0, parts.size() - 1)), name);
       if (column == null) {
-        throw new SqlException(
-            SqlState.UNDEFINED_COLUMN, "column " + String.join(".", parts) + " does not exist");
+        throw new ErrorDetail.UndefinedName(
+                ErrorDetail.ObjectKind.COLUMN, String.join(".", parts), null)
+            .createError("column " + String.join(".", parts) + " does not exist");
       }
       context.usedColumns.add(column);
       return column;
@@ -68,7 +70,7 @@ record Scope(
     }
     throw findTable(name) != null
         ? SqlException.createUnsupported("a whole-row reference (\"" + name + "\") as a value")
-        : new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
+        : ErrorDetail.UndefinedName.createError(ErrorDetail.ObjectKind.COLUMN, name);
   }
 
   /** Returns the column {@code name}, else the value of the scalar function with that alias. */

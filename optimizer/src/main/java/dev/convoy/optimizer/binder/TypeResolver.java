@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -9,8 +10,6 @@ import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.format.PostgresTypes;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Resolves type names. */
 final class TypeResolver {
@@ -56,8 +55,6 @@ final class TypeResolver {
           "tsrange",
           "tstzrange");
 
-  private static final Pattern UNKNOWN_TYPE = Pattern.compile("type \"_?(.*)\" does not exist");
-
   private TypeResolver() {}
 
   /**
@@ -65,11 +62,11 @@ final class TypeResolver {
    * failure}.
    */
   static SqlException classifyRowType(SqlException failure, BindingContext context) {
-    Matcher matcher = UNKNOWN_TYPE.matcher(failure.getMessage());
-    if (!matcher.matches()) {
+    if (!(failure.getDetail() instanceof ErrorDetail.UndefinedName undefined)
+        || undefined.kind() != ErrorDetail.ObjectKind.TYPE) {
       return failure;
     }
-    QualifiedName name = new QualifiedName(null, matcher.group(1));
+    QualifiedName name = new QualifiedName(null, undefined.name().replaceFirst("^_", ""));
     return context.findTable(name).isPresent() || context.findView(name).isPresent()
         ? SqlException.createUnsupported("the row type of \"" + name + "\"")
         : failure;
@@ -100,9 +97,7 @@ final class TypeResolver {
     }
     return PostgresTypes.findType(name)
         .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist"));
+            () -> ErrorDetail.UndefinedName.createError(ErrorDetail.ObjectKind.TYPE, name));
   }
 
   private static SqlType applyModifiers(SqlType type, List<Integer> modifiers) {

@@ -8,6 +8,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -166,12 +166,8 @@ final class WindowBinder {
                         types.get(index),
                         signature.argumentTypes().get(index),
                         CoercionContext.IMPLICIT))) {
-      throw new SqlException(
-          SqlState.UNDEFINED_FUNCTION,
-          "function "
-              + name
-              + types.stream().map(SqlType::toString).collect(Collectors.joining(", ", "(", ")"))
-              + " does not exist");
+      throw ErrorDetail.UndefinedName.createCallError(
+          name, types.stream().map(SqlType::toString).toList());
     }
     return signature;
   }

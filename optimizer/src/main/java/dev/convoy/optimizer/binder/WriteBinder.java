@@ -118,10 +118,10 @@ final class WriteBinder {
     Expression isSameKey = new PrimaryKeySet(context, table).createMatch(key, getRow(existing));
     boolean updatesRows = !onConflict.assignments().isEmpty();
     if (!updatesRows && !hasDistinctKeys) {
-      // As sort keys, the checks are evaluated for the discarded duplicates too.
+      // A duplicate that violates NOT NULL must not be discarded.
       List<SortKey> checkedOrder =
           ImmutableLists.concatenate(
-              order, nullChecks.stream().map(check -> new SortKey(check, false, false)).toList());
+              nullChecks.stream().map(check -> new SortKey(check, false, false)).toList(), order);
       builder.setPlan(
           new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), checkedOrder, 1));
     }
@@ -145,7 +145,8 @@ final class WriteBinder {
         builder.computeColumn(
             new Coalesce(
                 Stream.concat(nullChecks.stream(), Stream.of(writeTest, Constant.FALSE)).toList()));
-    Expression keepsProposedRow = new Or(List.of(isNew, new Not(isWritten)));
+    Expression keepsProposedRow =
+        new Or(Stream.concat(Stream.of(isNew, new Not(isWritten)), nullChecks.stream()).toList());
     List<Column> row =
         updatesRows
             ? computeRow(
@@ -177,7 +178,8 @@ final class WriteBinder {
 
   /**
    * As in PostgreSQL, NOT NULL holds for a proposed row even if it is not inserted. Returns at most
-   * one column, which is NULL or raises 23502. A filter would be pushed below the source's joins.
+   * one column, which is TRUE for a row that violates it, and else NULL. Such a row is written as
+   * proposed, and so raises 23502.
    */
   private List<Column> computeNullChecks(PlanBuilder builder, List<Column> row) {
     Set<Column> nonNullColumns = context.properties.getNonNullColumns(builder.getPlan());
@@ -185,16 +187,16 @@ final class WriteBinder {
     for (int ordinal = 0; ordinal < row.size(); ordinal++) {
       ColumnDescriptor column = table.columns().get(ordinal);
       if (!column.isNullable() && !nonNullColumns.contains(row.get(ordinal))) {
-        checks.add(
-            DeferredErrors.createRaise(
-                new IsNull(row.get(ordinal)),
-                SqlState.NOT_NULL_VIOLATION,
-                column.describeNullViolation(table.name())));
+        checks.add(new IsNull(row.get(ordinal)));
       }
     }
     return checks.isEmpty()
         ? List.of()
-        : List.of(builder.computeColumn(new Coalesce(List.copyOf(checks))));
+        : List.of(
+            builder.computeColumn(
+                PlanBuilder.createGuarded(
+                    checks.size() == 1 ? checks.getFirst() : new Or(List.copyOf(checks)),
+                    Constant.TRUE)));
   }
 
   private boolean hasDistinctConstantKeys(Relation source) {

@@ -7,9 +7,4 @@ import org.jspecify.annotations.Nullable;
 /** A table column. {@code defaultSql} is the text of its DEFAULT expression. */
 @Tag("ColumnDescriptor")
 public record ColumnDescriptor(
-    String name, SqlType type, boolean isNullable, @Nullable String defaultSql) {
-  public String describeNullViolation(String tableName) {
-    return "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-        .formatted(name, tableName);
-  }
-}
+    String name, SqlType type, boolean isNullable, @Nullable String defaultSql) {}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.ObjectNames;
@@ -25,7 +26,7 @@ final class ChunkParser {
   private final CopyOptions options;
   private final RowTokenizer tokenizer;
   private final PlainRowScanner plainRows;
-  private final String tableName;
+  private final TableDescriptor table;
   private final List<ColumnDescriptor> fieldColumns;
   private final boolean hasColumnList;
   private final ValueParser[] parsers;
@@ -40,7 +41,7 @@ final class ChunkParser {
       EvaluationContext context) {
     this.options = options;
     tokenizer = new RowTokenizer(options);
-    tableName = copy.table().name();
+    table = copy.table();
     fieldColumns = copy.ordinals().stream().map(copy.table().columns()::get).toList();
     plainRows = new PlainRowScanner(options, fieldColumns.size());
     hasColumnList = !fieldColumns.equals(copy.table().columns());
@@ -131,7 +132,7 @@ final class ChunkParser {
 
   private void appendNull(int field) {
     if (!fieldColumns.get(field).isNullable()) {
-      throw NotNullConstraint.createViolation(tableName, fieldColumns.get(field));
+      throw NotNullConstraint.createViolation(table, fieldColumns.get(field));
     }
     fieldVectors[field].appendNull();
   }
@@ -170,10 +171,10 @@ final class ChunkParser {
         hint = "; if the first line is a header, set the option HEADER";
       }
       throw new CopyException(
-          exception.getState(),
+          SqlException.createDetailed(
+              exception.getState(), exception.getMessage() + hint, exception.getDetail()),
           tokenizer.getRowLine(),
-          "column " + fieldColumns.get(field).name() + ": " + showField(field),
-          exception.getMessage() + hint);
+          "column " + fieldColumns.get(field).name() + ": " + showField(field));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.convoy.server.copy;
 
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
@@ -22,12 +23,16 @@ public final class NotNullConstraint {
       if (!column.isNullable()
           && vector.mayHaveNulls()
           && IntStream.range(0, rows.getRowCount()).anyMatch(vector::isNull)) {
-        throw createViolation(table.name(), column);
+        throw createViolation(table, column);
       }
     }
   }
 
-  static SqlException createViolation(String tableName, ColumnDescriptor column) {
-    return new SqlException(SqlState.NOT_NULL_VIOLATION, column.describeNullViolation(tableName));
+  static SqlException createViolation(TableDescriptor table, ColumnDescriptor column) {
+    return SqlException.createDetailed(
+        SqlState.NOT_NULL_VIOLATION,
+        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+            .formatted(column.name(), table.name()),
+        new ErrorDetail.ViolatedNotNull(table.schema(), table.name(), column.name()));
   }
 }

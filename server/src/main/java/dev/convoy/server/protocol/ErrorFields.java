@@ -1,34 +1,21 @@
 package dev.convoy.server.protocol;
 
 import dev.convoy.parser.SqlParser;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.types.ConflictReason;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The optional fields of an ErrorResponse. An error travels between nodes as a SQLSTATE and a
- * message in PostgreSQL's wording, so the names of objects are read from the message.
- */
+/** The optional fields of an ErrorResponse. */
 final class ErrorFields {
-  /** The name of each group is the type of its field. */
-  private static final Map<SqlState, Pattern> CONSTRAINT_MESSAGES =
-      Map.of(
-          SqlState.UNIQUE_VIOLATION,
-              Pattern.compile(
-                  "(?s)duplicate key value violates unique constraint \"(?<n>.*?)\"(?: of relation \"(?<t>.*?)\")?(?:: (?<D>key .+))?$"),
-          SqlState.NOT_NULL_VIOLATION,
-              Pattern.compile(
-                  "(?s)null value in column \"(?<c>.*?)\" of relation \"(?<t>.*?)\" violates"));
-
-  private static final Pattern UNDEFINED_NAME =
-      Pattern.compile("(?:column|relation|function) \"?([^\"(]+?)(?:\"|\\(.*\\))? does not exist");
+  private static final Set<ErrorDetail.ObjectKind> LOCATED_KINDS =
+      Set.of(
+          ErrorDetail.ObjectKind.COLUMN,
+          ErrorDetail.ObjectKind.RELATION,
+          ErrorDetail.ObjectKind.FUNCTION);
 
   private ErrorFields() {}
 
@@ -38,25 +25,32 @@ final class ErrorFields {
    */
   static Map<String, String> createFields(SqlException error, @Nullable String sql) {
     Map<String, String> fields = new TreeMap<>();
-    Pattern pattern = CONSTRAINT_MESSAGES.get(error.getState());
-    Matcher matcher = pattern == null ? null : pattern.matcher(error.getMessage());
-    if (matcher != null && matcher.lookingAt()) {
-      fields.put("s", "public");
-      matcher
-          .namedGroups()
-          .forEach((type, group) -> fields.compute(type, (_, _) -> matcher.group(group)));
-      // The message omits the table after which its primary key is named.
-      fields.computeIfAbsent(
-          "t", _ -> matcher.group("n").replaceFirst(TableDescriptor.PRIMARY_KEY_SUFFIX + "$", ""));
-      fields.computeIfPresent("D", (_, detail) -> detail.replaceFirst("key", "Key") + ".");
+    switch (error.getDetail()) {
+      case ErrorDetail.ViolatedConstraint constraint -> {
+        fields.putAll(
+            Map.of(
+                "s",
+                constraint.schema(),
+                "t",
+                constraint.tableName(),
+                "n",
+                constraint.constraintName()));
+        if (constraint.description() != null) {
+          fields.put("D", constraint.description());
+        }
+      }
+      case ErrorDetail.ViolatedNotNull column ->
+          fields.putAll(
+              Map.of("s", column.schema(), "t", column.tableName(), "c", column.columnName()));
+      case ErrorDetail.ChangedResultType _ -> fields.put("R", "RevalidateCachedQuery");
+      case ErrorDetail.UndefinedName _ -> {}
+      case null -> {}
     }
     int position = sql == null ? 0 : findPosition(error, sql);
     if (position > 0) {
       fields.put("P", Integer.toString(position));
     }
-    if (error.getMessage().equals(PreparedQuery.RESULT_TYPE_CHANGED)) {
-      fields.put("R", "RevalidateCachedQuery");
-    }
+
     if (error.getConflictReason() == ConflictReason.STALE_READ) {
       fields.put(
           "H", "Repeat the transaction, with LOCK TABLE before its first read of the table.");
@@ -65,9 +59,9 @@ final class ErrorFields {
   }
 
   private static int findPosition(SqlException error, String sql) {
-    Matcher matcher = UNDEFINED_NAME.matcher(error.getMessage());
-    return matcher.matches()
-        ? SqlParser.findNamePosition(sql, matcher.group(1))
+    return error.getDetail() instanceof ErrorDetail.UndefinedName undefined
+            && LOCATED_KINDS.contains(undefined.kind())
+        ? SqlParser.findNamePosition(sql, undefined.name())
         : error.getPosition();
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.server.security;
 
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Locale;
@@ -7,7 +8,6 @@ import java.util.Set;
 
 /** Removes values from errors, which shards and workers format without knowing the role. */
 public final class ErrorRedaction {
-  private static final String KEY_PREFIX = "\": key (";
 
   /**
    * The prefixes of the SQLSTATEs whose messages describe nodes and resources, and never rows.
@@ -20,10 +20,18 @@ public final class ErrorRedaction {
 
   /** Removes the key from a 23505, and returns any other {@code failure} as it is. */
   public static SqlException removeKeyValues(SqlException failure) {
-    int nameEnd = failure.getMessage().indexOf(KEY_PREFIX);
-    return failure.getState() == SqlState.UNIQUE_VIOLATION && nameEnd >= 0
-        ? new SqlException(
-            SqlState.UNIQUE_VIOLATION, failure.getMessage().substring(0, nameEnd) + '"')
+    return failure.getState() == SqlState.UNIQUE_VIOLATION
+            && failure.getDetail()
+                instanceof
+                ErrorDetail.ViolatedConstraint(
+                    String schema,
+                    String tableName,
+                    String constraintName,
+                    _)
+        ? SqlException.createDetailed(
+            SqlState.UNIQUE_VIOLATION,
+            "duplicate key value violates unique constraint \"" + constraintName + '"',
+            new ErrorDetail.ViolatedConstraint(schema, tableName, constraintName, null))
         : failure;
   }
 

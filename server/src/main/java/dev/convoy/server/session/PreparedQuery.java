@@ -6,6 +6,7 @@ import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.statement.ResultColumns;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, which is bound anew at each execution. */
 public final class PreparedQuery {
-  /** Drivers prepare a statement again when they get this error. */
-  public static final String RESULT_TYPE_CHANGED = "cached plan must not change result type";
 
   private final @Nullable ParsedStatement parsed;
 
@@ -150,7 +149,10 @@ public final class PreparedQuery {
         new ResultColumns(
             columns.names(), columns.types().stream().map(TypeCoercion::removeModifiers).toList());
     if (describedColumns != null && !describedColumns.equals(current)) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGED);
+      throw SqlException.createDetailed(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cached plan must not change result type",
+          new ErrorDetail.ChangedResultType());
     }
     describedColumns = current;
   }

@@ -1,6 +1,7 @@
 package dev.convoy.server.settings;
 
 import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.time.TimeZones;
@@ -123,10 +124,7 @@ public enum Setting {
         .filter(setting -> setting.parameterName.equalsIgnoreCase(name))
         .findFirst()
         .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_OBJECT,
-                    "unrecognized configuration parameter \"" + name + "\""));
+            () -> ErrorDetail.UndefinedName.createError(ErrorDetail.ObjectKind.PARAMETER, name));
   }
 
   /** Returns whether the value is a duration, whose default unit is the millisecond. */

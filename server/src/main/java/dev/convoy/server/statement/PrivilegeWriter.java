@@ -15,6 +15,7 @@ import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.system.SystemCatalog;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Collections;
@@ -199,8 +200,8 @@ record PrivilegeWriter(
         findSchema(name)
             .orElseThrow(
                 () ->
-                    new SqlException(
-                        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")));
+                    ErrorDetail.UndefinedName.createError(
+                        ErrorDetail.ObjectKind.RELATION, name.toString())));
     Securable relation = Securable.ofRelation(name.name());
     if (containsRelation(context.snapshot().getCatalog(), Securable.SCHEMA.name(), name.name())) {
       // The transaction's queries read the relation of the snapshot under this name.

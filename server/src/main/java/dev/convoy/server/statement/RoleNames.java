@@ -4,8 +4,8 @@ import dev.convoy.cluster.access.Role;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.PredefinedRole;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 
 /**
  * Resolves the role names of a statement. Each method raises 42704 for a name that it does not
@@ -46,6 +46,6 @@ record RoleNames(AccessStore store, String currentUserName) {
   }
 
   private static SqlException createFailure(String name) {
-    return new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+    return ErrorDetail.UndefinedName.createError(ErrorDetail.ObjectKind.ROLE, name);
   }
 }

@@ -1,32 +1,17 @@
 package dev.convoy.server.system;
 
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The objects that PostgreSQL has and Convoy lacks. Using one is 0A000, not an unknown name. */
 public final class UnimplementedNames {
   private static final String KINDS = "parameter|function|relation|type|column|role";
-  private static final Pattern UNKNOWN_NAME =
-      Pattern.compile(
-          "(?:unrecognized configuration )?("
-              + KINDS
-              + ") \"?((?:\\w+\\.)?)(\\w+)\"?((?:\\(.*\\))?)(?: does not exist)?");
-
-  private static final Set<SqlState> UNKNOWN_NAME_STATES =
-      EnumSet.of(
-          SqlState.UNDEFINED_OBJECT,
-          SqlState.UNDEFINED_FUNCTION,
-          SqlState.UNDEFINED_TABLE,
-          SqlState.UNDEFINED_COLUMN);
 
   /**
    * Each paragraph of the file is a kind of object followed by names, or a word of a statement
@@ -48,20 +33,22 @@ public final class UnimplementedNames {
    * failure}. {@code sql} is the statement that has failed, or empty.
    */
   public static SqlException classifyFailure(SqlException failure, String sql) {
-    if (failure.getState() == SqlState.UNDEFINED_FUNCTION
-        && failure.getMessage().contains(" @@ ")) {
-      return SqlException.createUnsupported("the text search operator @@");
-    }
-    Matcher matcher = UNKNOWN_NAME.matcher(failure.getMessage());
-    if (!UNKNOWN_NAME_STATES.contains(failure.getState()) || !matcher.matches()) {
+    if (!(failure.getDetail() instanceof ErrorDetail.UndefinedName undefined)) {
       return failure;
     }
-    String kind = matcher.group(1);
-    boolean isQualifierIgnored = kind.equals("column") || matcher.group(2).equals("pg_catalog.");
+    if (undefined.kind() == ErrorDetail.ObjectKind.OPERATOR && undefined.name().equals("@@")) {
+      return SqlException.createUnsupported("the text search operator @@");
+    }
+    String kind = undefined.kind().toString();
+    if (!kind.matches(KINDS)) {
+      return failure;
+    }
     String name =
-        ((isQualifierIgnored ? "" : matcher.group(2)) + matcher.group(3)).toLowerCase(Locale.ROOT);
-    String arguments = matcher.group(4);
-    int argumentCount = arguments.equals("()") ? 0 : arguments.split(",", -1).length;
+        undefined
+            .name()
+            .replaceFirst(kind.equals("column") ? "^\\w+\\." : "^pg_catalog\\.", "")
+            .toLowerCase(Locale.ROOT);
+    int argumentCount = undefined.argumentTypes() == null ? 1 : undefined.argumentTypes().size();
     Set<String> names = NAMES_BY_KIND.getOrDefault(kind, Set.of());
     boolean isUnimplemented =
         names.contains(name)
@@ -73,7 +60,8 @@ public final class UnimplementedNames {
             || ((kind.equals("column") || kind.equals("type"))
                 && isMissingIn(sql.toLowerCase(Locale.ROOT), name));
     return isUnimplemented
-        ? SqlException.createUnsupported("PostgreSQL's " + kind + " " + name + arguments)
+        ? SqlException.createUnsupported(
+            "PostgreSQL's " + kind + " " + name + undefined.formatArguments())
         : failure;
   }
 

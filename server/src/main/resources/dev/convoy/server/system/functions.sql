@@ -9,7 +9,7 @@ CREATE FUNCTION convoy_release_snapshot(integer) RETURN convoy_call(convoy_sessi
 CREATE FUNCTION current_setting(text, boolean) RETURN
   (SELECT max(shown_setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));
 CREATE FUNCTION current_setting(text) RETURN
-  convoy_require(current_setting($1, true), 'UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"');
+  convoy_require(current_setting($1, true), 'PARAMETER', $1);
 -- asyncpg calls set_config('jit', 'off', false) before it reads types. The binder refuses other names and values.
 CREATE FUNCTION set_config(text, text, boolean) RETURN
   convoy_require(nullif(current_setting($1), 'on'), 'FEATURE_NOT_SUPPORTED', 'set_config cannot change parameter "jit": use SET jit = off');
@@ -96,7 +96,7 @@ CREATE FUNCTION convoy_resolve_role(text) RETURN convoy_require(
   coalesce((SELECT max(rolname) FROM pg_catalog.pg_roles WHERE rolname = $1),
     (SELECT max(rolname) FROM pg_catalog.pg_roles WHERE rolname = $1::name OR oid::text = $1),
     CASE WHEN $1 ~ '^(public|[0-9]+)$' THEN 'public' END),
-  'UNDEFINED_OBJECT', 'role "' || $1 || '" does not exist');
+  'ROLE', $1::text);
 -- The arguments are a list of privileges, and the pattern of a valid one.
 CREATE FUNCTION convoy_check_privileges(text, text) RETURN convoy_require(
   CASE WHEN $1 || ',' ~* ('^(\s*(' || $2 || ')( with grant option)?\s*,)+$') THEN $1 END,

@@ -14,6 +14,8 @@ import dev.convoy.storage.table.RowLocations;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.Visibility;
 import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.types.ErrorDetail;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
@@ -172,12 +174,11 @@ final class ConflictChecks {
     return delete != null
         ? onLock.apply(delete)
         : new CommandResult.Failed(
-            SqlState.UNIQUE_VIOLATION,
-            describeDuplicateKey(table.getDescriptor(), keysAndRowIds, row));
+            createDuplicateKeyError(table.getDescriptor(), keysAndRowIds, row));
   }
 
   /** {@code keys} starts with the primary-key columns of {@code table}. */
-  static String describeDuplicateKey(TableDescriptor table, Batch keys, int row) {
+  static SqlException createDuplicateKeyError(TableDescriptor table, Batch keys, int row) {
     StringJoiner names = new StringJoiner(", ");
     StringJoiner values = new StringJoiner(", ");
     for (int i = 0; i < table.primaryKey().size(); i++) {
@@ -189,13 +190,15 @@ final class ConflictChecks {
               requireNonNull(keys.getVector(i).getValue(row)),
               EvaluationContext.DEFAULT));
     }
-    return "duplicate key value violates unique constraint \""
-        + table.getPrimaryKeyName()
-        + (table.primaryKeyName() == null ? "" : "\" of relation \"" + table.name())
-        + "\": key ("
-        + names
-        + ")=("
-        + values
-        + ") already exists";
+    String conflict = "(" + names + ")=(" + values + ") already exists";
+    return SqlException.createDetailed(
+        SqlState.UNIQUE_VIOLATION,
+        "duplicate key value violates unique constraint \""
+            + table.getPrimaryKeyName()
+            + (table.primaryKeyName() == null ? "" : "\" of relation \"" + table.name())
+            + "\": key "
+            + conflict,
+        new ErrorDetail.ViolatedConstraint(
+            table.schema(), table.name(), table.getPrimaryKeyName(), "Key " + conflict + "."));
   }
 }

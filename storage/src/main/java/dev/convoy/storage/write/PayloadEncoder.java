@@ -7,8 +7,6 @@ import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredTable;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteReader;
@@ -179,8 +177,7 @@ public final class PayloadEncoder {
     }
     int row = new KeyIndex(keys).getDuplicateRow();
     if (row != KeyIndex.NOT_FOUND) {
-      throw new SqlException(
-          SqlState.UNIQUE_VIOLATION, ConflictChecks.describeDuplicateKey(table, keys, row));
+      throw ConflictChecks.createDuplicateKeyError(table, keys, row);
     }
   }
 

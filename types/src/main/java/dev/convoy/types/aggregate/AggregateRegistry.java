@@ -1,6 +1,7 @@
 package dev.convoy.types.aggregate;
 
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -11,7 +12,6 @@ import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves aggregate calls by PostgreSQL's rules, and creates their accumulators. */
@@ -95,19 +95,16 @@ public final class AggregateRegistry {
       if (isOrderedSet(name)) {
         types.addAll(orderTypes);
       }
-      String typeNames =
-          types.stream()
-              .map(type -> removeModifiers(type).toString())
-              .collect(Collectors.joining(", "));
+      List<String> typeNames =
+          types.stream().map(type -> removeModifiers(type).toString()).toList();
       boolean isAmbiguous =
           argumentTypes.equals(List.of(SqlType.UNKNOWN))
               && (name.equals("sum") || name.equals("avg"));
       throw isAmbiguous
           ? new SqlException(
-              SqlState.AMBIGUOUS_FUNCTION, "function " + name + "(" + typeNames + ") is not unique")
-          : new SqlException(
-              SqlState.UNDEFINED_FUNCTION,
-              "function " + name + "(" + typeNames + ") does not exist");
+              SqlState.AMBIGUOUS_FUNCTION,
+              "function " + name + "(" + String.join(", ", typeNames) + ") is not unique")
+          : ErrorDetail.UndefinedName.createCallError(name, typeNames);
     }
     return signature;
   }

@@ -2,6 +2,7 @@ package dev.convoy.types.format;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -127,14 +128,15 @@ public final class ObjectDirectory {
   }
 
   private SqlException createUndefinedObject(String name) {
-    String suffix = " \"" + name.replace("\"", "") + "\" does not exist";
-    return switch (kind) {
-      case REGCLASS -> new SqlException(SqlState.UNDEFINED_TABLE, "relation" + suffix);
-      case REGNAMESPACE -> new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema" + suffix);
-      case REGTYPE -> new SqlException(SqlState.UNDEFINED_OBJECT, "type" + suffix);
-      case REGROLE -> new SqlException(SqlState.UNDEFINED_OBJECT, "role" + suffix);
-      default -> new SqlException(SqlState.UNDEFINED_FUNCTION, "function" + suffix);
-    };
+    return ErrorDetail.UndefinedName.createError(
+        switch (kind) {
+          case REGCLASS -> ErrorDetail.ObjectKind.RELATION;
+          case REGNAMESPACE -> ErrorDetail.ObjectKind.SCHEMA;
+          case REGTYPE -> ErrorDetail.ObjectKind.TYPE;
+          case REGROLE -> ErrorDetail.ObjectKind.ROLE;
+          default -> ErrorDetail.ObjectKind.FUNCTION;
+        },
+        name.replace("\"", ""));
   }
 
   /** Converts {@code value}, or if it is an array each element that is not NULL. */

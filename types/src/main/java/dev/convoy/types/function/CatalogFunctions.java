@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -28,7 +29,8 @@ final class CatalogFunctions {
             call -> splitQualifiedName(call.getText(0)))
         .markFailing();
     // convoy_require(value, state, message) raises the SqlState of that name if only the value is
-    // NULL.
+    // NULL. convoy_require(value, kind, name) raises that no object of that ObjectKind has the
+    // name.
     table.defineTemplate(
         "convoy_require",
         types ->
@@ -39,8 +41,7 @@ final class CatalogFunctions {
                         List.of(types.getFirst(), SqlType.TEXT, SqlType.TEXT),
                         call -> {
                           if (!call.hasValue(0) && call.hasValue(2)) {
-                            throw new SqlException(
-                                getLookupState(call.getText(1)), call.getText(2));
+                            throw createLookupError(call.getText(1), call.getText(2));
                           }
                           return call.getValue(0);
                         })
@@ -104,5 +105,13 @@ final class CatalogFunctions {
         .filter(state -> state.name().equals(name))
         .findFirst()
         .orElse(SqlState.INVALID_PARAMETER_VALUE);
+  }
+
+  private static SqlException createLookupError(String stateOrKind, String messageOrName) {
+    return Stream.of(ErrorDetail.ObjectKind.values())
+        .filter(kind -> kind.name().equals(stateOrKind))
+        .findFirst()
+        .map(kind -> ErrorDetail.UndefinedName.createError(kind, messageOrName))
+        .orElseGet(() -> new SqlException(getLookupState(stateOrKind), messageOrName));
   }
 }

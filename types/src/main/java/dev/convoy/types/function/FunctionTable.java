@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -223,7 +224,7 @@ final class FunctionTable {
       SqlState state, String name, List<SqlType> types, String problem) {
     List<String> names =
         types.stream().map(type -> TypeCoercion.removeModifiers(type).toString()).toList();
-    return new SqlException(
+    return SqlException.createDetailed(
         state,
         isOperator(name)
             ? "operator "
@@ -233,6 +234,14 @@ final class FunctionTable {
                 + name
                 + " "
                 + names.getLast()
-            : "function " + name + "(" + String.join(", ", names) + ") " + problem);
+            : "function " + name + "(" + String.join(", ", names) + ") " + problem,
+        state == SqlState.UNDEFINED_FUNCTION
+            ? new ErrorDetail.UndefinedName(
+                isOperator(name)
+                    ? ErrorDetail.ObjectKind.OPERATOR
+                    : ErrorDetail.ObjectKind.FUNCTION,
+                name,
+                names)
+            : null);
   }
 }
