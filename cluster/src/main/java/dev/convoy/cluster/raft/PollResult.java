@@ -1,5 +1,8 @@
 package dev.convoy.cluster.raft;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import java.util.HashSet;
 import java.util.List;
@@ -103,6 +106,18 @@ final class PollResult {
     return possibleVoters.listIds().stream()
         .filter(nodeId -> !statuses.containsKey(nodeId) && !retiredIds.contains(nodeId))
         .toList();
+  }
+
+  /**
+   * Returns the voters of the most current log that have since left the group and report no replica, if that log has no quorum without them.
+   */
+  Set<Integer> findDepartedIds() {
+    Voters logged = Collections.max(statuses.values(), Comparator.comparing(ReplicaStatus::lastPosition)).voters();
+    Set<Integer> departedIds = logged.listIdsExcept(retiredIds).stream()
+        .filter(id -> !possibleVoters.listIds().contains(id))
+        .filter(id -> !matches(id, status -> status.phase() != ReplicaStatus.Phase.ABSENT))
+        .collect(Collectors.toSet());
+    return logged.hasQuorum(id -> !retiredIds.contains(id) && !departedIds.contains(id)) ? Set.of() : departedIds;
   }
 
   boolean hasLeader() {

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.raft;
 
+import java.util.function.Supplier;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,18 +14,20 @@ final class QuorumRepair {
 
   private final GroupOptions options;
   private final JRaftNode node;
-  private final Set<Integer> excludableIds;
+  private final RecoveryDecision.Start startDecision;
+private final Supplier<LogPosition> lastPosition;
   private final Consumer<String> restarter;
   private final RaftHost host;
 
   QuorumRepair(
       GroupOptions options,
       JRaftNode node,
-      Set<Integer> excludableIds,
+      RecoveryDecision.Start startDecision, Supplier<LogPosition> lastPosition,
       Consumer<String> restarter) {
     this.options = options;
     this.node = node;
-    this.excludableIds = excludableIds;
+    this.startDecision = startDecision;
+this.lastPosition = lastPosition;
     this.restarter = restarter;
     host = options.getHost();
   }
@@ -52,24 +56,25 @@ final class QuorumRepair {
   }
 
   /**
-   * Forms a group of the survivors once the operator has abandoned so many that no quorum is left.
+   * Forms a group of the survivors if no quorum is left without the abandoned and departed nodes.
    */
   private void excludeRetiredMajority() {
     Voters voters = node.getVoters();
     Set<Integer> retiredIds = host.getMembership().getRetiredIds();
-    if (voters.hasQuorum(id -> !retiredIds.contains(id))) {
+    Set<Integer> excludedIds = Sets.union(retiredIds, startDecision.getDepartedIds(lastPosition.get()));
+if (voters.hasQuorum(id -> !excludedIds.contains(id))) {
       return;
     }
-    if (!excludableIds.containsAll(retiredIds)) {
+    if (!startDecision.retiredIds().containsAll(retiredIds)) {
       restarter.accept("its group has no quorum without the abandoned nodes");
       return;
     }
-    List<Integer> survivorIds = voters.listIdsExcept(retiredIds);
+    List<Integer> survivorIds = voters.listIdsExcept(excludedIds);
     if (survivorIds.isEmpty()) {
       // The placement has replaced a member, and is the same on every node that it names.
       survivorIds =
           new Voters(List.of(host.getMembership().listMemberIds(options.getGroupId())))
-              .listIdsExcept(retiredIds);
+              .listIdsExcept(excludedIds);
     }
     if (!survivorIds.isEmpty()) {
       LOG.warn(

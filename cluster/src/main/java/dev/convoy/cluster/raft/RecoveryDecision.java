@@ -11,6 +11,7 @@ public sealed interface RecoveryDecision {
    *
    * @param termFloor the replica must not vote in this term or an earlier one
    * @param retiredIds the nodes without which the group may form a quorum
+   * @param departedIds the voters of the surviving log that a lost entry had removed
    * @param isLogSuspect whether the local log may belong to another history with the same
    *     positions, and must be discarded before the copy
    * @param minSourcePosition a peer must have reached it before a damaged replica discards its log
@@ -19,10 +20,14 @@ public sealed interface RecoveryDecision {
       StartReason reason,
       Map<Integer, ReplicaStatus> replies,
       long termFloor,
-      Set<Integer> retiredIds,
+      Set<Integer> retiredIds, Set<Integer> departedIds,
       boolean isLogSuspect,
-      LogPosition minSourcePosition)
-      implements RecoveryDecision {}
+      LogPosition minSourcePosition) implements RecoveryDecision {
+    /** Returns no ids once the log, which ends at {@code end}, has an entry of the new era. */
+    public Set<Integer> getDepartedIds(LogPosition end) {
+      return end.getEra() < Eras.getEra(termFloor) ? departedIds : Set.of();
+    }
+  }
 
   /**
    * The replica must not start yet.

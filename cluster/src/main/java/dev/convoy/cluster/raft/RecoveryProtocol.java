@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import java.util.TreeSet;
 import dev.convoy.cluster.raft.RecoveryDecision.Severity;
 import dev.convoy.cluster.raft.RecoveryDecision.Start;
 import dev.convoy.cluster.raft.RecoveryDecision.Wait;
@@ -234,7 +235,10 @@ public final class RecoveryProtocol {
             ? "entry %d was committed, but the reachable logs end at entry %d"
                 .formatted(floor.position().index(), lastPosition.index())
             : "a majority of the members have lost their logs, have corrupt ones, were restored from backups or were abandoned";
-    List<Integer> missingIds = result.listMissingIds();
+    // A departed voter that does not answer may still run its replica.
+    Set<Integer> missingIds = new TreeSet<>(result.findDepartedIds());
+    missingIds.removeAll(result.getReplies().keySet());
+    missingIds.addAll(result.listMissingIds());
     if (!missingIds.isEmpty()) {
       return new Wait(Severity.INCOMPLETE, "waiting for the nodes " + missingIds + ": " + loss);
     }
@@ -302,7 +306,7 @@ public final class RecoveryProtocol {
         reason,
         result.getReplies(),
         termFloor,
-        mayReduce ? result.getRetiredIds() : Set.of(),
+        mayReduce ? result.getRetiredIds() : Set.of(), reason instanceof StartReason.LossAccepted ? result.findDepartedIds() : Set.of(),
         isLogSuspect,
         mayDropEntries && floor.position().isBefore(local.lastPosition())
             ? floor.position()

@@ -406,7 +406,7 @@ public final class Replica<S extends ReplicatedState> {
       if (start != null) {
         disk.deleteCleanShutdown();
         DiskOrigin.markOriginal(directory);
-        runUntilFailure(options, getSession(), start.retiredIds());
+        runUntilFailure(options, getSession(), start);
       }
     } finally {
       session = null;
@@ -486,13 +486,13 @@ public final class Replica<S extends ReplicatedState> {
     };
   }
 
-  private void runUntilFailure(GroupOptions options, Session<S> recovered, Set<Integer> retiredIds)
+  private void runUntilFailure(GroupOptions options, Session<S> recovered, RecoveryDecision.Start start)
       throws IOException, InterruptedException {
     ReplicaDisk disk = recovered.disk();
     restartRequests.drainPermits();
     S state = factory.createState(directory.resolve("work"), this::reportCorruption);
     RunningReplica<S> running =
-        new RunningReplica<>(options, disk, state, retiredIds, restartRequests::release);
+        new RunningReplica<>(options, disk, state, start, restartRequests::release);
     try {
       startLock.lock();
       try {

@@ -59,12 +59,12 @@ public final class RunningReplica<S extends ReplicatedState> {
   private long lastTickIndex;
   private int blockedTickCount;
 
-  /** The group may form a quorum without {@code excludableIds}. */
+  
   RunningReplica(
       GroupOptions options,
       ReplicaDisk disk,
       S state,
-      Set<Integer> excludableIds,
+      RecoveryDecision.Start startDecision,
       Runnable restarter) {
 
     this.restarter = restarter;
@@ -89,7 +89,7 @@ public final class RunningReplica<S extends ReplicatedState> {
             stallTimeout,
             failures,
             this::restart);
-    quorumRepair = new QuorumRepair(options, node, excludableIds, this::restart);
+    quorumRepair = new QuorumRepair(options, node, startDecision, this::getLastPosition, this::restart);
     snapshotScheduler = new SnapshotScheduler(node, disk.getLog(), state, host.getExecutor());
   }
 

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.simulation;
 
+import com.google.common.collect.Sets;
+import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.CleanShutdown;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
@@ -25,7 +27,7 @@ final class ModelRaft {
   private final int nodeId;
   private final int groupId;
   private final Disk.Log log;
-  private final Set<Integer> excludableIds;
+  private final RecoveryDecision.Start start;
   private final Set<Integer> voteIds = new HashSet<>();
   private final Map<Integer, Integer> matchIndexes = new HashMap<>();
   private Role role = Role.FOLLOWER;
@@ -39,13 +41,13 @@ final class ModelRaft {
     LEADER
   }
 
-  ModelRaft(NodeProcess process, int groupId, Disk.Log log, Set<Integer> excludableIds) {
+  ModelRaft(NodeProcess process, int groupId, Disk.Log log, RecoveryDecision.Start start) {
     this.process = process;
     this.world = process.world;
     this.nodeId = process.nodeId;
     this.groupId = groupId;
     this.log = log;
-    this.excludableIds = excludableIds;
+    this.start = start;
     if (log.entries.size() == 1) {
       forcedVoters = new Voters(List.of(process.membership.listMemberIds(groupId)));
     }
@@ -134,14 +136,15 @@ final class ModelRaft {
   /** Returns false if the replica has restarted. */
   private boolean excludeRetiredMajority() {
     Set<Integer> retiredIds = process.membership.getRetiredIds();
-    if (getVoters().hasQuorum(id -> !retiredIds.contains(id))) {
+    Set<Integer> excludedIds = Sets.union(retiredIds, start.getDepartedIds(log.getLastPosition()));
+if (getVoters().hasQuorum(id -> !excludedIds.contains(id))) {
       return true;
     }
-    if (!world.isReleasedProtocol && !excludableIds.containsAll(retiredIds)) {
+    if (!world.isReleasedProtocol && !start.retiredIds().containsAll(retiredIds)) {
       process.restartReplica(groupId);
       return false;
     }
-    forcedVoters = new Voters(List.of(getVoters().listIdsExcept(retiredIds)));
+    forcedVoters = new Voters(List.of(getVoters().listIdsExcept(excludedIds)));
     return true;
   }
 

@@ -148,6 +148,6 @@ final class ModelReplica {
     }
     log.shutdown = null;
     log.origin = DiskOrigin.ORIGINAL;
-    raft = new ModelRaft(process, groupId, log, start.retiredIds());
+    raft = new ModelRaft(process, groupId, log, start);
   }
 }

@@ -79,6 +79,13 @@ class RecoverySimulationTest {
     assertThat(runSchedule("simulation-1", schedule, Schedule::runRandomEvents)).isEmpty();
   }
 
+  /** The only log that survives names two voters that have deleted their replicas. */
+  @Test
+  void recoversFromALogThatMissedTwoMoves() {
+    Schedule schedule = new Schedule(Layout.THREE_NODES, 23_164, false).keepSyncRecords();
+    assertThat(runSchedule("simulation-2", schedule, Schedule::runRandomEvents)).isEmpty();
+  }
+
   @Test
   void keepsEveryPromiseInRandomSchedulesWithSyncRecords() {
     assertThat(runRandomSchedules(false, schedule -> schedule.keepSyncRecords().runRandomEvents()))

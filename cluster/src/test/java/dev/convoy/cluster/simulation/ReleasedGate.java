@@ -57,7 +57,7 @@ final class ReleasedGate {
             statuses,
             termFloor,
             Set.of(),
-            false,
+            Set.of(), false,
             LogPosition.START)
         : new RecoveryDecision.Wait(RecoveryDecision.Severity.UNPROVEN, "waiting for a member");
   }
