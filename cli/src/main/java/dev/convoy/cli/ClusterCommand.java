@@ -1,5 +1,8 @@
 package dev.convoy.cli;
 
+import java.util.stream.Stream;
+import java.time.Duration;
+import java.sql.SQLException;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.node.NodeDirectory;
@@ -16,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -26,7 +30,7 @@ import picocli.CommandLine.Parameters;
     description = "Manage a cluster of background processes on this machine.",
     subcommands = {
       ClusterCommand.Start.class,
-      ClusterCommand.Status.class,
+      ClusterCommand.Restart.class, ClusterCommand.Status.class,
       ClusterCommand.Stop.class
     })
 final class ClusterCommand {
@@ -181,6 +185,34 @@ final class ClusterCommand {
     }
   }
 
+  @Command(name = "restart", description = "Restart the running nodes one at a time with this build, while the cluster serves.")
+  static final class Restart extends Subcommand {
+    @Option(names = "--pause-s", description = "How long a restarted node warms up before the next one stops.")
+    private int pauseSeconds = 20;
+
+    @Parameters(paramLabel = "NODE_OPTION", description = "After --: further options of 'convoy node'.", showDefaultValue = Visibility.NEVER)
+    private List<String> nodeOptions = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, SQLException {
+      LocalCluster cluster = LocalCluster.load(directory);
+      // An option that does not parse must not cost the cluster a node.
+      new CommandLine(new NodeCommand()).parseArgs(Stream.concat(Stream.of("--directory=" + directory), nodeOptions.stream()).toArray(String[]::new));
+      int restartedCount = 0;
+      for (LocalNode node : cluster.getNodes()) {
+        if (node.getPidFile().findRunningPid().isPresent() && !cluster.isRemoved(node)) {
+          if (restartedCount++ > 0) {
+            Thread.sleep(Duration.ofSeconds(pauseSeconds));
+          }
+          System.out.println("Restarting node " + node.nodeId());
+          cluster.restartNode(node, nodeOptions);
+        }
+      }
+      System.out.printf("Nodes restarted: %d%n", restartedCount);
+      return 0;
+    }
+  }
+
   @Command(name = "status", description = "Show the state and the ports of each node.")
   static final class Status extends Subcommand {
     @Option(names = "--json", description = "Print JSON.")
@@ -229,7 +261,7 @@ final class ClusterCommand {
   static final class Stop extends Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
-      System.out.printf("Nodes stopped: %d%n", LocalCluster.load(directory).stop());
+      System.out.printf("Nodes stopped: %d%n", LocalCluster.stopNodes(LocalCluster.load(directory).getNodes()));
       return 0;
     }
   }

@@ -1,5 +1,6 @@
 package dev.convoy.cli;
 
+import dev.convoy.cluster.NodeBuild;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cli.transfer.ImportCommand;
@@ -17,7 +18,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "convoy",
     description = "A sharded, replicated SQL database.",
-    version = "Convoy 0.2.0",
+    version = "Convoy " + NodeBuild.LOCAL_VERSION,
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,

@@ -1,5 +1,6 @@
 package dev.convoy.cli;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.bench.client.ConnectionOptions;
@@ -154,7 +155,7 @@ record LocalCluster(
         : Optional.of("zone-" + ((node.nodeId() - 1) % zoneCount + 1));
   }
 
-  Process startNode(LocalNode node, List<String> nodeOptions) throws IOException {
+  private Process startNode(LocalNode node, List<String> nodeOptions) throws IOException {
     int cores =
         coreCount != null
             ? coreCount
@@ -187,20 +188,26 @@ record LocalCluster(
     }
   }
 
-  /** Returns the number of nodes that were running. */
-  int stop() throws IOException, InterruptedException {
-    int runningCount = signalNodes(ProcessHandle::destroy);
+  /** Restarts {@code node} as soon as the cluster serves without it, and waits until it is up. */
+  void restartNode(LocalNode node, List<String> nodeOptions) throws IOException, InterruptedException, SQLException {
+    StopCheck.forNode(node.nodeId()).waitUntilSafe(node.createConnectionOptions(), START_TIMEOUT);
+    stopNodes(List.of(node));
+    waitUntilUp(new ArrayList<>(List.of(node)), new HashMap<>(Map.of(node, startNode(node, nodeOptions))));
+  }
+
+  /** Returns the number of {@code nodes} that were running. */
+  static int stopNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+    int runningCount = signalNodes(nodes, ProcessHandle::destroy);
     long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
-    while (signalNodes(System.nanoTime() < deadline ? _ -> {} : ProcessHandle::destroyForcibly)
-        > 0) {
+    while (signalNodes(nodes, System.nanoTime() < deadline ? _ -> {} : ProcessHandle::destroyForcibly) > 0) {
       Thread.sleep(POLL_PERIOD);
     }
     return runningCount;
   }
 
-  private int signalNodes(Consumer<ProcessHandle> signal) throws IOException {
+  private static int signalNodes(List<LocalNode> nodes, Consumer<ProcessHandle> signal) throws IOException {
     int runningCount = 0;
-    for (LocalNode node : getNodes()) {
+for (LocalNode node : nodes) {
       OptionalLong pid = node.getPidFile().findRunningPid();
       if (pid.isPresent()) {
         ProcessHandle.of(pid.getAsLong()).ifPresent(signal);
@@ -249,7 +256,7 @@ record LocalCluster(
   }
 
   /** Asks a node that is up whether {@code node}, which has been a member, still is. */
-  private boolean isRemoved(LocalNode node) throws IOException {
+  boolean isRemoved(LocalNode node) throws IOException {
     if (!Files.exists(node.getJoinMarker())) {
       return false;
     }
@@ -257,9 +264,7 @@ record LocalCluster(
       if (other.getState() == NodeState.UP) {
         try (Client client =
             Client.connect(
-                picocli.CommandLine.populateCommand(
-                    new ConnectionOptions(),
-                    "--hosts=" + LocalNode.HOST + ":" + other.ports().sqlPort()),
+                other.createConnectionOptions(),
                 0)) {
           return client
               .queryRows("SELECT 1 FROM convoy.nodes WHERE node_id = " + node.nodeId())

@@ -1,5 +1,7 @@
 package dev.convoy.cli;
 
+import picocli.CommandLine;
+import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.server.NodePorts;
@@ -45,6 +47,10 @@ record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
 
   String getPsqlCommand() {
     return "psql -h " + HOST + " -p " + ports.sqlPort() + " -U convoy convoy";
+  }
+
+  ConnectionOptions createConnectionOptions() {
+    return CommandLine.populateCommand(new ConnectionOptions(), "--hosts=" + HOST + ":" + ports.sqlPort());
   }
 
   PidFile getPidFile() {

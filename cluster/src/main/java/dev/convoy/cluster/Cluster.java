@@ -1,5 +1,6 @@
 package dev.convoy.cluster;
 
+import java.util.function.Supplier;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -80,17 +81,23 @@ public interface Cluster extends AutoCloseable {
   /** Lets the groups that have lost committed entries continue. Returns their names. */
   List<String> acceptDataLoss();
 
+/** Raises the cluster version to that of the nodes' builds. Refused unless all run and agree. */
+void finalizeUpgrade();
+
+  /** Makes queries and leaderships avoid this node, as far as {@code phase} requires. */
+  void trackWarmUp(Supplier<WarmUpPhase> phase);
+
+  /** Makes new queries avoid this node, and returns once the others have had time to learn that. */
+  void announceShutdown();
+
   /**
    * Begins a clean shutdown: other nodes take over the groups that this one leads. Statements keep
    * working until {@link #close}.
    */
   void handOverLeadership();
 
-  /**
-   * Returns, by zone, whether the nodes that are up in other zones are a majority of each of its
-   * groups. Does not block.
-   */
-  Map<String, Boolean> checkZoneLosses();
+  /** Returns the zones according to the last heartbeat, without blocking. */
+List<ClusterStatus.ZoneStatus> describeKnownZones();
 
   /** Returns the current value of each counter and gauge, by Prometheus metric name. */
   Map<String, Long> getMetrics();

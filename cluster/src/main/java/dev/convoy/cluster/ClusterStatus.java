@@ -1,5 +1,13 @@
 package dev.convoy.cluster;
 
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.SortedMap;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
+import org.jspecify.annotations.Nullable;
 import dev.convoy.types.Tag;
 import java.util.Collections;
 import java.util.List;
@@ -15,9 +23,20 @@ public record ClusterStatus(
     List<Integer> metadataNodeIds,
     int metadataLeaderId,
     List<ShardStatus> shards) {
-  /** A node; {@code isLeaving} while its replicas move to other nodes. */
+  /** A node; {@code isLeaving} while its replicas move to other nodes. {@code build} is null if unknown. */
   @Tag("NodeStatus")
-  public record NodeStatus(NodeDescriptor node, NodeState state, boolean isLeaving) {}
+  public record NodeStatus(NodeDescriptor node, NodeState state, boolean isLeaving, @Nullable NodeBuild build) {
+    public Optional<String> findBuildVersion() {
+      return Optional.ofNullable(build).map(NodeBuild::version);
+    }
+  }
+
+  /** A zone, and the groups that would lack a majority without it. */
+  public record ZoneStatus(String name, List<Integer> nodeIds, List<String> dependentGroupNames) {
+    public boolean isSafeToStop() {
+      return dependentGroupNames.isEmpty();
+    }
+  }
 
   /** A shard; {@code leaderNodeId} is 0 if no leader is known. */
   @Tag("ShardStatus")
@@ -25,6 +44,10 @@ public record ClusterStatus(
 
   public List<Integer> listNodeIds() {
     return nodes.stream().map(status -> status.node().nodeId()).toList();
+  }
+
+  public List<ZoneStatus> describeZones() {
+    return createZones().getNodeIdsByZone().entrySet().stream().map(zone -> new ZoneStatus(zone.getKey(), List.copyOf(zone.getValue()), listGroupsDependingOn(zone.getValue()))).toList();
   }
 
   public Zones createZones() {
@@ -53,5 +76,24 @@ public record ClusterStatus(
                 .filter(shard -> isDependent.test(shard.replicaNodeIds()))
                 .map(shard -> "shard " + shard.shardId()))
         .toList();
+  }
+
+
+  /** Returns the highest cluster version of any node's build. Throws unless every node runs and supports it. */
+  public ClusterVersion requireCommonVersion() {
+    SortedMap<ClusterVersion, List<Integer>> nodeIdsByVersion = new TreeMap<>();
+    for (NodeStatus status : nodes) {
+      NodeBuild build = status.build();
+      if (build == null || status.state() == NodeState.DOWN) {
+        throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the build of node " + status.node().nodeId() + " is unknown, because it is not running; start or remove it first");
+      }
+      nodeIdsByVersion.computeIfAbsent(build.maxClusterVersion(), _ -> new ArrayList<>()).add(status.node().nodeId());
+    }
+    if (nodeIdsByVersion.size() > 1) {
+      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the nodes %s do not support cluster version %d; restart them with the new build first".formatted(nodeIdsByVersion.firstEntry().getValue(), nodeIdsByVersion.lastKey().number()));
+    }
+    return nodeIdsByVersion.lastKey();
   }
 }

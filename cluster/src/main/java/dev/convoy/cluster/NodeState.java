@@ -9,5 +9,7 @@ public enum NodeState {
   UP,
   /** Running, but a local replica waits for its peers or is catching up. */
   RECOVERING,
-  DOWN
+  /** Finishing its work before a clean shutdown. Only the metadata leader reports this state. */
+ STOPPING,
+ DOWN
 }

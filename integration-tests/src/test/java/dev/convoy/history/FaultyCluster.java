@@ -68,7 +68,8 @@ final class FaultyCluster implements AutoCloseable {
   private final Map<Integer, Long> logOffsets = new ConcurrentHashMap<>();
 
   private final Map<Integer, Supplier<List<String>>> commandPrefixes = new ConcurrentHashMap<>();
-  private int temporaryNodeId;
+  private final Map<Integer, String> classPaths = new ConcurrentHashMap<>();
+private int temporaryNodeId;
 
   /** Null without TLS. */
   private final @Nullable CredentialsGenerator credentials;
@@ -200,7 +201,7 @@ final class FaultyCluster implements AutoCloseable {
     return proxy;
   }
 
-  private NodePorts getPorts(int nodeId) {
+  NodePorts getPorts(int nodeId) {
     return new NodePorts(firstPort + (nodeId - 1) * NodePorts.COUNT);
   }
 
@@ -238,6 +239,11 @@ final class FaultyCluster implements AutoCloseable {
   /** Makes the later processes of {@code nodeId} start through the command {@code prefix}. */
   void setCommandPrefix(int nodeId, Supplier<List<String>> prefix) {
     commandPrefixes.put(nodeId, prefix);
+  }
+
+  /** Makes the later processes of {@code nodeId} run the build on {@code classPath}. */
+  void setClassPath(int nodeId, String classPath) {
+    classPaths.put(nodeId, classPath);
   }
 
   void startNode(int processId) throws IOException {
@@ -287,6 +293,7 @@ final class FaultyCluster implements AutoCloseable {
       builder.command().addAll(List.of("--credentials", credentials.getNodeDirectory().toString()));
     }
     builder.environment().putAll(TestCluster.getLauncherEnvironment());
+builder.environment().compute("CONVOY_CLASSPATH", (_, classPath) -> classPaths.getOrDefault(processId, classPath));
     findClockLibrary()
         .ifPresent(
             library ->

@@ -1,5 +1,6 @@
 package dev.convoy.server;
 
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.runtime.NodeResources;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final double SPILL_DISK_FRACTION = 0.5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
-  // A query on this many nodes waits for the coldest, so a node is ready only after its warm-up.
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
+// A query on this many nodes waits for the coldest, so a node is ready only after its warm-up.
   private static final int MIN_WARM_UP_NODE_COUNT = 32;
 
   private final SqlListener sqlListener;
@@ -65,7 +67,8 @@ public final class Node implements AutoCloseable {
     services = NodeServices.start(configuration.cluster(), transport, resources, registry);
     Cluster cluster = services.cluster();
     warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), services);
-    registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
+    cluster.trackWarmUp(warmUp::getPhase);
+registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
     if (credentials != null) {
       services.administratorPassword().startRefreshing();
@@ -105,10 +108,13 @@ public final class Node implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    services.cluster().handOverLeadership();
     httpEndpoint.close();
     warmUp.close();
+    services.cluster().handOverLeadership();
+    services.cluster().announceShutdown();
     sqlListener.drainSessions(services.sessions(), DRAIN_TIMEOUT);
+    // A query of another node cannot restart elsewhere once it has sent rows to its client.
+    Futures.await(Futures.pollWhile(() -> services.coordinator().getRunningAttemptCount() > 0, DRAIN_POLL_INTERVAL, DRAIN_TIMEOUT));
     services.close();
     transport.close();
   }

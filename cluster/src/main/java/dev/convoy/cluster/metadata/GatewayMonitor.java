@@ -1,11 +1,13 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.placement.NodeCondition;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.Voters;
 import dev.convoy.storage.TransactionId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,7 +36,10 @@ final class GatewayMonitor {
   /** How long after a missed heartbeat queries start to prefer other replicas. */
   private static final Duration SUSPICION_DELAY = Duration.ofMillis(400);
 
-  private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
+  /** A node that has run this much longer than another has more of its code compiled. */
+  private static final Duration MIN_UPTIME_LEAD = Duration.ofSeconds(10);
+
+private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final MetadataState state;
   private final LongSupplier nanoClock;
@@ -66,8 +71,7 @@ final class GatewayMonitor {
     reports.put(Epochs.getNodeId(heartbeat.epoch()), new Report(heartbeat, nanoClock.getAsLong()));
     return new Heartbeat.Reply(
         state.hasEnded(heartbeat.epoch()),
-        state.getVersion(),
-        state.findNewerTopology(heartbeat.knownTopologyVersion()),
+        state.getVersion(), state.getClusterVersion(), state.findNewerTopology(heartbeat.knownTopologyVersion()),
         suspectNodeIds,
         unavailableNodeIds,
         fullNodeIds,
@@ -102,8 +106,20 @@ final class GatewayMonitor {
         topology.nodes().stream()
             .map(NodeDescriptor::nodeId)
             .filter(
-                nodeId -> isSilent(nodeId, timeout) || getNodeState(nodeId) == NodeState.RECOVERING)
+                nodeId -> isSilent(nodeId, timeout) || getNodeState(nodeId) == NodeState.RECOVERING || getNodeState(nodeId) == NodeState.STOPPING || isRelievedOfQueries(nodeId, topology))
             .toList();
+  }
+
+  /** After a start of the whole cluster, no node could do the work of another any faster. */
+  private boolean isRelievedOfQueries(int nodeId, Topology topology) {
+    NodeHealth health = getHealth(nodeId);
+    return health.declinesQueries() && Voters.isMajority(topology.listRemainingNodeIds(NodeRole.DATA),
+        id -> getNodeState(id) == NodeState.UP && getHealth(id).uptimeMillis() - health.uptimeMillis() > MIN_UPTIME_LEAD.toMillis());
+  }
+
+  private NodeHealth getHealth(int nodeId) {
+    Report report = reports.get(nodeId);
+    return report == null ? NodeHealth.STARTING : report.heartbeat().health();
   }
 
   /** A leader contradicts the report of a node that is only cut off from it. */
@@ -295,7 +311,7 @@ final class GatewayMonitor {
                     new ClusterStatus.NodeStatus(
                         node,
                         getNodeState(node.nodeId()),
-                        topology.leavingNodeIds().contains(node.nodeId())))
+                        topology.leavingNodeIds().contains(node.nodeId()), getHealth(node.nodeId()).build()))
             .toList(),
         topology.metadataGroup().nodeIds(),
         localNodeId,

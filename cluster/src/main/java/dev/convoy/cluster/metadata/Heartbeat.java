@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.Tag;
@@ -28,7 +29,7 @@ public record Heartbeat(
   /**
    * Every field is true of some past moment, so a deposed leader may send it.
    *
-   * @param suspectNodeIds the nodes that are recovering or have missed a heartbeat
+   * @param suspectNodeIds the nodes that queries and leaderships should avoid
    * @param unavailableNodeIds the nodes that are not up
    * @param fullNodeIds the nodes whose disks have no room for inserts
    * @param hasIncompleteShard whether the committed writes of some shard are on no running node
@@ -36,8 +37,7 @@ public record Heartbeat(
   @Tag("Reply")
   public record Reply(
       boolean hasEpochEnded,
-      long version,
-      @Nullable Topology topology,
+      long version, ClusterVersion clusterVersion, @Nullable Topology topology,
       List<Integer> suspectNodeIds,
       List<Integer> unavailableNodeIds,
       List<Integer> fullNodeIds,

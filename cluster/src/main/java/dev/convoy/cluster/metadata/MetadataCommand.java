@@ -89,7 +89,7 @@ public sealed interface MetadataCommand {
    * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
    * @param registrationNumber the highest that the leader's node has heard of; if it is null, a new
    *     era skips fewer numbers
-   * @param minClusterVersion the lowest at which the leader's build serves. It takes effect first.
+   * @param minClusterVersion the version of a new log, else 4, which needs no finalization. It takes effect first.
    *     An entry of its own before this one would count as part of the previous term's history.
    */
   @Tag("BeginTerm")
@@ -115,6 +115,10 @@ public sealed interface MetadataCommand {
   /** After an accepted loss, the shard continues from a log that stops at {@code end}. */
   @Tag("RecordSurvivingLog")
   record RecordSurvivingLog(int shardId, LogPosition end) implements MetadataCommand {}
+
+  /** Ends a rolling upgrade: from here on, the cluster may write the formats of {@code version}. */
+  @Tag("RaiseClusterVersion")
+  record RaiseClusterVersion(ClusterVersion version) implements MetadataCommand {}
 
   @Tag("AllocateEra")
   record AllocateEra() implements MetadataCommand {}

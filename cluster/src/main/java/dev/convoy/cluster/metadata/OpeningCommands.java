@@ -27,9 +27,12 @@ final class OpeningCommands {
     ClusterKnowledge knowledge = history.getKnowledge();
     Topology topology = state.findTopology();
     List<MetadataCommand> commands = new ArrayList<>();
-    if (topology == null) {
+    // No earlier build can run beside this one, so version 4 waits for no finalization.
+ClusterVersion minVersion = ClusterVersion.V4;
+if (topology == null) {
       // After an accepted loss of the whole log, the shards stay where they are.
       Topology known = history.getTopology();
+minVersion = known.version() > 0 ? ClusterVersion.MIN_SUPPORTED : ClusterVersion.LATEST;
       commands.add(
           new MetadataCommand.Initialize(known.version() > 0 ? known : initialTopology.get()));
     }
@@ -39,8 +42,7 @@ final class OpeningCommands {
               knowledge.clusterId() == 0 ? randomIds.getAsLong() : knowledge.clusterId(),
               randomIds.getAsLong(),
               knowledge.metadataFloor().acceptedEra(),
-              knowledge.getRegistrationNumber(),
-              ClusterVersion.MIN_SUPPORTED));
+              knowledge.getRegistrationNumber(), minVersion));
     }
     List<Integer> loggedIds = topology == null ? List.of() : topology.retiredNodeIds();
     knowledge.retiredIds().stream()

@@ -1,8 +1,14 @@
 package dev.convoy.cluster.node;
 
+import java.util.function.BooleanSupplier;
+import dev.convoy.cluster.NodeBuild;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.Cluster;
+import com.google.common.base.Stopwatch;
+import dev.convoy.cluster.WarmUpPhase;
+import dev.convoy.cluster.metadata.Heartbeat;
+import dev.convoy.types.io.UnsupportedClusterVersionException;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.IsolationLevel;
@@ -95,8 +101,11 @@ public final class ClusterNode implements Cluster {
   private final StatisticsCollector statistics;
   private final RemoteScanService scans;
   private final IndexBuilder indexBuilder;
-  private volatile boolean hasIncompleteShard;
-  private volatile List<Integer> unavailableNodeIds = List.of();
+  private final int nodeId;
+private final Stopwatch uptime = Stopwatch.createStarted();
+private volatile ClusterHealth clusterHealth = ClusterHealth.UNKNOWN;
+private volatile Supplier<WarmUpPhase> warmUpPhase = () -> WarmUpPhase.WARM;
+private volatile boolean isStopping;
 
   private ClusterNode(
       ClusterConfig config,
@@ -104,8 +113,8 @@ public final class ClusterNode implements Cluster {
       NodeResources resources,
       PredicateBinder predicateBinder)
       throws IOException {
-    int nodeId = config.localNode().nodeId();
-    Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
+    nodeId = config.localNode().nodeId();
+Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
     directory =
         new NodeDirectory(
             config.dataDirectory(),
@@ -176,10 +185,9 @@ public final class ClusterNode implements Cluster {
             predicateBinder);
     addSuspectListener(transport::probe);
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
-    gateway.addHeartbeatListener(reply -> hasIncompleteShard = reply.hasIncompleteShard());
-    gateway.addHeartbeatListener(reply -> unavailableNodeIds = reply.unavailableNodeIds());
+    gateway.addHeartbeatListener(this::recordClusterHealth);
     heartbeats = new HeartbeatSender(gateway, topology);
-    groups = new GroupReconciler(nodeId, host, topology, gateway, metadata);
+    groups = new GroupReconciler(nodeId, host, topology, gateway, metadata, id -> clusterHealth.suspectNodeIds().contains(id));
     commands = new RecoveryCommands(transport, exchange, peers, metadata);
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
@@ -253,7 +261,8 @@ public final class ClusterNode implements Cluster {
           shardService.checkDiskSpace();
           shardService.checkReservations();
         });
-    threads.repeat("placement", TICK, this::reconcileReplicas);
+    threads.repeat("format", TICK, () -> directory.raiseFormatVersion(clusterHealth.clusterVersion()));
+threads.repeat("placement", TICK, this::reconcileReplicas);
     threads.repeat(
         "membership",
         RECONCILE_INTERVAL,
@@ -292,6 +301,14 @@ public final class ClusterNode implements Cluster {
         "statistics",
         STATISTICS_INTERVAL,
         state -> statistics.analyzeStaleTables(state.listStaleTables()));
+  }
+
+  private void recordClusterHealth(Heartbeat.Reply reply) {
+    try {
+      clusterHealth = ClusterHealth.readFrom(reply);
+    } catch (UnsupportedClusterVersionException failure) {
+      getFatalFailure().complete(failure);
+    }
   }
 
   private void reconcileReplicas() {
@@ -370,28 +387,28 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public NodeState getState() {
-    return hasIncompleteShard ? NodeState.RECOVERING : getLocalState();
+    return clusterHealth.hasIncompleteShard() ? NodeState.RECOVERING : getLocalState();
   }
 
   /** Leaves out the shards of other nodes, so that this one can still receive replicas. */
   private NodeState getLocalState() {
     return gateway.isInContact()
-            && !heartbeats.isRefused()
+            && !heartbeats.isRefused() && !getFatalFailure().isDone()
             && replicas.isCurrent(topology.getTopology())
         ? NodeState.UP
         : NodeState.RECOVERING;
   }
 
   private NodeHealth describeHealth() {
-    return new NodeHealth(
-        getLocalState(),
+    int loadPercent = resources.measureLoadPercent();
+return new NodeHealth(isStopping ? NodeState.STOPPING : getLocalState(),
         List.copyOf(replicas.getLeaders().keySet()),
         shardService.measureDiskUsage(host::measureSnapshotBytes),
-        resources.measureLoadPercent(),
+        loadPercent,
         replicas.getResolvedVersions(),
         replicas.listIncompleteGroupIds(),
         replicas.getReconciledVersion(),
-        replicas.getStableVoterIds());
+        replicas.getStableVoterIds(), NodeBuild.LOCAL, uptime.elapsed().toMillis(), warmUpPhase.get().declinesQueries(loadPercent));
   }
 
   @Override
@@ -463,16 +480,12 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
-  public Map<String, Boolean> checkZoneLosses() {
-    ClusterStatus status =
+  public List<ClusterStatus.ZoneStatus> describeKnownZones() {
+return
         describeMembers(
-            nodeId ->
-                gateway.isInContact() && !unavailableNodeIds.contains(nodeId)
+            id -> gateway.isInContact() && !clusterHealth.unavailableNodeIds().contains(id)
                     ? NodeState.UP
-                    : NodeState.DOWN);
-    return Maps.transformValues(
-        status.createZones().getNodeIdsByZone(),
-        nodeIds -> status.listGroupsDependingOn(nodeIds).isEmpty());
+                    : NodeState.DOWN).describeZones();
   }
 
   private ClusterStatus describeMembers(IntFunction<NodeState> states) {
@@ -484,7 +497,7 @@ public final class ClusterNode implements Cluster {
                     new ClusterStatus.NodeStatus(
                         node,
                         states.apply(node.nodeId()),
-                        known.leavingNodeIds().contains(node.nodeId())))
+                        known.leavingNodeIds().contains(node.nodeId()), null))
             .toList(),
         known.metadataGroup().nodeIds(),
         0,
@@ -511,6 +524,27 @@ public final class ClusterNode implements Cluster {
   @Override
   public List<String> acceptDataLoss() {
     return commands.acceptDataLoss();
+  }
+
+  @Override
+  public void finalizeUpgrade() {
+    Futures.await(metadata.execute(new MetadataCommand.RaiseClusterVersion(getStatus().requireCommonVersion())));
+  }
+
+  @Override
+  public void trackWarmUp(Supplier<WarmUpPhase> phase) {
+    warmUpPhase = phase;
+  }
+
+  @Override
+  public void announceShutdown() {
+    isStopping = true;
+    Duration period = Heartbeat.getInterval(topology.getTopology()).plus(TICK);
+    BooleanSupplier hasServingPeer = () -> !heartbeats.isOverdue() && topology.getTopology().nodes().stream()
+        .anyMatch(node -> node.nodeId() != nodeId && !clusterHealth.unavailableNodeIds().contains(node.nodeId()));
+    Futures.await(Futures.pollWhile(() -> hasServingPeer.getAsBoolean() && !clusterHealth.unavailableNodeIds().contains(nodeId), TICK, period.multipliedBy(4)));
+    // The peers get the same reply to their next heartbeats.
+    Futures.await(Futures.pollWhile(hasServingPeer, TICK, period));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import java.util.function.IntPredicate;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class GroupReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(GroupReconciler.class);
 
-  /** How many rounds in a row the preferred leader must be current before it takes over. */
+  /** How many rounds in a row the preferred leader must be current and not suspect before it takes over. */
   private static final int TRANSFER_ROUND_COUNT = 10;
 
   private static final long MAX_TRANSFER_LAG = 16;
@@ -36,19 +37,21 @@ final class GroupReconciler {
   private final Gateway gateway;
   private final MetadataClient metadata;
 
-  private final Map<Integer, Integer> readyRoundCounts = new HashMap<>();
+  private final IntPredicate isSuspect;
+private final Map<Integer, Integer> readyRoundCounts = new HashMap<>();
 
   GroupReconciler(
       int localNodeId,
       RaftHost host,
       TopologyCache topology,
       Gateway gateway,
-      MetadataClient metadata) {
+      MetadataClient metadata, IntPredicate isSuspect) {
     this.localNodeId = localNodeId;
     this.host = host;
     this.topology = topology;
     this.gateway = gateway;
     this.metadata = metadata;
+this.isSuspect = isSuspect;
   }
 
   /** Runs one round, and may block. */
@@ -120,7 +123,7 @@ final class GroupReconciler {
     }
     long lastIndex = leader.getLastPosition().index();
     ReplicaStatus status = host.pollReplicas(groupId, List.of(preferredId)).get(preferredId);
-    if (status == null
+    if (status == null || isSuspect.test(preferredId)
         || status.phase() != ReplicaStatus.Phase.CURRENT
         || status.lastPosition().index() < lastIndex - MAX_TRANSFER_LAG) {
       readyRoundCounts.remove(groupId);

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import java.io.UncheckedIOException;
 import com.google.common.primitives.Longs;
 import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.membership.Evidence;
@@ -39,9 +40,12 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data directory. It belongs to one node id and to one process at a time. */
 public final class NodeDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = ClusterVersion.MIN_SUPPORTED.number();
+  /** The format to which a start converts. It then follows the cluster version. */
+private static final int MIN_FORMAT_VERSION = ClusterVersion.V4.number();
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
-  private static final String CLUSTER_ID_FILE = "cluster-id";
+  private static final String IDENTITY_FILE = "identity";
+private static final String CLUSTER_ID_FILE = "cluster-id";
   private static final String REPLICA_DIRECTORY = "replicas";
 
   private final Path directory;
@@ -50,6 +54,7 @@ public final class NodeDirectory implements AutoCloseable {
   private volatile ProcessTable savedProcesses = ProcessTable.EMPTY;
   private volatile long savedTopologyVersion;
   private long savedClusterId;
+private Identity identity;
   private volatile Evidence savedEvidence = Evidence.NONE;
 
   @Tag("Identity")
@@ -68,37 +73,51 @@ public final class NodeDirectory implements AutoCloseable {
       if (lockChannel.tryLock() == null) {
         throw new IOException("another process is using it");
       }
-      checkIdentity(new Identity(FORMAT_VERSION, nodeId), assignment);
+      identity = checkIdentity(new Identity(MIN_FORMAT_VERSION, nodeId), assignment);
     } catch (IOException | OverlappingFileLockException e) {
       lockChannel.close();
       throw new IOException(Objects.requireNonNullElse(e.getMessage(), "it is already open"), e);
     }
   }
 
-  private void checkIdentity(Identity expected, @Nullable ClusterIdAssignment assignment)
+  private Identity checkIdentity(Identity expected, @Nullable ClusterIdAssignment assignment)
       throws IOException {
-    Path file = directory.resolve("identity");
+    Path file = directory.resolve(IDENTITY_FILE);
     Optional<Identity> found =
         DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, Identity.class));
-    if (found.isPresent() && found.get().formatVersion() > expected.formatVersion()) {
+    if (found.isPresent() && found.get().formatVersion() > ClusterVersion.LATEST.number()) {
       throw new IOException(
           "it has format version "
               + found.get().formatVersion()
               + ", and this release reads versions up to "
-              + expected.formatVersion());
+              + ClusterVersion.LATEST.number());
     }
     if (found.isPresent() && found.get().nodeId() != expected.nodeId()) {
       throw new IOException(
           "it belongs to node " + found.get().nodeId() + ", not to node " + expected.nodeId());
     }
     saveClusterId(resolveClusterId(assignment));
-    if (found.isPresent() && found.get().formatVersion() < expected.formatVersion()) {
+    if (found.isPresent()) {
+      if (found.get().formatVersion() >= expected.formatVersion()) {
+        return found.get();
+      }
       UnsendableEntries.removeFrom(getReplicaDirectory(), expected.nodeId());
     }
-    // A build with a lower FORMAT_VERSION then refuses the directory.
-    if (!found.equals(Optional.of(expected))) {
-      SuccessorFiles.convertFiles(getReplicaDirectory());
-      DurableFiles.writeFile(file, RecordCodec.encode(expected));
+    SuccessorFiles.convertFiles(getReplicaDirectory());
+    DurableFiles.writeFile(file, RecordCodec.encode(expected));
+    return expected;
+  }
+
+  /** Makes the builds that lack {@code version} refuse this directory before they read any log. */
+  synchronized void raiseFormatVersion(ClusterVersion version) {
+    if (version.number() > identity.formatVersion() && lockChannel.isOpen()) {
+      Identity raised = new Identity(version.number(), identity.nodeId());
+      try {
+        DurableFiles.writeFile(directory.resolve(IDENTITY_FILE), RecordCodec.encode(raised));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      identity = raised;
     }
   }
 

@@ -94,7 +94,7 @@ public record Topology(
   }
 
   /** Returns the nodes with {@code role} that are not leaving. */
-  List<Integer> listRemainingNodeIds(NodeRole role) {
+  public List<Integer> listRemainingNodeIds(NodeRole role) {
     return nodes.stream()
         .filter(node -> node.hasRole(role))
         .map(NodeDescriptor::nodeId)

@@ -62,13 +62,11 @@ public record NodeMetrics(NodeServices node, TrafficCounters traffic, WarmUp war
   private MetricSnapshot createZoneSnapshot() {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("convoy_survives_zone_loss");
     node.cluster()
-        .checkZoneLosses()
-        .forEach(
-            (zone, survives) ->
+        .describeKnownZones().forEach(zone ->
                 gauge.dataPoint(
                     GaugeSnapshot.GaugeDataPointSnapshot.builder()
-                        .labels(Labels.of("zone", zone))
-                        .value(survives ? 1 : 0)
+                        .labels(Labels.of("zone", zone.name()))
+                        .value(zone.isSafeToStop() ? 1 : 0)
                         .build()));
     return gauge.build();
   }

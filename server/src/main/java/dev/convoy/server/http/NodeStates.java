@@ -46,7 +46,7 @@ public final class NodeStates {
                         replies
                             .getOrDefault(member.node().nodeId(), new Reply(NodeState.DOWN))
                             .state(),
-                        member.isLeaving()))
+                        member.isLeaving(), member.build()))
             .toList(),
         members.metadataNodeIds(),
         0,

@@ -31,7 +31,8 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
               isSuperuser ? null : RoleIdentity.of(role));
       case "remove_node" ->
           runAsSuperuser(isSuperuser, "remove a node", () -> cluster.removeNode(target));
-      case "retain_snapshot" ->
+      case "finalize_upgrade" -> runAsSuperuser(isSuperuser, "finalize an upgrade", cluster::finalizeUpgrade);
+case "retain_snapshot" ->
           runAsSuperuser(
               isSuperuser,
               "retain a snapshot",

@@ -2,6 +2,7 @@ package dev.convoy.server.warmup;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.convoy.cluster.WarmUpPhase;
 import dev.convoy.runtime.CipherWarmUp;
 import dev.convoy.runtime.ThreadPriorities;
 import dev.convoy.server.activity.SessionRegistry;
@@ -51,12 +52,17 @@ public final class WarmUp implements AutoCloseable {
   // A machine that takes longer is so slow that queries avoid it.
   private static final Duration MAX_READINESS_DELAY = Duration.ofMinutes(3);
 
+  // The first rounds load the classes, and end the interpretation of the hottest loops.
+  private static final int COLD_ROUND_COUNT = 5;
+  private static final Duration MAX_COLD_DURATION = Duration.ofSeconds(15);
+
   private final Path directory;
   private final TransportConfiguration.@Nullable TlsFiles tls;
   private final NodeServices node;
   private final RecentQueries recentQueries;
   private final SplittableRandom random = new SplittableRandom(1);
-  private final AtomicInteger remainingRoundCount;
+  private final int roundCount;
+private final AtomicInteger remainingRoundCount;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private volatile @Nullable Long workloadStartNanos;
   private long attemptCount;
@@ -71,7 +77,8 @@ public final class WarmUp implements AutoCloseable {
     recentQueries = new RecentQueries(dataDirectory.resolve("recent-queries"));
     this.tls = tls;
     this.node = node;
-    remainingRoundCount = new AtomicInteger(roundCount);
+    this.roundCount = roundCount;
+remainingRoundCount = new AtomicInteger(roundCount);
   }
 
   /**
@@ -88,10 +95,19 @@ public final class WarmUp implements AutoCloseable {
 
   /** Returns whether the workload has ended or is overdue, or clients' queries have replaced it. */
   public boolean isWarm() {
+    return getPhase() == WarmUpPhase.WARM || node.coordinator().getStartedAttemptCount() >= WARM_ATTEMPT_COUNT;
+  }
+
+  public WarmUpPhase getPhase() {
+    if (getRemainingRoundCount() == 0 || hasRunFor(MAX_READINESS_DELAY)) {
+      return WarmUpPhase.WARM;
+    }
+    return roundCount - getRemainingRoundCount() >= COLD_ROUND_COUNT || hasRunFor(MAX_COLD_DURATION) ? WarmUpPhase.WARMING : WarmUpPhase.COLD;
+  }
+
+  private boolean hasRunFor(Duration duration) {
     Long startNanos = workloadStartNanos;
-    return getRemainingRoundCount() == 0
-        || node.coordinator().getStartedAttemptCount() >= WARM_ATTEMPT_COUNT
-        || (startNanos != null && System.nanoTime() - startNanos > MAX_READINESS_DELAY.toNanos());
+    return startNanos != null && System.nanoTime() - startNanos > duration.toNanos();
   }
 
   @Override

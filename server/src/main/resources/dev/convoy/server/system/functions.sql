@@ -3,6 +3,7 @@
 CREATE FUNCTION pg_cancel_backend(integer) RETURN convoy_call(convoy_session_key(), 'cancel_backend', $1);
 CREATE FUNCTION pg_terminate_backend(integer) RETURN convoy_call(convoy_session_key(), 'terminate_backend', $1);
 CREATE FUNCTION convoy_remove_node(integer) RETURN convoy_call(convoy_session_key(), 'remove_node', $1);
+CREATE FUNCTION convoy_finalize_upgrade() RETURN convoy_call(convoy_session_key(), 'finalize_upgrade', 0);
 CREATE FUNCTION convoy_retain_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'retain_snapshot', $1);
 CREATE FUNCTION convoy_release_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'release_snapshot', $1);
 

@@ -31,6 +31,14 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
     return this;
   }
 
+  /** Returns this version, or throws unless this build serves at it. */
+  public ClusterVersion requireSupported() {
+    if (!isAtLeast(MIN_SUPPORTED)) {
+      throw new UnsupportedClusterVersionException(this);
+    }
+    return requireKnown();
+  }
+
   @Override
   public int compareTo(ClusterVersion other) {
     return Integer.compare(number, other.number);

@@ -1,9 +1,9 @@
 package dev.convoy.types.io;
 
-/** A log or checkpoint has a cluster version whose rules this build lacks. The node must stop. */
+/** The cluster, a log or a checkpoint has a version that this build does not support. The node must stop. */
 public final class UnsupportedClusterVersionException extends RuntimeException {
   UnsupportedClusterVersionException(ClusterVersion version) {
-    super(
+    super(ClusterVersion.LATEST.isAtLeast(version) ? "the cluster has version %d, and this build needs at least %d; start the previous build and run 'convoy admin finalize-upgrade' first".formatted(version.number(), ClusterVersion.MIN_SUPPORTED.number()) :
         "the cluster has version %d, and this build supports versions up to %d; start the node with a later build"
             .formatted(version.number(), ClusterVersion.LATEST.number()));
   }
