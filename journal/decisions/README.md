@@ -56,6 +56,7 @@
 ## Recovery
 
 - [An explicit cluster id for directories that have none](recovery/cluster_id_assignment.md)
+- [A surviving log whose other voters have left](recovery/departed_voters_after_a_loss.md)
 - [Disk errors](recovery/disk_errors.md)
 - [A memory limit that cannot block a new leader](recovery/log_memory_limit_and_new_leaders.md)
 - [Repairing a log entry by entry](recovery/log_repair_by_term_and_index.md)
@@ -76,6 +77,7 @@
 - [Paused and slow nodes](cluster/stalled_nodes.md)
 - [A versioned shard map](cluster/versioned_shard_map.md)
 - [Warm-up and JVM options](cluster/warm_up.md)
+- [One zone rule for founding, repair, balancing and removal](cluster/zone_rule.md)
 
 ## Catalog
 

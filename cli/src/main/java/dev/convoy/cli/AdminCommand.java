@@ -1,7 +1,7 @@
 package dev.convoy.cli;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.transfer.client.Client;
@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,7 +22,9 @@ import picocli.CommandLine.Parameters;
         "Inspect and change the membership of a running cluster. To add a node, start it with a new id.",
     subcommands = {
       AdminCommand.Nodes.class,
-      AdminCommand.RemoveNode.class, AdminCommand.CheckStop.class, AdminCommand.FinalizeUpgrade.class,
+      AdminCommand.RemoveNode.class,
+      AdminCommand.CheckStop.class,
+      AdminCommand.FinalizeUpgrade.class,
       AdminCommand.AbandonNode.class,
       AdminCommand.ConfirmDisks.class,
       AdminCommand.AcceptDataLoss.class
@@ -39,7 +42,10 @@ final class AdminCommand {
             "state",
             "replica_count",
             "is_metadata_member",
-            "is_leaving", "zone", "build_version", "is_safe_to_stop");
+            "is_leaving",
+            "zone",
+            "build_version",
+            "is_safe_to_stop");
 
     @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
@@ -87,7 +93,10 @@ final class AdminCommand {
     }
   }
 
-  @Command(name = "check-stop", description = "Exit with status 0 if every group keeps a majority that is up without a node or a zone.")
+  @Command(
+      name = "check-stop",
+      description =
+          "Exit with status 0 if every group keeps a majority that is up without a node or a zone.")
   static final class CheckStop implements Callable<Integer> {
     @Parameters(paramLabel = "NODE_ID", arity = "0..1")
     private @Nullable Integer nodeId;
@@ -105,14 +114,18 @@ final class AdminCommand {
       if ((nodeId == null) == (zone == null)) {
         throw new IllegalArgumentException("expected either NODE_ID or --zone");
       }
-      StopCheck check = zone != null ? StopCheck.forZone(zone) : StopCheck.forNode(requireNonNull(nodeId));
+      StopCheck check =
+          zone != null ? StopCheck.forZone(zone) : StopCheck.forNode(requireNonNull(nodeId));
       check.waitUntilSafe(connection, Duration.ofSeconds(timeoutSeconds));
       System.out.println("It is safe to stop " + check.subject() + ".");
       return 0;
     }
   }
 
-  @Command(name = "finalize-upgrade", description = "Raise the cluster version, once all nodes run the new build. The previous build cannot start afterwards.")
+  @Command(
+      name = "finalize-upgrade",
+      description =
+          "Raise the cluster version, once all nodes run the new build. The previous build cannot start afterwards.")
   static final class FinalizeUpgrade implements Callable<Integer> {
     private static final String VERSION_QUERY = "SHOW convoy.cluster_version";
 
@@ -124,9 +137,12 @@ final class AdminCommand {
         long previousVersion = Sql.queryLong(client.connection(), VERSION_QUERY);
         client.execute("SELECT convoy_finalize_upgrade()");
         long version = Sql.queryLong(client.connection(), VERSION_QUERY);
-        System.out.println(version == previousVersion
-            ? "The cluster already has version " + version + ", the highest that its nodes support."
-            : "Raised the cluster version from " + previousVersion + " to " + version + ".");
+        System.out.println(
+            version == previousVersion
+                ? "The cluster already has version "
+                    + version
+                    + ", the highest that its nodes support."
+                : "Raised the cluster version from " + previousVersion + " to " + version + ".");
       }
       return 0;
     }

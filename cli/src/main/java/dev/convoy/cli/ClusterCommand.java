@@ -1,8 +1,5 @@
 package dev.convoy.cli;
 
-import java.util.stream.Stream;
-import java.time.Duration;
-import java.sql.SQLException;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.node.NodeDirectory;
@@ -10,6 +7,8 @@ import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
     description = "Manage a cluster of background processes on this machine.",
     subcommands = {
       ClusterCommand.Start.class,
-      ClusterCommand.Restart.class, ClusterCommand.Status.class,
+      ClusterCommand.Restart.class,
+      ClusterCommand.Status.class,
       ClusterCommand.Stop.class
     })
 final class ClusterCommand {
@@ -185,19 +186,30 @@ final class ClusterCommand {
     }
   }
 
-  @Command(name = "restart", description = "Restart the running nodes one at a time with this build, while the cluster serves.")
+  @Command(
+      name = "restart",
+      description =
+          "Restart the running nodes one at a time with this build, while the cluster serves.")
   static final class Restart extends Subcommand {
-    @Option(names = "--pause-s", description = "How long a restarted node warms up before the next one stops.")
+    @Option(
+        names = "--pause-s",
+        description = "How long a restarted node warms up before the next one stops.")
     private int pauseSeconds = 20;
 
-    @Parameters(paramLabel = "NODE_OPTION", description = "After --: further options of 'convoy node'.", showDefaultValue = Visibility.NEVER)
+    @Parameters(
+        paramLabel = "NODE_OPTION",
+        description = "After --: further options of 'convoy node'.",
+        showDefaultValue = Visibility.NEVER)
     private List<String> nodeOptions = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
       LocalCluster cluster = LocalCluster.load(directory);
       // An option that does not parse must not cost the cluster a node.
-      new CommandLine(new NodeCommand()).parseArgs(Stream.concat(Stream.of("--directory=" + directory), nodeOptions.stream()).toArray(String[]::new));
+      new CommandLine(new NodeCommand())
+          .parseArgs(
+              Stream.concat(Stream.of("--directory=" + directory), nodeOptions.stream())
+                  .toArray(String[]::new));
       int restartedCount = 0;
       for (LocalNode node : cluster.getNodes()) {
         if (node.getPidFile().findRunningPid().isPresent() && !cluster.isRemoved(node)) {
@@ -261,7 +273,8 @@ final class ClusterCommand {
   static final class Stop extends Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
-      System.out.printf("Nodes stopped: %d%n", LocalCluster.stopNodes(LocalCluster.load(directory).getNodes()));
+      System.out.printf(
+          "Nodes stopped: %d%n", LocalCluster.stopNodes(LocalCluster.load(directory).getNodes()));
       return 0;
     }
   }

@@ -1,11 +1,11 @@
 package dev.convoy.cli;
 
-import dev.convoy.cluster.NodeBuild;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cli.transfer.ImportCommand;
 import dev.convoy.cli.transfer.backup.BackupCommand;
 import dev.convoy.cli.transfer.backup.RestoreCommand;
+import dev.convoy.cluster.NodeBuild;
 import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.sql.SQLException;

@@ -1,9 +1,7 @@
 package dev.convoy.cli;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.runtime.DurableFiles;
@@ -20,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -189,25 +188,30 @@ record LocalCluster(
   }
 
   /** Restarts {@code node} as soon as the cluster serves without it, and waits until it is up. */
-  void restartNode(LocalNode node, List<String> nodeOptions) throws IOException, InterruptedException, SQLException {
+  void restartNode(LocalNode node, List<String> nodeOptions)
+      throws IOException, InterruptedException, SQLException {
     StopCheck.forNode(node.nodeId()).waitUntilSafe(node.createConnectionOptions(), START_TIMEOUT);
     stopNodes(List.of(node));
-    waitUntilUp(new ArrayList<>(List.of(node)), new HashMap<>(Map.of(node, startNode(node, nodeOptions))));
+    waitUntilUp(
+        new ArrayList<>(List.of(node)), new HashMap<>(Map.of(node, startNode(node, nodeOptions))));
   }
 
   /** Returns the number of {@code nodes} that were running. */
   static int stopNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
     int runningCount = signalNodes(nodes, ProcessHandle::destroy);
     long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
-    while (signalNodes(nodes, System.nanoTime() < deadline ? _ -> {} : ProcessHandle::destroyForcibly) > 0) {
+    while (signalNodes(
+            nodes, System.nanoTime() < deadline ? _ -> {} : ProcessHandle::destroyForcibly)
+        > 0) {
       Thread.sleep(POLL_PERIOD);
     }
     return runningCount;
   }
 
-  private static int signalNodes(List<LocalNode> nodes, Consumer<ProcessHandle> signal) throws IOException {
+  private static int signalNodes(List<LocalNode> nodes, Consumer<ProcessHandle> signal)
+      throws IOException {
     int runningCount = 0;
-for (LocalNode node : nodes) {
+    for (LocalNode node : nodes) {
       OptionalLong pid = node.getPidFile().findRunningPid();
       if (pid.isPresent()) {
         ProcessHandle.of(pid.getAsLong()).ifPresent(signal);
@@ -262,10 +266,7 @@ for (LocalNode node : nodes) {
     }
     for (LocalNode other : getNodes()) {
       if (other.getState() == NodeState.UP) {
-        try (Client client =
-            Client.connect(
-                other.createConnectionOptions(),
-                0)) {
+        try (Client client = Client.connect(other.createConnectionOptions(), 0)) {
           return client
               .queryRows("SELECT 1 FROM convoy.nodes WHERE node_id = " + node.nodeId())
               .isEmpty();

@@ -1,6 +1,5 @@
 package dev.convoy.cli;
 
-import picocli.CommandLine;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.node.NodeDirectory;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import picocli.CommandLine;
 
 /** One node of a local cluster. Its log and process id are kept beside its data directory. */
 record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
@@ -50,7 +50,8 @@ record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
   }
 
   ConnectionOptions createConnectionOptions() {
-    return CommandLine.populateCommand(new ConnectionOptions(), "--hosts=" + HOST + ":" + ports.sqlPort());
+    return CommandLine.populateCommand(
+        new ConnectionOptions(), "--hosts=" + HOST + ":" + ports.sqlPort());
   }
 
   PidFile getPidFile() {

@@ -1,12 +1,12 @@
 package dev.convoy.cluster;
 
-import java.util.function.Supplier;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One node's view of the cluster. All methods are thread-safe, may block, and throw SqlException.
@@ -81,8 +81,8 @@ public interface Cluster extends AutoCloseable {
   /** Lets the groups that have lost committed entries continue. Returns their names. */
   List<String> acceptDataLoss();
 
-/** Raises the cluster version to that of the nodes' builds. Refused unless all run and agree. */
-void finalizeUpgrade();
+  /** Raises the cluster version to that of the nodes' builds. Refused unless all run and agree. */
+  void finalizeUpgrade();
 
   /** Makes queries and leaderships avoid this node, as far as {@code phase} requires. */
   void trackWarmUp(Supplier<WarmUpPhase> phase);
@@ -97,7 +97,7 @@ void finalizeUpgrade();
   void handOverLeadership();
 
   /** Returns the zones according to the last heartbeat, without blocking. */
-List<ClusterStatus.ZoneStatus> describeKnownZones();
+  List<ClusterStatus.ZoneStatus> describeKnownZones();
 
   /** Returns the current value of each counter and gauge, by Prometheus metric name. */
   Map<String, Long> getMetrics();

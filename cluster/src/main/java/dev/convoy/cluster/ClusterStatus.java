@@ -1,20 +1,20 @@
 package dev.convoy.cluster;
 
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.ArrayList;
-import java.util.SortedMap;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.ClusterVersion;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes and Raft groups of a cluster, as the metadata leader knows them. */
 @Tag("ClusterStatus")
@@ -23,9 +23,13 @@ public record ClusterStatus(
     List<Integer> metadataNodeIds,
     int metadataLeaderId,
     List<ShardStatus> shards) {
-  /** A node; {@code isLeaving} while its replicas move to other nodes. {@code build} is null if unknown. */
+  /**
+   * A node; {@code isLeaving} while its replicas move to other nodes. {@code build} is null if
+   * unknown.
+   */
   @Tag("NodeStatus")
-  public record NodeStatus(NodeDescriptor node, NodeState state, boolean isLeaving, @Nullable NodeBuild build) {
+  public record NodeStatus(
+      NodeDescriptor node, NodeState state, boolean isLeaving, @Nullable NodeBuild build) {
     public Optional<String> findBuildVersion() {
       return Optional.ofNullable(build).map(NodeBuild::version);
     }
@@ -47,7 +51,14 @@ public record ClusterStatus(
   }
 
   public List<ZoneStatus> describeZones() {
-    return createZones().getNodeIdsByZone().entrySet().stream().map(zone -> new ZoneStatus(zone.getKey(), List.copyOf(zone.getValue()), listGroupsDependingOn(zone.getValue()))).toList();
+    return createZones().getNodeIdsByZone().entrySet().stream()
+        .map(
+            zone ->
+                new ZoneStatus(
+                    zone.getKey(),
+                    List.copyOf(zone.getValue()),
+                    listGroupsDependingOn(zone.getValue())))
+        .toList();
   }
 
   public Zones createZones() {
@@ -78,21 +89,31 @@ public record ClusterStatus(
         .toList();
   }
 
-
-  /** Returns the highest cluster version of any node's build. Throws unless every node runs and supports it. */
+  /**
+   * Returns the highest cluster version of any node's build. Throws unless every node runs and
+   * supports it.
+   */
   public ClusterVersion requireCommonVersion() {
     SortedMap<ClusterVersion, List<Integer>> nodeIdsByVersion = new TreeMap<>();
     for (NodeStatus status : nodes) {
       NodeBuild build = status.build();
       if (build == null || status.state() == NodeState.DOWN) {
-        throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the build of node " + status.node().nodeId() + " is unknown, because it is not running; start or remove it first");
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the build of node "
+                + status.node().nodeId()
+                + " is unknown, because it is not running; start or remove it first");
       }
-      nodeIdsByVersion.computeIfAbsent(build.maxClusterVersion(), _ -> new ArrayList<>()).add(status.node().nodeId());
+      nodeIdsByVersion
+          .computeIfAbsent(build.maxClusterVersion(), _ -> new ArrayList<>())
+          .add(status.node().nodeId());
     }
     if (nodeIdsByVersion.size() > 1) {
-      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the nodes %s do not support cluster version %d; restart them with the new build first".formatted(nodeIdsByVersion.firstEntry().getValue(), nodeIdsByVersion.lastKey().number()));
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the nodes %s do not support cluster version %d; restart them with the new build first"
+              .formatted(
+                  nodeIdsByVersion.firstEntry().getValue(), nodeIdsByVersion.lastKey().number()));
     }
     return nodeIdsByVersion.lastKey();
   }

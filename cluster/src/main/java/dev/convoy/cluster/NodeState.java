@@ -10,6 +10,6 @@ public enum NodeState {
   /** Running, but a local replica waits for its peers or is catching up. */
   RECOVERING,
   /** Finishing its work before a clean shutdown. Only the metadata leader reports this state. */
- STOPPING,
- DOWN
+  STOPPING,
+  DOWN
 }

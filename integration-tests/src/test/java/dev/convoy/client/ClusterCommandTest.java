@@ -1,17 +1,17 @@
 package dev.convoy.client;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Timeout;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.PortRange;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterCommandTest {
@@ -61,7 +61,8 @@ class ClusterCommandTest {
     }
   }
 
-  @Test @Timeout(300)
+  @Test
+  @Timeout(300)
   void adoptsZonesInARollingRestart() throws Exception {
     try (TestCluster cluster = new TestCluster(4, 4)) {
       String directory = "--directory=" + cluster.getDirectory();
@@ -71,30 +72,46 @@ class ClusterCommandTest {
         client.execute("CREATE TABLE items AS SELECT generate_series(1, 1000) AS id");
         assertThat(client.queryValue(query)).isEqualTo("0");
       }
-      assertThat(TestCluster.runConvoy("cluster", "start", directory, "--zones=2").getCheckedOutput(1)).contains("half or more of 3 replicas");
+      assertThat(
+              TestCluster.runConvoy("cluster", "start", directory, "--zones=2").getCheckedOutput(1))
+          .contains("half or more of 3 replicas");
 
       cluster.startNodes("--zones=3");
-      assertThat(TestCluster.runConvoy("cluster", "restart", directory, "--pause-s=0", "--", "--warm-up-rounds=0").getCheckedOutput()).contains("Nodes restarted: 4");
+      assertThat(
+              TestCluster.runConvoy(
+                      "cluster", "restart", directory, "--pause-s=0", "--", "--warm-up-rounds=0")
+                  .getCheckedOutput())
+          .contains("Nodes restarted: 4");
       try (SqlClient client = new SqlClient(cluster.connect(1))) {
-        while (!client.queryValue(query).equals("4") || !readPage(cluster, "/metrics").contains("convoy_survives_zone_loss{zone=\"zone-1\"} 1")) {
+        while (!client.queryValue(query).equals("4")
+            || !readPage(cluster, "/metrics")
+                .contains("convoy_survives_zone_loss{zone=\"zone-1\"} 1")) {
           Thread.sleep(100);
         }
-        assertThat(client.queryValue("SELECT string_agg(zone, ' ' ORDER BY node_id) FROM convoy.nodes")).isEqualTo("zone-1 zone-2 zone-3 zone-1");
+        assertThat(
+                client.queryValue(
+                    "SELECT string_agg(zone, ' ' ORDER BY node_id) FROM convoy.nodes"))
+            .isEqualTo("zone-1 zone-2 zone-3 zone-1");
         assertThat(client.queryValue("SELECT sum(id) FROM items")).isEqualTo("500500");
       }
-      TestCluster.runConvoy("admin", "check-stop", hosts, "--zone=zone-1", "--timeout-s=30").getCheckedOutput();
-      assertThat(TestCluster.runConvoy("admin", "remove-node", hosts, "2").getCheckedOutput(1)).contains("in zone zone-2");
+      TestCluster.runConvoy("admin", "check-stop", hosts, "--zone=zone-1", "--timeout-s=30")
+          .getCheckedOutput();
+      assertThat(TestCluster.runConvoy("admin", "remove-node", hosts, "2").getCheckedOutput(1))
+          .contains("in zone zone-2");
 
       cluster.getProcess(2).destroyForcibly();
       while (!readPage(cluster, "/").contains("needed by the metadata group, shard 0")) {
         Thread.sleep(100);
       }
-      assertThat(TestCluster.runConvoy("admin", "finalize-upgrade", hosts).getCheckedOutput(1)).contains("node 2 is unknown");
+      assertThat(TestCluster.runConvoy("admin", "finalize-upgrade", hosts).getCheckedOutput(1))
+          .contains("node 2 is unknown");
     }
   }
 
   private static String readPage(TestCluster cluster, String path) throws IOException {
-    return Resources.toString(URI.create("http://127.0.0.1:" + cluster.getHttpPort(1) + path).toURL(), StandardCharsets.UTF_8);
+    return Resources.toString(
+        URI.create("http://127.0.0.1:" + cluster.getHttpPort(1) + path).toURL(),
+        StandardCharsets.UTF_8);
   }
 
   @Test

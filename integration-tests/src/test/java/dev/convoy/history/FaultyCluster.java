@@ -69,7 +69,7 @@ final class FaultyCluster implements AutoCloseable {
 
   private final Map<Integer, Supplier<List<String>>> commandPrefixes = new ConcurrentHashMap<>();
   private final Map<Integer, String> classPaths = new ConcurrentHashMap<>();
-private int temporaryNodeId;
+  private int temporaryNodeId;
 
   /** Null without TLS. */
   private final @Nullable CredentialsGenerator credentials;
@@ -293,7 +293,10 @@ private int temporaryNodeId;
       builder.command().addAll(List.of("--credentials", credentials.getNodeDirectory().toString()));
     }
     builder.environment().putAll(TestCluster.getLauncherEnvironment());
-builder.environment().compute("CONVOY_CLASSPATH", (_, classPath) -> classPaths.getOrDefault(processId, classPath));
+    builder
+        .environment()
+        .compute(
+            "CONVOY_CLASSPATH", (_, classPath) -> classPaths.getOrDefault(processId, classPath));
     findClockLibrary()
         .ifPresent(
             library ->

@@ -1,26 +1,27 @@
 package dev.convoy.history;
 
-import java.util.List;
-import java.util.Set;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.sql.SQLException;
-import dev.convoy.types.io.ClusterVersion;
-import dev.convoy.cluster.NodeBuild;
-import dev.convoy.testsupport.PortRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.convoy.bench.client.Sql;
-import dev.convoy.testing.TestCluster;
+
 import com.google.common.base.Splitter;
+import dev.convoy.bench.client.Sql;
+import dev.convoy.cluster.NodeBuild;
+import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.PortRange;
+import dev.convoy.types.io.ClusterVersion;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 class RollingUpgradeTest {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
@@ -34,7 +35,14 @@ class RollingUpgradeTest {
   @BeforeEach
   void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     nextClassPath = NextBuild.compileBuild(directory.resolve("next-build"));
-    cluster = new FaultyCluster(directory, FaultyCluster.Layout.create(NODE_IDS.size(), 0), ports.getFirstPort(), false, "--warm-up-rounds", "0");
+    cluster =
+        new FaultyCluster(
+            directory,
+            FaultyCluster.Layout.create(NODE_IDS.size(), 0),
+            ports.getFirstPort(),
+            false,
+            "--warm-up-rounds",
+            "0");
     waitUntilUp();
   }
 
@@ -46,10 +54,13 @@ class RollingUpgradeTest {
 
   @Test
   void upgradesRollsBackAndFinalizesUnderLoad() throws Exception {
-    try (Workload workload = new Workload(cluster.createConnectionOptions(), Suite.KEYED, history, 1)) {
+    try (Workload workload =
+        new Workload(cluster.createConnectionOptions(), Suite.KEYED, history, 1)) {
       restartNodes(nextClassPath, 1, 2);
-      assertThat(queryText(3, "SELECT build_version FROM convoy.nodes ORDER BY node_id")).isEqualTo("next;next;" + NodeBuild.LOCAL_VERSION + ";");
-      assertThatThrownBy(() -> runAdminCommand("finalize-upgrade")).hasMessageContaining("the nodes [3] do not support cluster version");
+      assertThat(queryText(3, "SELECT build_version FROM convoy.nodes ORDER BY node_id"))
+          .isEqualTo("next;next;" + NodeBuild.LOCAL_VERSION + ";");
+      assertThatThrownBy(() -> runAdminCommand("finalize-upgrade"))
+          .hasMessageContaining("the nodes [3] do not support cluster version");
       restartNodes(nextClassPath, 3);
       assertClusterVersion(ClusterVersion.LATEST.number());
       restartNodes(CLASS_PATH, 1, 2, 3);
@@ -71,7 +82,13 @@ class RollingUpgradeTest {
 
   private void restartNodes(String classPath, int... nodeIds) throws Exception {
     for (int nodeId : nodeIds) {
-      Scenario.waitUntil("node " + nodeId + " is safe to stop", () -> !queryText(nodeId, "SELECT 1 FROM convoy.nodes WHERE is_safe_to_stop AND node_id = " + nodeId).isEmpty());
+      Scenario.waitUntil(
+          "node " + nodeId + " is safe to stop",
+          () ->
+              !queryText(
+                      nodeId,
+                      "SELECT 1 FROM convoy.nodes WHERE is_safe_to_stop AND node_id = " + nodeId)
+                  .isEmpty());
       long stopTime = System.nanoTime();
       cluster.stopNodes(List.of(nodeId));
       startNode(nodeId, classPath, stopTime);
@@ -83,7 +100,8 @@ class RollingUpgradeTest {
     cluster.setClassPath(nodeId, classPath);
     cluster.startNode(nodeId);
     waitUntilUp();
-    history.faults.add(new History.Fault("STOP of node " + nodeId, stopTime, System.nanoTime(), Set.of(nodeId)));
+    history.faults.add(
+        new History.Fault("STOP of node " + nodeId, stopTime, System.nanoTime(), Set.of(nodeId)));
   }
 
   private void assertPreviousBuildIsRefused() throws Exception {
@@ -93,8 +111,11 @@ class RollingUpgradeTest {
     cluster.setClassPath(3, CLASS_PATH);
     cluster.startNode(3);
     assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT)).contains(3);
-    assertThat(cluster.getLogFile(3)).content().contains("it has format version " + NextBuild.CLUSTER_VERSION);
-    assertThatThrownBy(() -> runAdminCommand("check-stop", "2")).hasMessageContaining("because node 3 is");
+    assertThat(cluster.getLogFile(3))
+        .content()
+        .contains("it has format version " + NextBuild.CLUSTER_VERSION);
+    assertThatThrownBy(() -> runAdminCommand("check-stop", "2"))
+        .hasMessageContaining("because node 3 is");
     startNode(3, nextClassPath, stopTime);
   }
 
@@ -102,12 +123,23 @@ class RollingUpgradeTest {
   private void assertReplicasAreEqual() throws Exception {
     int gatewayId = cluster.addNode("gateway");
     assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT)).contains(gatewayId);
-    assertThat(cluster.getLogFile(gatewayId)).content().contains("start the node with a later build");
+    assertThat(cluster.getLogFile(gatewayId))
+        .content()
+        .contains("start the node with a later build");
     startNode(gatewayId, nextClassPath, System.nanoTime());
-    String queries = queryText(1, "SELECT 'SELECT concat_ws(''|'', ' || string_agg(quote_ident(column_name), ', ') || ') FROM ' || table_name || ' ORDER BY 1' FROM information_schema.columns WHERE table_schema = 'public' GROUP BY table_name");
+    String queries =
+        queryText(
+            1,
+            "SELECT 'SELECT concat_ws(''|'', ' || string_agg(quote_ident(column_name), ', ') || ') FROM ' || table_name || ' ORDER BY 1' FROM information_schema.columns WHERE table_schema = 'public' GROUP BY table_name");
     List<List<String>> replicas = new ArrayList<>();
     for (int nodeId : NODE_IDS) {
-      cluster.getProxy().blockLinks((source, target) -> (source == gatewayId || target == gatewayId) && source != nodeId && target != nodeId);
+      cluster
+          .getProxy()
+          .blockLinks(
+              (source, target) ->
+                  (source == gatewayId || target == gatewayId)
+                      && source != nodeId
+                      && target != nodeId);
       List<String> tables = new ArrayList<>();
       for (String query : Splitter.on(';').omitEmptyStrings().split(queries)) {
         tables.add(queryText(gatewayId, query));
@@ -116,7 +148,9 @@ class RollingUpgradeTest {
       cluster.getProxy().healLinks();
     }
     assertThat(String.join("", replicas.getFirst())).hasSizeGreaterThan(10_000);
-    assertThat(replicas.stream().distinct().count()).as("distinct contents of the replicas").isOne();
+    assertThat(replicas.stream().distinct().count())
+        .as("distinct contents of the replicas")
+        .isOne();
   }
 
   private void assertClusterVersion(int expected) throws SQLException {
@@ -126,7 +160,9 @@ class RollingUpgradeTest {
   }
 
   private void waitUntilUp() throws InterruptedException {
-    assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT)).as("nodes that are not up").isEmpty();
+    assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT))
+        .as("nodes that are not up")
+        .isEmpty();
   }
 
   private String runAdminCommand(String... arguments) {
@@ -137,7 +173,10 @@ class RollingUpgradeTest {
   }
 
   private String queryText(int nodeId, String query) throws SQLException {
-    try (Connection connection = cluster.createConnectionOptions().openConnection(nodeId - 1, FaultInjector.RECOVERY_TIMEOUT)) {
+    try (Connection connection =
+        cluster
+            .createConnectionOptions()
+            .openConnection(nodeId - 1, FaultInjector.RECOVERY_TIMEOUT)) {
       Sql.executeStatement(connection, "SET convoy.enable_cache = off");
       return Sql.queryText(connection, query);
     }

@@ -1,7 +1,7 @@
 package dev.convoy.server;
 
-import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.http.HttpEndpoint;
@@ -31,7 +31,7 @@ public final class Node implements AutoCloseable {
   private static final double SPILL_DISK_FRACTION = 0.5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
-// A query on this many nodes waits for the coldest, so a node is ready only after its warm-up.
+  // A query on this many nodes waits for the coldest, so a node is ready only after its warm-up.
   private static final int MIN_WARM_UP_NODE_COUNT = 32;
 
   private final SqlListener sqlListener;
@@ -68,7 +68,7 @@ public final class Node implements AutoCloseable {
     Cluster cluster = services.cluster();
     warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), services);
     cluster.trackWarmUp(warmUp::getPhase);
-registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
+    registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
     if (credentials != null) {
       services.administratorPassword().startRefreshing();
@@ -114,7 +114,11 @@ registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     services.cluster().announceShutdown();
     sqlListener.drainSessions(services.sessions(), DRAIN_TIMEOUT);
     // A query of another node cannot restart elsewhere once it has sent rows to its client.
-    Futures.await(Futures.pollWhile(() -> services.coordinator().getRunningAttemptCount() > 0, DRAIN_POLL_INTERVAL, DRAIN_TIMEOUT));
+    Futures.await(
+        Futures.pollWhile(
+            () -> services.coordinator().getRunningAttemptCount() > 0,
+            DRAIN_POLL_INTERVAL,
+            DRAIN_TIMEOUT));
     services.close();
     transport.close();
   }

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.metadata;
 
-import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.placement.NodeCondition;
 import dev.convoy.cluster.placement.Topology;
@@ -39,7 +39,7 @@ final class GatewayMonitor {
   /** A node that has run this much longer than another has more of its code compiled. */
   private static final Duration MIN_UPTIME_LEAD = Duration.ofSeconds(10);
 
-private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final MetadataState state;
   private final LongSupplier nanoClock;
@@ -71,7 +71,9 @@ private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
     reports.put(Epochs.getNodeId(heartbeat.epoch()), new Report(heartbeat, nanoClock.getAsLong()));
     return new Heartbeat.Reply(
         state.hasEnded(heartbeat.epoch()),
-        state.getVersion(), state.getClusterVersion(), state.findNewerTopology(heartbeat.knownTopologyVersion()),
+        state.getVersion(),
+        state.getClusterVersion(),
+        state.findNewerTopology(heartbeat.knownTopologyVersion()),
         suspectNodeIds,
         unavailableNodeIds,
         fullNodeIds,
@@ -106,15 +108,24 @@ private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
         topology.nodes().stream()
             .map(NodeDescriptor::nodeId)
             .filter(
-                nodeId -> isSilent(nodeId, timeout) || getNodeState(nodeId) == NodeState.RECOVERING || getNodeState(nodeId) == NodeState.STOPPING || isRelievedOfQueries(nodeId, topology))
+                nodeId ->
+                    isSilent(nodeId, timeout)
+                        || getNodeState(nodeId) == NodeState.RECOVERING
+                        || getNodeState(nodeId) == NodeState.STOPPING
+                        || isRelievedOfQueries(nodeId, topology))
             .toList();
   }
 
   /** After a start of the whole cluster, no node could do the work of another any faster. */
   private boolean isRelievedOfQueries(int nodeId, Topology topology) {
     NodeHealth health = getHealth(nodeId);
-    return health.declinesQueries() && Voters.isMajority(topology.listRemainingNodeIds(NodeRole.DATA),
-        id -> getNodeState(id) == NodeState.UP && getHealth(id).uptimeMillis() - health.uptimeMillis() > MIN_UPTIME_LEAD.toMillis());
+    return health.declinesQueries()
+        && Voters.isMajority(
+            topology.listRemainingNodeIds(NodeRole.DATA),
+            id ->
+                getNodeState(id) == NodeState.UP
+                    && getHealth(id).uptimeMillis() - health.uptimeMillis()
+                        > MIN_UPTIME_LEAD.toMillis());
   }
 
   private NodeHealth getHealth(int nodeId) {
@@ -311,7 +322,8 @@ private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
                     new ClusterStatus.NodeStatus(
                         node,
                         getNodeState(node.nodeId()),
-                        topology.leavingNodeIds().contains(node.nodeId()), getHealth(node.nodeId()).build()))
+                        topology.leavingNodeIds().contains(node.nodeId()),
+                        getHealth(node.nodeId()).build()))
             .toList(),
         topology.metadataGroup().nodeIds(),
         localNodeId,

@@ -1,9 +1,9 @@
 package dev.convoy.cluster.metadata;
 
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +37,9 @@ public record Heartbeat(
   @Tag("Reply")
   public record Reply(
       boolean hasEpochEnded,
-      long version, ClusterVersion clusterVersion, @Nullable Topology topology,
+      long version,
+      ClusterVersion clusterVersion,
+      @Nullable Topology topology,
       List<Integer> suspectNodeIds,
       List<Integer> unavailableNodeIds,
       List<Integer> fullNodeIds,

@@ -130,8 +130,9 @@ public final class MetadataState implements ReplicatedState {
       case MetadataCommand.RemoveNode removal -> topology.removeNode(removal.nodeId());
       case MetadataCommand.AbandonNode(int nodeId) -> topology.abandonNode(nodeId);
       case MetadataCommand.BeginTerm term -> beginTerm(term);
-      case MetadataCommand.RaiseClusterVersion(ClusterVersion version) -> raiseClusterVersion(version);
-case MetadataCommand.CheckEvidence evidence -> terms.checkEvidence(evidence);
+      case MetadataCommand.RaiseClusterVersion(ClusterVersion version) ->
+          raiseClusterVersion(version);
+      case MetadataCommand.CheckEvidence evidence -> terms.checkEvidence(evidence);
       case MetadataCommand.ReleaseOutcomes(var resolvedVersions) ->
           losses.releaseOutcomes(resolvedVersions);
       case MetadataCommand.RecordSurvivingLog(int shardId, LogPosition end) ->

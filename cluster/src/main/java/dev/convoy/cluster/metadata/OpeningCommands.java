@@ -28,11 +28,11 @@ final class OpeningCommands {
     Topology topology = state.findTopology();
     List<MetadataCommand> commands = new ArrayList<>();
     // No earlier build can run beside this one, so version 4 waits for no finalization.
-ClusterVersion minVersion = ClusterVersion.V4;
-if (topology == null) {
+    ClusterVersion minVersion = ClusterVersion.V4;
+    if (topology == null) {
       // After an accepted loss of the whole log, the shards stay where they are.
       Topology known = history.getTopology();
-minVersion = known.version() > 0 ? ClusterVersion.MIN_SUPPORTED : ClusterVersion.LATEST;
+      minVersion = known.version() > 0 ? ClusterVersion.MIN_SUPPORTED : ClusterVersion.LATEST;
       commands.add(
           new MetadataCommand.Initialize(known.version() > 0 ? known : initialTopology.get()));
     }
@@ -42,7 +42,8 @@ minVersion = known.version() > 0 ? ClusterVersion.MIN_SUPPORTED : ClusterVersion
               knowledge.clusterId() == 0 ? randomIds.getAsLong() : knowledge.clusterId(),
               randomIds.getAsLong(),
               knowledge.metadataFloor().acceptedEra(),
-              knowledge.getRegistrationNumber(), minVersion));
+              knowledge.getRegistrationNumber(),
+              minVersion));
     }
     List<Integer> loggedIds = topology == null ? List.of() : topology.retiredNodeIds();
     knowledge.retiredIds().stream()

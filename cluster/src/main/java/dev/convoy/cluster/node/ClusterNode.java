@@ -1,17 +1,12 @@
 package dev.convoy.cluster.node;
 
-import java.util.function.BooleanSupplier;
-import dev.convoy.cluster.NodeBuild;
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.collect.Maps;
-import dev.convoy.cluster.Cluster;
 import com.google.common.base.Stopwatch;
-import dev.convoy.cluster.WarmUpPhase;
-import dev.convoy.cluster.metadata.Heartbeat;
-import dev.convoy.types.io.UnsupportedClusterVersionException;
+import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.NodeBuild;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
@@ -20,6 +15,7 @@ import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.WarmUpPhase;
 import dev.convoy.cluster.Zones;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
@@ -31,6 +27,7 @@ import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.Epochs;
+import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataService;
@@ -55,6 +52,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.io.UnsupportedClusterVersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -66,6 +64,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -102,10 +101,10 @@ public final class ClusterNode implements Cluster {
   private final RemoteScanService scans;
   private final IndexBuilder indexBuilder;
   private final int nodeId;
-private final Stopwatch uptime = Stopwatch.createStarted();
-private volatile ClusterHealth clusterHealth = ClusterHealth.UNKNOWN;
-private volatile Supplier<WarmUpPhase> warmUpPhase = () -> WarmUpPhase.WARM;
-private volatile boolean isStopping;
+  private final Stopwatch uptime = Stopwatch.createStarted();
+  private volatile ClusterHealth clusterHealth = ClusterHealth.UNKNOWN;
+  private volatile Supplier<WarmUpPhase> warmUpPhase = () -> WarmUpPhase.WARM;
+  private volatile boolean isStopping;
 
   private ClusterNode(
       ClusterConfig config,
@@ -114,7 +113,7 @@ private volatile boolean isStopping;
       PredicateBinder predicateBinder)
       throws IOException {
     nodeId = config.localNode().nodeId();
-Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
+    Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
     directory =
         new NodeDirectory(
             config.dataDirectory(),
@@ -187,7 +186,14 @@ Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
     gateway.addHeartbeatListener(this::recordClusterHealth);
     heartbeats = new HeartbeatSender(gateway, topology);
-    groups = new GroupReconciler(nodeId, host, topology, gateway, metadata, id -> clusterHealth.suspectNodeIds().contains(id));
+    groups =
+        new GroupReconciler(
+            nodeId,
+            host,
+            topology,
+            gateway,
+            metadata,
+            id -> clusterHealth.suspectNodeIds().contains(id));
     commands = new RecoveryCommands(transport, exchange, peers, metadata);
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
@@ -261,8 +267,9 @@ Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
           shardService.checkDiskSpace();
           shardService.checkReservations();
         });
-    threads.repeat("format", TICK, () -> directory.raiseFormatVersion(clusterHealth.clusterVersion()));
-threads.repeat("placement", TICK, this::reconcileReplicas);
+    threads.repeat(
+        "format", TICK, () -> directory.raiseFormatVersion(clusterHealth.clusterVersion()));
+    threads.repeat("placement", TICK, this::reconcileReplicas);
     threads.repeat(
         "membership",
         RECONCILE_INTERVAL,
@@ -393,7 +400,8 @@ threads.repeat("placement", TICK, this::reconcileReplicas);
   /** Leaves out the shards of other nodes, so that this one can still receive replicas. */
   private NodeState getLocalState() {
     return gateway.isInContact()
-            && !heartbeats.isRefused() && !getFatalFailure().isDone()
+            && !heartbeats.isRefused()
+            && !getFatalFailure().isDone()
             && replicas.isCurrent(topology.getTopology())
         ? NodeState.UP
         : NodeState.RECOVERING;
@@ -401,14 +409,18 @@ threads.repeat("placement", TICK, this::reconcileReplicas);
 
   private NodeHealth describeHealth() {
     int loadPercent = resources.measureLoadPercent();
-return new NodeHealth(isStopping ? NodeState.STOPPING : getLocalState(),
+    return new NodeHealth(
+        isStopping ? NodeState.STOPPING : getLocalState(),
         List.copyOf(replicas.getLeaders().keySet()),
         shardService.measureDiskUsage(host::measureSnapshotBytes),
         loadPercent,
         replicas.getResolvedVersions(),
         replicas.listIncompleteGroupIds(),
         replicas.getReconciledVersion(),
-        replicas.getStableVoterIds(), NodeBuild.LOCAL, uptime.elapsed().toMillis(), warmUpPhase.get().declinesQueries(loadPercent));
+        replicas.getStableVoterIds(),
+        NodeBuild.LOCAL,
+        uptime.elapsed().toMillis(),
+        warmUpPhase.get().declinesQueries(loadPercent));
   }
 
   @Override
@@ -481,11 +493,12 @@ return new NodeHealth(isStopping ? NodeState.STOPPING : getLocalState(),
 
   @Override
   public List<ClusterStatus.ZoneStatus> describeKnownZones() {
-return
-        describeMembers(
-            id -> gateway.isInContact() && !clusterHealth.unavailableNodeIds().contains(id)
+    return describeMembers(
+            id ->
+                gateway.isInContact() && !clusterHealth.unavailableNodeIds().contains(id)
                     ? NodeState.UP
-                    : NodeState.DOWN).describeZones();
+                    : NodeState.DOWN)
+        .describeZones();
   }
 
   private ClusterStatus describeMembers(IntFunction<NodeState> states) {
@@ -497,7 +510,8 @@ return
                     new ClusterStatus.NodeStatus(
                         node,
                         states.apply(node.nodeId()),
-                        known.leavingNodeIds().contains(node.nodeId()), null))
+                        known.leavingNodeIds().contains(node.nodeId()),
+                        null))
             .toList(),
         known.metadataGroup().nodeIds(),
         0,
@@ -528,7 +542,9 @@ return
 
   @Override
   public void finalizeUpgrade() {
-    Futures.await(metadata.execute(new MetadataCommand.RaiseClusterVersion(getStatus().requireCommonVersion())));
+    Futures.await(
+        metadata.execute(
+            new MetadataCommand.RaiseClusterVersion(getStatus().requireCommonVersion())));
   }
 
   @Override
@@ -540,9 +556,21 @@ return
   public void announceShutdown() {
     isStopping = true;
     Duration period = Heartbeat.getInterval(topology.getTopology()).plus(TICK);
-    BooleanSupplier hasServingPeer = () -> !heartbeats.isOverdue() && topology.getTopology().nodes().stream()
-        .anyMatch(node -> node.nodeId() != nodeId && !clusterHealth.unavailableNodeIds().contains(node.nodeId()));
-    Futures.await(Futures.pollWhile(() -> hasServingPeer.getAsBoolean() && !clusterHealth.unavailableNodeIds().contains(nodeId), TICK, period.multipliedBy(4)));
+    BooleanSupplier hasServingPeer =
+        () ->
+            !heartbeats.isOverdue()
+                && topology.getTopology().nodes().stream()
+                    .anyMatch(
+                        node ->
+                            node.nodeId() != nodeId
+                                && !clusterHealth.unavailableNodeIds().contains(node.nodeId()));
+    Futures.await(
+        Futures.pollWhile(
+            () ->
+                hasServingPeer.getAsBoolean()
+                    && !clusterHealth.unavailableNodeIds().contains(nodeId),
+            TICK,
+            period.multipliedBy(4)));
     // The peers get the same reply to their next heartbeats.
     Futures.await(Futures.pollWhile(hasServingPeer, TICK, period));
   }

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.node;
 
-import java.util.function.IntPredicate;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
 final class GroupReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(GroupReconciler.class);
 
-  /** How many rounds in a row the preferred leader must be current and not suspect before it takes over. */
+  /**
+   * How many rounds in a row the preferred leader must be current and not suspect before it takes
+   * over.
+   */
   private static final int TRANSFER_ROUND_COUNT = 10;
 
   private static final long MAX_TRANSFER_LAG = 16;
@@ -38,20 +41,21 @@ final class GroupReconciler {
   private final MetadataClient metadata;
 
   private final IntPredicate isSuspect;
-private final Map<Integer, Integer> readyRoundCounts = new HashMap<>();
+  private final Map<Integer, Integer> readyRoundCounts = new HashMap<>();
 
   GroupReconciler(
       int localNodeId,
       RaftHost host,
       TopologyCache topology,
       Gateway gateway,
-      MetadataClient metadata, IntPredicate isSuspect) {
+      MetadataClient metadata,
+      IntPredicate isSuspect) {
     this.localNodeId = localNodeId;
     this.host = host;
     this.topology = topology;
     this.gateway = gateway;
     this.metadata = metadata;
-this.isSuspect = isSuspect;
+    this.isSuspect = isSuspect;
   }
 
   /** Runs one round, and may block. */
@@ -123,7 +127,8 @@ this.isSuspect = isSuspect;
     }
     long lastIndex = leader.getLastPosition().index();
     ReplicaStatus status = host.pollReplicas(groupId, List.of(preferredId)).get(preferredId);
-    if (status == null || isSuspect.test(preferredId)
+    if (status == null
+        || isSuspect.test(preferredId)
         || status.phase() != ReplicaStatus.Phase.CURRENT
         || status.lastPosition().index() < lastIndex - MAX_TRANSFER_LAG) {
       readyRoundCounts.remove(groupId);

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.node;
 
-import java.io.UncheckedIOException;
 import com.google.common.primitives.Longs;
 import dev.convoy.cluster.ClusterIdAssignment;
 import dev.convoy.cluster.membership.Evidence;
@@ -20,6 +19,7 @@ import dev.convoy.types.Tag;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -41,11 +41,11 @@ import org.slf4j.LoggerFactory;
 /** A node's data directory. It belongs to one node id and to one process at a time. */
 public final class NodeDirectory implements AutoCloseable {
   /** The format to which a start converts. It then follows the cluster version. */
-private static final int MIN_FORMAT_VERSION = ClusterVersion.V4.number();
+  private static final int MIN_FORMAT_VERSION = ClusterVersion.V4.number();
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
   private static final String IDENTITY_FILE = "identity";
-private static final String CLUSTER_ID_FILE = "cluster-id";
+  private static final String CLUSTER_ID_FILE = "cluster-id";
   private static final String REPLICA_DIRECTORY = "replicas";
 
   private final Path directory;
@@ -54,7 +54,7 @@ private static final String CLUSTER_ID_FILE = "cluster-id";
   private volatile ProcessTable savedProcesses = ProcessTable.EMPTY;
   private volatile long savedTopologyVersion;
   private long savedClusterId;
-private Identity identity;
+  private Identity identity;
   private volatile Evidence savedEvidence = Evidence.NONE;
 
   @Tag("Identity")

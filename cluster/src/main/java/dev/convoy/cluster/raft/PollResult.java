@@ -1,9 +1,8 @@
 package dev.convoy.cluster.raft;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One round of polls of a group, and what follows from the replies. */
@@ -109,15 +109,21 @@ final class PollResult {
   }
 
   /**
-   * Returns the voters of the most current log that have since left the group and report no replica, if that log has no quorum without them.
+   * Returns the voters of the most current log that have since left the group and report no
+   * replica, if that log has no quorum without them.
    */
   Set<Integer> findDepartedIds() {
-    Voters logged = Collections.max(statuses.values(), Comparator.comparing(ReplicaStatus::lastPosition)).voters();
-    Set<Integer> departedIds = logged.listIdsExcept(retiredIds).stream()
-        .filter(id -> !possibleVoters.listIds().contains(id))
-        .filter(id -> !matches(id, status -> status.phase() != ReplicaStatus.Phase.ABSENT))
-        .collect(Collectors.toSet());
-    return logged.hasQuorum(id -> !retiredIds.contains(id) && !departedIds.contains(id)) ? Set.of() : departedIds;
+    Voters logged =
+        Collections.max(statuses.values(), Comparator.comparing(ReplicaStatus::lastPosition))
+            .voters();
+    Set<Integer> departedIds =
+        logged.listIdsExcept(retiredIds).stream()
+            .filter(id -> !possibleVoters.listIds().contains(id))
+            .filter(id -> !matches(id, status -> status.phase() != ReplicaStatus.Phase.ABSENT))
+            .collect(Collectors.toSet());
+    return logged.hasQuorum(id -> !retiredIds.contains(id) && !departedIds.contains(id))
+        ? Set.of()
+        : departedIds;
   }
 
   boolean hasLeader() {

@@ -1,10 +1,10 @@
 package dev.convoy.cluster.raft;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,19 +15,20 @@ final class QuorumRepair {
   private final GroupOptions options;
   private final JRaftNode node;
   private final RecoveryDecision.Start startDecision;
-private final Supplier<LogPosition> lastPosition;
+  private final Supplier<LogPosition> lastPosition;
   private final Consumer<String> restarter;
   private final RaftHost host;
 
   QuorumRepair(
       GroupOptions options,
       JRaftNode node,
-      RecoveryDecision.Start startDecision, Supplier<LogPosition> lastPosition,
+      RecoveryDecision.Start startDecision,
+      Supplier<LogPosition> lastPosition,
       Consumer<String> restarter) {
     this.options = options;
     this.node = node;
     this.startDecision = startDecision;
-this.lastPosition = lastPosition;
+    this.lastPosition = lastPosition;
     this.restarter = restarter;
     host = options.getHost();
   }
@@ -61,8 +62,9 @@ this.lastPosition = lastPosition;
   private void excludeRetiredMajority() {
     Voters voters = node.getVoters();
     Set<Integer> retiredIds = host.getMembership().getRetiredIds();
-    Set<Integer> excludedIds = Sets.union(retiredIds, startDecision.getDepartedIds(lastPosition.get()));
-if (voters.hasQuorum(id -> !excludedIds.contains(id))) {
+    Set<Integer> excludedIds =
+        Sets.union(retiredIds, startDecision.getDepartedIds(lastPosition.get()));
+    if (voters.hasQuorum(id -> !excludedIds.contains(id))) {
       return;
     }
     if (!startDecision.retiredIds().containsAll(retiredIds)) {

@@ -20,9 +20,11 @@ public sealed interface RecoveryDecision {
       StartReason reason,
       Map<Integer, ReplicaStatus> replies,
       long termFloor,
-      Set<Integer> retiredIds, Set<Integer> departedIds,
+      Set<Integer> retiredIds,
+      Set<Integer> departedIds,
       boolean isLogSuspect,
-      LogPosition minSourcePosition) implements RecoveryDecision {
+      LogPosition minSourcePosition)
+      implements RecoveryDecision {
     /** Returns no ids once the log, which ends at {@code end}, has an entry of the new era. */
     public Set<Integer> getDepartedIds(LogPosition end) {
       return end.getEra() < Eras.getEra(termFloor) ? departedIds : Set.of();

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.raft;
 
-import java.util.TreeSet;
 import dev.convoy.cluster.raft.RecoveryDecision.Severity;
 import dev.convoy.cluster.raft.RecoveryDecision.Start;
 import dev.convoy.cluster.raft.RecoveryDecision.Wait;
@@ -9,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
@@ -306,7 +306,8 @@ public final class RecoveryProtocol {
         reason,
         result.getReplies(),
         termFloor,
-        mayReduce ? result.getRetiredIds() : Set.of(), reason instanceof StartReason.LossAccepted ? result.findDepartedIds() : Set.of(),
+        mayReduce ? result.getRetiredIds() : Set.of(),
+        reason instanceof StartReason.LossAccepted ? result.findDepartedIds() : Set.of(),
         isLogSuspect,
         mayDropEntries && floor.position().isBefore(local.lastPosition())
             ? floor.position()

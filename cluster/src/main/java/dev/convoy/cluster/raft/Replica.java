@@ -486,7 +486,8 @@ public final class Replica<S extends ReplicatedState> {
     };
   }
 
-  private void runUntilFailure(GroupOptions options, Session<S> recovered, RecoveryDecision.Start start)
+  private void runUntilFailure(
+      GroupOptions options, Session<S> recovered, RecoveryDecision.Start start)
       throws IOException, InterruptedException {
     ReplicaDisk disk = recovered.disk();
     restartRequests.drainPermits();

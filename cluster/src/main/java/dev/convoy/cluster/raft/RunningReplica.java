@@ -59,7 +59,6 @@ public final class RunningReplica<S extends ReplicatedState> {
   private long lastTickIndex;
   private int blockedTickCount;
 
-  
   RunningReplica(
       GroupOptions options,
       ReplicaDisk disk,
@@ -89,7 +88,8 @@ public final class RunningReplica<S extends ReplicatedState> {
             stallTimeout,
             failures,
             this::restart);
-    quorumRepair = new QuorumRepair(options, node, startDecision, this::getLastPosition, this::restart);
+    quorumRepair =
+        new QuorumRepair(options, node, startDecision, this::getLastPosition, this::restart);
     snapshotScheduler = new SnapshotScheduler(node, disk.getLog(), state, host.getExecutor());
   }
 

@@ -90,8 +90,16 @@ final class MovedGroupRecoveryTest {
 
   @ParameterizedTest
   @CsvSource({"DATA, METADATA, 0", "METADATA, DATA, -1"})
-  void continuesFromALogWhoseOtherVotersHaveLeft(NodeRole role, NodeRole gatewayRole, int groupId) throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, 4, 1, role == NodeRole.DATA ? 3 : 1, Duration.ofHours(1), id -> List.of(id == GATEWAY_ID ? gatewayRole : role))) {
+  void continuesFromALogWhoseOtherVotersHaveLeft(NodeRole role, NodeRole gatewayRole, int groupId)
+      throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(
+            directory,
+            4,
+            1,
+            role == NodeRole.DATA ? 3 : 1,
+            Duration.ofHours(1),
+            id -> List.of(id == GATEWAY_ID ? gatewayRole : role))) {
       cluster.start(5, 6);
       cluster.waitUntilUp();
       Accounts accounts = Accounts.create(cluster, "accounts");
@@ -99,7 +107,9 @@ final class MovedGroupRecoveryTest {
       cluster.moveGroup(groupId, List.of(2, LAGGING_ID, 5));
       cluster.moveGroup(groupId, List.of(6, LAGGING_ID, 5));
       accounts.commitInsert(GATEWAY_ID, 0, 10);
-      TestCluster.waitUntil("the nodes 2 and 4 have deleted their replicas", () -> cluster.sumMetric("convoy_replicas") == 3);
+      TestCluster.waitUntil(
+          "the nodes 2 and 4 have deleted their replicas",
+          () -> cluster.sumMetric("convoy_replicas") == 3);
       cluster.stop(5, 6);
       cluster.eraseDisk(5);
       cluster.eraseDisk(6);

@@ -1,10 +1,10 @@
 package dev.convoy.cluster.simulation;
 
 import com.google.common.collect.Sets;
-import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.CleanShutdown;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.Voters;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -137,7 +137,7 @@ final class ModelRaft {
   private boolean excludeRetiredMajority() {
     Set<Integer> retiredIds = process.membership.getRetiredIds();
     Set<Integer> excludedIds = Sets.union(retiredIds, start.getDepartedIds(log.getLastPosition()));
-if (getVoters().hasQuorum(id -> !excludedIds.contains(id))) {
+    if (getVoters().hasQuorum(id -> !excludedIds.contains(id))) {
       return true;
     }
     if (!world.isReleasedProtocol && !start.retiredIds().containsAll(retiredIds)) {

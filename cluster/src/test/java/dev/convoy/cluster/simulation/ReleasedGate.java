@@ -57,7 +57,8 @@ final class ReleasedGate {
             statuses,
             termFloor,
             Set.of(),
-            Set.of(), false,
+            Set.of(),
+            false,
             LogPosition.START)
         : new RecoveryDecision.Wait(RecoveryDecision.Severity.UNPROVEN, "waiting for a member");
   }

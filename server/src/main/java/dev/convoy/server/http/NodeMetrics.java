@@ -62,7 +62,9 @@ public record NodeMetrics(NodeServices node, TrafficCounters traffic, WarmUp war
   private MetricSnapshot createZoneSnapshot() {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("convoy_survives_zone_loss");
     node.cluster()
-        .describeKnownZones().forEach(zone ->
+        .describeKnownZones()
+        .forEach(
+            zone ->
                 gauge.dataPoint(
                     GaugeSnapshot.GaugeDataPointSnapshot.builder()
                         .labels(Labels.of("zone", zone.name()))

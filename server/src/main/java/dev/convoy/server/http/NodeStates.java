@@ -46,7 +46,8 @@ public final class NodeStates {
                         replies
                             .getOrDefault(member.node().nodeId(), new Reply(NodeState.DOWN))
                             .state(),
-                        member.isLeaving(), member.build()))
+                        member.isLeaving(),
+                        member.build()))
             .toList(),
         members.metadataNodeIds(),
         0,

@@ -112,18 +112,36 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable RoleIden
 
   private static Html renderZones(ClusterStatus cluster) {
     List<ClusterStatus.ZoneStatus> zones = cluster.describeZones();
-    return zones.isEmpty() ? Html.of("") : Html.createTable("Zones", List.of("Zone", "Nodes", "The cluster survives its loss"), zones.stream().map(OverviewPage::renderZone));
+    return zones.isEmpty()
+        ? Html.of("")
+        : Html.createTable(
+            "Zones",
+            List.of("Zone", "Nodes", "The cluster survives its loss"),
+            zones.stream().map(OverviewPage::renderZone));
   }
 
   private static Html renderZone(ClusterStatus.ZoneStatus zone) {
-    return Html.createRow(zone.name(), zone.nodeIds().size(), zone.isSafeToStop() ? Html.of("yes") : Html.fill("<span class=\"down\">no</span>: needed by %s", String.join(", ", zone.dependentGroupNames())));
+    return Html.createRow(
+        zone.name(),
+        zone.nodeIds().size(),
+        zone.isSafeToStop()
+            ? Html.of("yes")
+            : Html.fill(
+                "<span class=\"down\">no</span>: needed by %s",
+                String.join(", ", zone.dependentGroupNames())));
   }
 
   private static Html renderNodes(ClusterStatus cluster) {
     return Html.createTable(
         "Nodes",
         List.of(
-            "Node", "Host", "Zone", "Build", "State", "Metadata group", "Shard replicas (leaders in bold)"),
+            "Node",
+            "Host",
+            "Zone",
+            "Build",
+            "State",
+            "Metadata group",
+            "Shard replicas (leaders in bold)"),
         cluster.nodes().stream().map(status -> renderNode(status, cluster)));
   }
 
@@ -134,7 +152,8 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable RoleIden
     return Html.createRow(
         nodeId,
         status.node().host(),
-        requireNonNullElse(status.node().zone(), ""), status.findBuildVersion().orElse(""),
+        requireNonNullElse(status.node().zone(), ""),
+        status.findBuildVersion().orElse(""),
         Html.fill(
             "<span class=\"%s\">%s</span>%s", state, state, status.isLeaving() ? ", leaving" : ""),
         cluster.metadataLeaderId() == nodeId ? "leader" : membership,

@@ -41,10 +41,11 @@ final class ConvoyTables {
             .addColumn("schema_name", TEXT, TableDescriptor::schema)
             .addColumn("name", TEXT, TableDescriptor::name),
         createShardTable(),
-new VirtualTable<>(SCHEMA, "zones", context -> context.cluster().getStatus().describeZones())
-  .addColumn("zone", TEXT, ClusterStatus.ZoneStatus::name)
-  .addColumn("node_ids", SqlType.createArray(INTEGER), ClusterStatus.ZoneStatus::nodeIds)
-  .addColumn("is_safe_to_stop", BOOLEAN, ClusterStatus.ZoneStatus::isSafeToStop),
+        new VirtualTable<>(
+                SCHEMA, "zones", context -> context.cluster().getStatus().describeZones())
+            .addColumn("zone", TEXT, ClusterStatus.ZoneStatus::name)
+            .addColumn("node_ids", SqlType.createArray(INTEGER), ClusterStatus.ZoneStatus::nodeIds)
+            .addColumn("is_safe_to_stop", BOOLEAN, ClusterStatus.ZoneStatus::isSafeToStop),
         new VirtualTable<>(SCHEMA, "definitions", Definition::listAll)
             .addColumn("creation_order", INTEGER, Definition::creationOrder)
             .addColumn("kind", TEXT, Definition::kind)
@@ -118,7 +119,7 @@ new VirtualTable<>(SCHEMA, "zones", context -> context.cluster().getStatus().des
                     .count())
         .addColumn("zone", TEXT, row -> row.status().node().zone())
         .addColumn("build_version", TEXT, row -> row.status().findBuildVersion().orElse(null))
-.addColumn(
+        .addColumn(
             "is_safe_to_stop",
             BOOLEAN,
             row -> row.cluster().listGroupsDependingOn(Set.of(row.getNodeId())).isEmpty());

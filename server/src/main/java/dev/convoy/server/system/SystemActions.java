@@ -31,8 +31,9 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
               isSuperuser ? null : RoleIdentity.of(role));
       case "remove_node" ->
           runAsSuperuser(isSuperuser, "remove a node", () -> cluster.removeNode(target));
-      case "finalize_upgrade" -> runAsSuperuser(isSuperuser, "finalize an upgrade", cluster::finalizeUpgrade);
-case "retain_snapshot" ->
+      case "finalize_upgrade" ->
+          runAsSuperuser(isSuperuser, "finalize an upgrade", cluster::finalizeUpgrade);
+      case "retain_snapshot" ->
           runAsSuperuser(
               isSuperuser,
               "retain a snapshot",

@@ -62,7 +62,7 @@ public final class WarmUp implements AutoCloseable {
   private final RecentQueries recentQueries;
   private final SplittableRandom random = new SplittableRandom(1);
   private final int roundCount;
-private final AtomicInteger remainingRoundCount;
+  private final AtomicInteger remainingRoundCount;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private volatile @Nullable Long workloadStartNanos;
   private long attemptCount;
@@ -78,7 +78,7 @@ private final AtomicInteger remainingRoundCount;
     this.tls = tls;
     this.node = node;
     this.roundCount = roundCount;
-remainingRoundCount = new AtomicInteger(roundCount);
+    remainingRoundCount = new AtomicInteger(roundCount);
   }
 
   /**
@@ -95,14 +95,17 @@ remainingRoundCount = new AtomicInteger(roundCount);
 
   /** Returns whether the workload has ended or is overdue, or clients' queries have replaced it. */
   public boolean isWarm() {
-    return getPhase() == WarmUpPhase.WARM || node.coordinator().getStartedAttemptCount() >= WARM_ATTEMPT_COUNT;
+    return getPhase() == WarmUpPhase.WARM
+        || node.coordinator().getStartedAttemptCount() >= WARM_ATTEMPT_COUNT;
   }
 
   public WarmUpPhase getPhase() {
     if (getRemainingRoundCount() == 0 || hasRunFor(MAX_READINESS_DELAY)) {
       return WarmUpPhase.WARM;
     }
-    return roundCount - getRemainingRoundCount() >= COLD_ROUND_COUNT || hasRunFor(MAX_COLD_DURATION) ? WarmUpPhase.WARMING : WarmUpPhase.COLD;
+    return roundCount - getRemainingRoundCount() >= COLD_ROUND_COUNT || hasRunFor(MAX_COLD_DURATION)
+        ? WarmUpPhase.WARMING
+        : WarmUpPhase.COLD;
   }
 
   private boolean hasRunFor(Duration duration) {
