@@ -70,6 +70,7 @@ public final class ChangeStreamBenchmark {
   private final Map<Phase, Long> nanosByPhase = new EnumMap<>(Phase.class);
   private final List<TableDescriptor> relations = new ArrayList<>();
   private final TestShard shard;
+  private final Path segmentDirectory;
   private final KeyLookupTest.KeyKind kind;
   private final TableDescriptor table;
   private final BitSet deletedNumbers = new BitSet();
@@ -77,8 +78,13 @@ public final class ChangeStreamBenchmark {
   private long nextRowId = 1L << 40;
 
   private ChangeStreamBenchmark(
-      TestShard shard, KeyLookupTest.KeyKind kind, int keyColumnCount, int columnCount) {
+      TestShard shard,
+      Path segmentDirectory,
+      KeyLookupTest.KeyKind kind,
+      int keyColumnCount,
+      int columnCount) {
     this.shard = shard;
+    this.segmentDirectory = segmentDirectory;
     this.kind = kind;
     List<SqlType> types =
         new ArrayList<>(
@@ -118,7 +124,11 @@ public final class ChangeStreamBenchmark {
     try (TestShard shard = new TestShard(directory.resolve("segments"))) {
       shard.store.raiseClusterVersion(ClusterVersion.LATEST);
       new ChangeStreamBenchmark(
-              shard, KeyLookupTest.KeyKind.valueOf(arguments[1]), counts[0], counts[1])
+              shard,
+              directory.resolve("segments"),
+              KeyLookupTest.KeyKind.valueOf(arguments[1]),
+              counts[0],
+              counts[1])
           .runStream(counts[2], counts[3], directory.resolve("checkpoint"));
     }
   }
@@ -164,10 +174,11 @@ public final class ChangeStreamBenchmark {
     nanosByPhase.clear();
     System.out.printf(
         Locale.ROOT,
-        "%s: us/row%s; amplification %.1f; bytes/live row %.1f; customer scan %.0f us%n",
+        "%s: us/row%s; amplification %.1f; %d segments; bytes/live row %.1f; customer scan %.0f us%n",
         label,
         phases,
         amplification,
+        segmentDirectory.toFile().list().length,
         (double) shard.store.getStoredBytes() / (rowCount - deletedNumbers.cardinality()),
         measureCustomerScanMicros());
   }

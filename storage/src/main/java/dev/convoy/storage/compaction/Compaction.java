@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class Compaction implements AutoCloseable {
   // Each gateway that wrote rows needs a range.
   private static final int MAX_ROW_ID_RANGE_COUNT = 256;
+  // Ranges within scattered ids would exclude few others, and slow every search.
+  private static final int ROW_ID_PAGE_BITS = 17;
   private static final int DROPPED = -1;
 
   // A job leaves the rows and inputs beyond these sizes to later ones. They are equal on all
@@ -194,7 +196,7 @@ public final class Compaction implements AutoCloseable {
         OutputSplitter.splitRows((LongVector) rows.getVector(orderOrdinal), splitValues)) {
       BatchBuilder part = new BatchBuilder(types);
       part.appendSelected(batch, sourceRows, 0, sourceRows.length);
-      writeOutput(part.toBatch(), sourceRows, collectRowIds(part));
+      writeOutput(part.toBatch(), sourceRows, rowIdRanges);
     }
   }
 
@@ -202,6 +204,13 @@ public final class Compaction implements AutoCloseable {
     return ValueSet.ofValues(
         Arrays.copyOf(
             ((LongVector) source.getVector(types.size() - 2)).getValues(), source.getRowCount()));
+  }
+
+  private ValueSet coverRowIds(Batch batch) {
+    return ValueSet.coverValues(
+        ((LongVector) batch.getVector(types.size() - 2)).getValues(),
+        batch.getRowCount(),
+        ROW_ID_PAGE_BITS);
   }
 
   /** Makes room for the surviving rows, unless the job may stop before it has read all. */
@@ -220,13 +229,14 @@ public final class Compaction implements AutoCloseable {
 
   private void writeOutput(Batch batch, int[] sourceRows, ValueSet rowIdRanges) {
     RowLayout layout = RowLayout.compute(descriptor, batch, job.command().clusteringOrdinal());
+    boolean isIndexed = job.clusterVersion().isAtLeast(ClusterVersion.V4);
     ByteWriter bytes =
         new ByteWriter(Math.toIntExact(256 + SegmentWriter.estimateDecodedBytes(batch) / 4));
     SegmentWriter.writeSegment(
         batch,
         layout,
-        rowIdRanges.coarsen(MAX_ROW_ID_RANGE_COUNT),
-        job.clusterVersion().isAtLeast(ClusterVersion.V4) ? descriptor : null,
+        (isIndexed ? coverRowIds(batch) : rowIdRanges).coarsen(MAX_ROW_ID_RANGE_COUNT),
+        isIndexed ? descriptor : null,
         bytes);
     int[] rowsInOrder = new int[sourceRows.length];
     for (int position = 0; position < rowsInOrder.length; position++) {

@@ -38,6 +38,9 @@ public final class CompactionPlanner {
       Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
 
   public static final int FLUSH_ROW_COUNT = 2048;
+  // A table that gains half of FLUSH_ROW_COUNT in each round waits for this many rows,
+  // which saves them a merge.
+  private static final int STREAM_FLUSH_ROW_COUNT = 8192;
   private static final long FLUSH_BYTES = 2 << 20;
   // The limits of one job, which bound its memory, its duration and its extra disk space.
   private static final int MAX_MERGED_ROW_COUNT = 3 * StoredSegment.SMALL_ROW_COUNT;
@@ -56,9 +59,10 @@ public final class CompactionPlanner {
   private static final double SPLIT_FILL = 0.5;
   // Every scan reads the mixed segments, so fewer of them may wait for a merge.
   private static final int MIXED_TIER_SIZE = 4;
-  private static final int LOCAL_TIER_SIZE = 8;
+  private static final int LOCAL_TIER_SIZE = 3;
+  private static final double CHEAP_MERGE_FILL = 0.04;
   // The required merges of one search fill about this many jobs.
-  private static final double MAX_PLANNED_FILL = 3;
+  private static final double MAX_PLANNED_FILL = 1;
 
   // Merges are urgent among the newest segments that would fill this many jobs, and for much-read
   // segments.
@@ -126,7 +130,8 @@ public final class CompactionPlanner {
           IntStream.range(0, recent.getRowCount())
               .filter(row -> recent.isFlushable(row, state.resolvedVersion))
               .count();
-      if (rowCount >= FLUSH_ROW_COUNT
+      boolean isStream = table.pollSustainedRowCount() >= FLUSH_ROW_COUNT / 2;
+      if (rowCount >= (isStream ? STREAM_FLUSH_ROW_COUNT : FLUSH_ROW_COUNT)
           || (rowCount * 2 > recent.getRowCount()
               && (remainingBytes > targetBytes || recent.estimateStoredBytes() >= FLUSH_BYTES))) {
         flushes.add(
@@ -211,11 +216,14 @@ public final class CompactionPlanner {
                         member ->
                             member.isSmall()
                                 && (group.isMixed() || member.stored().isCompactionOutput()))));
-    // Each merge at least triples the size of a row's segment.
+    // Each merge at least doubles the size of a row's segment, unless it costs less than a scan
+    // saves. A split follows too soon after a large merge of mixed segments.
     for (;
         tier.size() >= (group.isMixed() ? MIXED_TIER_SIZE : LOCAL_TIER_SIZE);
         tier.removeLast()) {
-      if (tier.getLast().fill() * 3 <= sumFills(tier)) {
+      double fill = sumFills(tier);
+      if ((tier.getLast().fill() * 2 <= fill || fill <= CHEAP_MERGE_FILL)
+          && !(group.isMixed() && fill > SPLIT_FILL / 2)) {
         return Optional.of(createMerge(tier));
       }
     }

@@ -30,9 +30,9 @@ final class CompactionPolicy {
   private static final double SLOW_SEARCH_NANOS = 1e8;
   private static final int MAX_SEARCH_PAUSE = 4;
   // For this many planning rounds after a flush, a fruitless search is repeated without a pause.
-  private static final int STREAM_ROUND_COUNT = 5;
-  // While every round flushes, only one in this many plans an optional rewrite.
-  private static final int OPTIONAL_REWRITE_ROUND_COUNT = 8;
+  private static final int STREAM_ROUND_COUNT = 10;
+  // While rounds flush, only one in this many plans an optional rewrite.
+  private static final int OPTIONAL_REWRITE_ROUND_COUNT = 60;
   private static final int MAX_CLEANUP_COUNT = 8;
   static final int MAX_QUEUED_MERGE_COUNT = 64;
 
@@ -114,8 +114,7 @@ final class CompactionPolicy {
       if (merges.isEmpty() && mergedTableIds.isEmpty()) {
         merges = planFirst(planners, planner -> planner.planNeighbourMerge(false));
         if (merges.isEmpty()
-            && (commands.isEmpty()
-                || round - optionalRewriteRound >= OPTIONAL_REWRITE_ROUND_COUNT)) {
+            && (!isStreaming || round - optionalRewriteRound >= OPTIONAL_REWRITE_ROUND_COUNT)) {
           optionalRewriteRound = round;
           merges = planFirst(planners, CompactionPlanner::planOptionalRewrite);
         }

@@ -206,6 +206,7 @@ final class CompactionRunner {
       boolean isMerged;
       try {
         isMerged = tryMerge(compaction);
+
       } finally {
         diskSpace.finishMerge(outputBytes);
       }

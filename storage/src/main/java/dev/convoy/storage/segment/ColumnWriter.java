@@ -22,6 +22,7 @@ final class ColumnWriter {
   private static final int MAX_MEAN_KEY_BYTES = 40;
 
   private final RowLayout layout;
+  private final boolean isIndexed;
   private final ByteWriter output;
   private final LongBlockCodec codec = new LongBlockCodec();
   private final long[] blockCodes = new long[Batch.MAX_ROW_COUNT];
@@ -32,7 +33,12 @@ final class ColumnWriter {
   private long blockMinimum;
   private long blockMaximum;
 
-  ColumnWriter(RowLayout layout, ByteWriter output) {
+  /**
+   * @param isIndexed whether the segment may have position indexes, and the other encodings of that
+   *     format version
+   */
+  ColumnWriter(RowLayout layout, boolean isIndexed, ByteWriter output) {
+    this.isIndexed = isIndexed;
     this.layout = layout;
     this.output = output;
     this.hashes = new long[layout.rows().length];
@@ -86,7 +92,11 @@ final class ColumnWriter {
           0);
     }
     DistinctSketch sketch = new DistinctSketch();
-    sketch.addHashes(hashes, hashes.length);
+    if (isIndexed) {
+      sketch.addHashesByRegister(hashes, hashes.length);
+    } else {
+      sketch.addHashes(hashes, hashes.length);
+    }
     Chunk sketchChunk = writeChunk(sketch.toByteArray());
     distinctCount = sketch.getEstimate();
     int bloomOffset = output.getSize();
@@ -228,7 +238,7 @@ final class ColumnWriter {
     switch (format) {
       case LONG, DOUBLE, DICTIONARY, DIGITS -> {
         if (role == Role.ROW_ID) {
-          codec.writeRowIds(blockCodes, count, output);
+          codec.writeRowIds(blockCodes, count, isIndexed, output);
         } else {
           codec.write(blockCodes, count, output);
         }

@@ -4,6 +4,7 @@ import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.hll.HllUnion;
+import org.apache.datasketches.hll.TgtHllType;
 
 /** A mergeable estimate of a distinct count, with a standard error of 3%. */
 public final class DistinctSketch {
@@ -12,6 +13,7 @@ public final class DistinctSketch {
   private static final int STEP_HASH_COUNT = 2048;
   // With more values than this, the sketch holds registers and no longer lists the values.
   private static final int MIN_DENSE_COUNT = 512;
+  private static final int MIN_DENSE_REGISTER_COUNT = 256;
   // The library's seed, combined with the length of a value.
   private static final long MURMUR_STATE = 9001 ^ Long.BYTES;
 
@@ -27,7 +29,7 @@ public final class DistinctSketch {
     for (int start = 0; start < count; start += STEP_HASH_COUNT) {
       int end = Math.min(count, start + STEP_HASH_COUNT);
       if (union.getEstimate() > MIN_DENSE_COUNT) {
-        addRaisingHashes(hashes, start, count);
+        findRaisingHashes(hashes, start, count, createMinimums(), (_, hash) -> union.update(hash));
         return;
       }
       for (int i = start; i < end; i++) {
@@ -42,15 +44,55 @@ public final class DistinctSketch {
   }
 
   /**
-   * Adds only the values that may raise a register, which are few. The sketch is the same as if all
-   * were added.
+   * As {@link #addHashes}, but faster. The sketch has the same registers, and estimates only from
+   * them.
    */
-  private void addRaisingHashes(long[] hashes, int start, int end) {
-    // By register: the smallest rank bits so far. A value's rank is their count of leading zeros.
+  void addHashesByRegister(long[] hashes, int count) {
+    long[] minimums = createMinimums();
+    long[] winners = new long[minimums.length];
+    int sampleCount = Math.min(count, STEP_HASH_COUNT);
+    findRaisingHashes(
+        hashes, 0, sampleCount, minimums, (register, hash) -> winners[register] = hash);
+    if (Arrays.stream(minimums).filter(minimum -> minimum != Long.MAX_VALUE).count()
+        < MIN_DENSE_REGISTER_COUNT) {
+      addHashes(hashes, count);
+      return;
+    }
+    findRaisingHashes(
+        hashes, sampleCount, count, minimums, (register, hash) -> winners[register] = hash);
+    HllSketch sketch = new HllSketch(LOG_REGISTER_COUNT, TgtHllType.HLL_8);
+    for (int register = 0; register < minimums.length; register++) {
+      if (minimums[register] != Long.MAX_VALUE) {
+        sketch.update(winners[register]);
+      }
+    }
+    // The second merge discards the estimate from the history of updates, which lacks most values.
+    union.update(sketch);
+    union.update(sketch);
+  }
+
+  /**
+   * Returns, by register, the smallest rank bits so far. A value's rank is their count of leading
+   * zeros.
+   */
+  private static long[] createMinimums() {
     long[] minimums = new long[1 << LOG_REGISTER_COUNT];
     Arrays.fill(minimums, Long.MAX_VALUE);
-    long[] updates = new long[STEP_HASH_COUNT];
-    long[] scratch = new long[STEP_HASH_COUNT];
+    return minimums;
+  }
+
+  private interface RaiseListener {
+    void raiseRegister(int register, long hash);
+  }
+
+  /**
+   * Reports the values that may raise a register, which are few. The others would not change the
+   * sketch.
+   */
+  private static void findRaisingHashes(
+      long[] hashes, int start, int end, long[] minimums, RaiseListener listener) {
+    long[] updates = new long[Math.min(STEP_HASH_COUNT, end - start)];
+    long[] scratch = new long[Math.min(STEP_HASH_COUNT, end - start)];
     for (int offset = start; offset < end; offset += STEP_HASH_COUNT) {
       int count = Math.min(STEP_HASH_COUNT, end - offset);
       System.arraycopy(hashes, offset, updates, 0, count);
@@ -59,7 +101,7 @@ public final class DistinctSketch {
         int register = (int) updates[i] & (minimums.length - 1);
         if (updates[i] < minimums[register] && hashes[offset + i] != VectorHasher.NULL_HASH) {
           minimums[register] = updates[i];
-          union.update(hashes[offset + i]);
+          listener.raiseRegister(register, hashes[offset + i]);
         }
       }
     }

@@ -22,6 +22,10 @@ final class LongBlockCodec {
   private static final byte INTERLEAVED = 3;
   // As DELTA, but the few negative or large differences are stored apart: their rows and values.
   private static final byte PATCHED_DELTA = 4;
+  // A few groups of close values: their minimums, and for each row its distance and its group.
+  private static final byte GROUPED = 5;
+  private static final int MAX_GROUP_COUNT = 256;
+  private static final int GROUP_RANGE_BITS = 32;
   // Shorter runs decode slower than packed values, because each run costs a branch misprediction.
   private static final int MIN_MEAN_RUN_LENGTH = 12;
   // Deltas decode three times slower than packed values, and rule out reading single rows.
@@ -43,8 +47,11 @@ final class LongBlockCodec {
     packed.write(codes, count, output);
   }
 
-  /** Writes row ids. Merging segments interleaves their consecutive ids. */
-  void writeRowIds(long[] rowIds, int count, ByteWriter output) {
+  /**
+   * Writes row ids. Merging segments interleaves their consecutive ids, and those of different
+   * gateways and generations are far apart.
+   */
+  void writeRowIds(long[] rowIds, int count, boolean mayGroup, ByteWriter output) {
     int consecutiveCount = 1;
     while (consecutiveCount < count && rowIds[consecutiveCount] == rowIds[0] + consecutiveCount) {
       consecutiveCount++;
@@ -68,6 +75,9 @@ final class LongBlockCodec {
       nextIds[sequence] = rowIds[row] + 1;
       sequenceBySlot[getSequenceSlot(rowIds[row] + 1)] = sequence;
     }
+    if (mayGroup && sequenceCount > count / 8 && tryWriteGroups(rowIds, count, output)) {
+      return;
+    }
     if (sequenceCount > count / 2) {
       write(rowIds, count, output);
       return;
@@ -80,6 +90,63 @@ final class LongBlockCodec {
 
   private static int getSequenceSlot(long rowId) {
     return (int) VectorHasher.hashLong(rowId) & (SEQUENCE_SLOT_COUNT - 1);
+  }
+
+  private static boolean tryWriteGroups(long[] codes, int count, ByteWriter output) {
+    // A group plus 1, or 0 for an empty slot.
+    int[] slots = new int[4 * MAX_GROUP_COUNT];
+    long[] minimums = new long[MAX_GROUP_COUNT];
+    long[] entries = new long[count];
+    int groupCount = 0;
+    for (int row = 0; row < count; row++) {
+      long prefix = codes[row] >> GROUP_RANGE_BITS;
+      int slot = (int) VectorHasher.hashLong(prefix) & (slots.length - 1);
+      while (slots[slot] != 0 && minimums[slots[slot] - 1] >> GROUP_RANGE_BITS != prefix) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      if (slots[slot] == 0) {
+        if (groupCount == MAX_GROUP_COUNT) {
+          return false;
+        }
+        minimums[groupCount] = codes[row];
+        slots[slot] = ++groupCount;
+      }
+      int group = slots[slot] - 1;
+      minimums[group] = Math.min(minimums[group], codes[row]);
+      entries[row] = group;
+    }
+    if (groupCount == 1) {
+      return false;
+    }
+    int groupBits = getGroupBits(groupCount);
+    for (int row = 0; row < count; row++) {
+      entries[row] |= (codes[row] - minimums[(int) entries[row]]) << groupBits;
+    }
+    output.writeByte(GROUPED);
+    output.writeVarLong(groupCount);
+    writePacked(minimums, groupCount, output);
+    writePacked(entries, count, output);
+    return true;
+  }
+
+  private static int getGroupBits(int groupCount) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(groupCount - 1);
+  }
+
+  /**
+   * Reads the minimums of the groups into {@code first}, and returns the width of a group's number.
+   */
+  private int readGroups(ByteReader input) {
+    int groupCount = input.readVarInt();
+    reserveScratch(groupCount);
+    readPacked(input, first, groupCount);
+    return getGroupBits(groupCount);
+  }
+
+  private void addGroupMinimums(int groupBits, long[] codes, int start, int end) {
+    for (int i = start; i < end; i++) {
+      codes[i] = first[(int) codes[i] & ((1 << groupBits) - 1)] + (codes[i] >>> groupBits);
+    }
   }
 
   private boolean tryWriteRuns(long[] codes, int count, ByteWriter output) {
@@ -190,6 +257,11 @@ final class LongBlockCodec {
       case PACKED -> readPacked(input, codes, count);
       case DELTA, PATCHED_DELTA -> readDeltas(input, codes, count, encoding == PATCHED_DELTA);
       case RUNS -> readRuns(input, codes);
+      case GROUPED -> {
+        int groupBits = readGroups(input);
+        readPacked(input, codes, count);
+        addGroupMinimums(groupBits, codes, 0, count);
+      }
       case INTERLEAVED -> readInterleaved(input, codes, count);
       default ->
           throw new SqlException(SqlState.DATA_CORRUPTED, "unknown block encoding " + encoding);
@@ -210,16 +282,44 @@ final class LongBlockCodec {
   /** Returns whether {@link #readSelected} can read the next block. */
   static boolean canReadSelected(ByteReader input) {
     byte encoding = input.getBuffer()[input.getPosition()];
-    return encoding == PACKED || encoding == RUNS;
+    return encoding == PACKED
+        || encoding == RUNS
+        || encoding == GROUPED
+        || (encoding == DELTA && hasEqualDeltas(input));
+  }
+
+  private static boolean hasEqualDeltas(ByteReader input) {
+    ByteReader parameters =
+        new ByteReader(input.getBuffer(), input.getPosition() + 1, input.getRemaining() - 1);
+    var _ = parameters.readVarLong();
+    return PackedLongs.readParameters(parameters).width() == 0;
   }
 
   /** See {@link PackedLongs#readSelected}. */
   void readSelected(
       ByteReader input, int totalCount, int[] rows, int offset, int count, long[] codes) {
-    if (input.readByte() == PACKED) {
-      PackedLongs.readParameters(input).readSelected(input, totalCount, rows, offset, count, codes);
-      return;
+    switch (input.readByte()) {
+      case PACKED ->
+          PackedLongs.readParameters(input)
+              .readSelected(input, totalCount, rows, offset, count, codes);
+      case GROUPED -> {
+        int groupBits = readGroups(input);
+        PackedLongs.readParameters(input)
+            .readSelected(input, totalCount, rows, offset, count, codes);
+        addGroupMinimums(groupBits, codes, offset, offset + count);
+      }
+      case DELTA -> {
+        long firstCode = input.readVarLong();
+        long delta = PackedLongs.readParameters(input).base();
+        for (int i = offset; i < offset + count; i++) {
+          codes[i] = firstCode + delta * (rows[i] + 1);
+        }
+      }
+      default -> readSelectedRuns(input, rows, offset, count, codes);
     }
+  }
+
+  private void readSelectedRuns(ByteReader input, int[] rows, int offset, int count, long[] codes) {
     var _ = readPairs(input);
     for (int i = offset, run = 0, runEnd = (int) second[0]; i < offset + count; i++) {
       while (rows[i] >= runEnd) {

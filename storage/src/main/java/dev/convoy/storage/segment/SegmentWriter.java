@@ -59,7 +59,7 @@ public final class SegmentWriter {
       ValueSet rowIdRanges,
       @Nullable TableDescriptor indexedTable,
       ByteWriter output) {
-    ColumnWriter writer = new ColumnWriter(layout, output);
+    ColumnWriter writer = new ColumnWriter(layout, indexedTable != null, output);
     List<ColumnHeader> columns = new ArrayList<>();
     SubkeySummaries subkeys = new SubkeySummaries(layout);
     int valueCount = rows.getColumnCount() - 2;

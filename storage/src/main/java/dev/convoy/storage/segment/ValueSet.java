@@ -1,7 +1,9 @@
 package dev.convoy.storage.segment;
 
+import com.google.common.primitives.ImmutableLongArray;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ public final class ValueSet {
   public static final ValueSet EMPTY = new ValueSet(new long[0], false);
   public static final ValueSet NULL = new ValueSet(new long[0], true);
   public static final ValueSet NOT_NULL = ofRange(Long.MIN_VALUE, Long.MAX_VALUE);
+  private static final int COVER_SLOT_COUNT = 512;
 
   // The low and the high bound of each range. Ranges are never adjacent.
   private final long[] bounds;
@@ -34,6 +37,28 @@ public final class ValueSet {
       length = appendRange(bounds, length, value, value);
     }
     return new ValueSet(Arrays.copyOf(bounds, length), false);
+  }
+
+  /**
+   * Returns a superset of {@code values[0, count)} without the gaps of up to {@code 2^pageBits}. It
+   * sorts only few values.
+   */
+  public static ValueSet coverValues(long[] values, int count, int pageBits) {
+    // A direct-mapped cache of each aligned page's minimum and maximum.
+    long[] extremes = new long[2 * COVER_SLOT_COUNT];
+    Arrays.fill(extremes, values[0]);
+    ImmutableLongArray.Builder evicted = ImmutableLongArray.builder();
+    for (int i = 0; i < count; i++) {
+      long value = values[i];
+      int slot = 2 * ((int) VectorHasher.hashLong(value >> pageBits) & (COVER_SLOT_COUNT - 1));
+      if (extremes[slot] >> pageBits != value >> pageBits) {
+        evicted.add(extremes[slot]).add(extremes[slot + 1]);
+        Arrays.fill(extremes, slot, slot + 2, value);
+      }
+      extremes[slot] = Math.min(extremes[slot], value);
+      extremes[slot + 1] = Math.max(extremes[slot + 1], value);
+    }
+    return ofValues(evicted.addAll(extremes).build().toArray()).closeGaps(1 << pageBits);
   }
 
   /** Appends a range that starts at or after the last one, and returns the new length. */
@@ -85,24 +110,28 @@ public final class ValueSet {
 
   /** Returns a superset with at most {@code maxRangeCount} ranges, by closing the smallest gaps. */
   public ValueSet coarsen(int maxRangeCount) {
-    int rangeCount = bounds.length / 2;
-    if (rangeCount <= maxRangeCount) {
+    if (getRangeCount() <= maxRangeCount) {
       return this;
     }
-    double[] gaps = new double[rangeCount - 1];
-    Arrays.setAll(gaps, i -> (double) bounds[2 * i + 2] - bounds[2 * i + 1]);
-    double[] sortedGaps = gaps.clone();
-    Arrays.sort(sortedGaps);
-    double largestClosedGap = sortedGaps[rangeCount - 1 - maxRangeCount];
-    long[] merged = new long[2 * maxRangeCount];
+    double[] gaps = new double[getRangeCount() - 1];
+    Arrays.setAll(gaps, i -> getGapBefore(2 * i + 2));
+    Arrays.sort(gaps);
+    return closeGaps(gaps[gaps.length - maxRangeCount]);
+  }
+
+  /** Returns a superset in which neighbouring ranges are more than {@code maxGap} apart. */
+  private ValueSet closeGaps(double maxGap) {
+    long[] merged = new long[bounds.length];
     int length = 0;
-    for (int i = 0; i < rangeCount; i++) {
-      boolean isJoined = i > 0 && gaps[i - 1] <= largestClosedGap;
-      length =
-          appendRange(
-              merged, length, isJoined ? bounds[2 * i - 1] : bounds[2 * i], bounds[2 * i + 1]);
+    for (int i = 0; i < bounds.length; i += 2) {
+      boolean isJoined = i > 0 && getGapBefore(i) <= maxGap;
+      length = appendRange(merged, length, bounds[isJoined ? i - 1 : i], bounds[i + 1]);
     }
     return new ValueSet(Arrays.copyOf(merged, length), containsNull);
+  }
+
+  private double getGapBefore(int boundIndex) {
+    return (double) bounds[boundIndex] - bounds[boundIndex - 1];
   }
 
   public int getRangeCount() {

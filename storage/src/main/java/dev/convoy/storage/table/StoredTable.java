@@ -27,6 +27,8 @@ public final class StoredTable {
   private volatile TableDescriptor descriptor;
   private final SegmentFiles files;
   private final SketchCache sketchCache = new SketchCache();
+  private long appendedRowCount;
+  private long polledRowCount;
   private SegmentIndex segments = SegmentIndex.EMPTY;
   private RecentRows recentRows;
   private volatile long recentBytes;
@@ -212,6 +214,7 @@ public final class StoredTable {
 
   public synchronized void appendRows(Batch rows, WriteStamp stamp) {
     recentRows.appendRows(rows, 0, rows.getRowCount(), stamp, null);
+    appendedRowCount += rows.getRowCount();
     recentBytes = recentRows.estimateHeapBytes();
   }
 
@@ -229,6 +232,17 @@ public final class StoredTable {
 
   public long getRecentBytes() {
     return recentBytes;
+  }
+
+  /**
+   * Returns the recent rows appended since the last call, or those before that call if they were
+   * fewer.
+   */
+  public synchronized long pollSustainedRowCount() {
+    long rowCount = Math.min(appendedRowCount, polledRowCount);
+    polledRowCount = appendedRowCount;
+    appendedRowCount = 0;
+    return rowCount;
   }
 
   /** Sets the segments of a restored table, whose recent rows are complete. */

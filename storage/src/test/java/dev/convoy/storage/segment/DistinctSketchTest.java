@@ -28,5 +28,13 @@ final class DistinctSketchTest {
     DistinctSketch sketch = new DistinctSketch();
     sketch.addHashes(hashes, hashes.length);
     assertThat(sketch.toByteArray()).isEqualTo(expected.getResult().toCompactByteArray());
+
+    DistinctSketch byRegister = new DistinctSketch();
+    byRegister.addHashesByRegister(hashes, hashes.length);
+    DistinctSketch stored = new DistinctSketch();
+    stored.addSketch(byRegister.toByteArray());
+    assertThat(stored.getEstimate())
+        .isEqualTo(byRegister.getEstimate())
+        .isEqualTo(valueCount < 600 ? expected.getEstimate() : expected.getCompositeEstimate());
   }
 }

@@ -11,6 +11,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class LongBlockCodecTest {
   private final LongBlockCodec codec = new LongBlockCodec();
@@ -69,6 +71,30 @@ final class LongBlockCodecTest {
       }
     }
     assertThat(searchedCount).isGreaterThan(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "2, 100000, 20", "48, 100000, 26", "400, 100000, 65"})
+  void readsSingleRowIdsOfManyGatewaysAndGenerations(
+      int groupCount, int spread, int maxBitsPerRow) {
+    Random random = new Random(1);
+    long[] rowIds = new long[Batch.MAX_ROW_COUNT];
+    for (int row = 0; row < rowIds.length; row++) {
+      long group = random.nextInt(groupCount);
+      rowIds[row] = ((group / 16) << 40) - ((group % 16) << 59) + row + random.nextInt(spread);
+    }
+    ByteWriter output = new ByteWriter();
+    codec.writeRowIds(rowIds, rowIds.length, true, output);
+    assertThat(output.getSize() * Byte.SIZE).isLessThan(maxBitsPerRow * rowIds.length);
+    long[] decoded = new long[rowIds.length];
+    codec.read(new ByteReader(output.toByteArray()), decoded, decoded.length);
+    assertThat(decoded).isEqualTo(rowIds);
+
+    ByteReader input = new ByteReader(output.toByteArray());
+    assertThat(LongBlockCodec.canReadSelected(input)).isTrue();
+    long[] selected = new long[4];
+    codec.readSelected(input, rowIds.length, new int[] {9, 0, 77, 2047}, 1, 3, selected);
+    assertThat(selected).containsExactly(0, rowIds[0], rowIds[77], rowIds[2047]);
   }
 
   private int encodeAndCheck(long[] codes) {
