@@ -26,6 +26,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.VectorHasher;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -141,16 +142,19 @@ final class SummaryScanTest {
                                 .mapToObj(i -> new Constant(SqlType.INTEGER, 4 * i))
                                 .toList())),
                 row -> row.get(KEY) instanceof Long key && (key % 4 != 0 || key >= 800)),
+            new Condition(
+                columns ->
+                    new InList(
+                        columns.get(KEY),
+                        Stream.of(1L, 3L, 70L, 999L)
+                            .map(key -> new Constant(SqlType.INTEGER, key))
+                            .toList()),
+                row -> Arrays.<Object>asList(1L, 3L, 70L, 999L).contains(row.get(KEY))),
             new Condition(columns -> new IsNull(columns.get(KEY)), row -> row.get(KEY) == null),
             new Condition(
                 columns -> new IsNull(columns.get(DUE_DAY)), row -> row.get(DUE_DAY) == null));
     for (List<Integer> keys : List.of(List.<Integer>of(), List.of(KEY), List.of(DAY, KEY))) {
-      List<Statistic> statistics =
-          new ArrayList<>(
-              keys.stream().map(key -> new Statistic(Statistic.Kind.KEY, key)).toList());
-      statistics.add(Statistic.ROW_COUNT);
-      EnumSet.range(Statistic.Kind.VALUE_COUNT, Statistic.Kind.MAXIMUM)
-          .forEach(kind -> statistics.add(new Statistic(kind, AMOUNT)));
+      List<Statistic> statistics = listStatistics(keys);
       for (Condition condition : conditions) {
         for (int version : List.of(2, 4, 5)) {
           List<List<Object>> runs =
@@ -170,6 +174,45 @@ final class SummaryScanTest {
         assertThat(scan.estimateRowsPerRun(statistics)).isGreaterThan(16);
       }
     }
+  }
+
+  @Test
+  void correctsSharedRunsForSnapshotsInAnyOrder() {
+    Random random = new Random(1);
+    for (int i = 0; i < 24; i++) {
+      List<List<Object>> rows = rowsByVersion.getLast();
+      write(
+          List.of(),
+          random
+              .ints(1L << random.nextInt(13), 0, rows.size())
+              .mapToObj(row -> rows.get(row).getFirst())
+              .collect(Collectors.toSet()));
+    }
+    List<Integer> keys = List.of(DAY, KEY);
+    List<Statistic> statistics = listStatistics(keys);
+    List<Map<List<Object>, Long>> expected =
+        rowsByVersion.stream()
+            .map(rows -> mergeRuns(rows.stream().map(row -> convertToRun(row, keys)), keys.size()))
+            .toList();
+    Arrays.stream(random.ints(300, 4, rowsByVersion.size()).toArray())
+        .parallel()
+        .forEach(
+            version -> {
+              List<List<Object>> runs =
+                  readRows(
+                      SummaryScan.open(
+                          shard.startScan(TestShard.requestAll(TABLE), version), statistics));
+              assertThat(mergeRuns(runs.stream(), keys.size())).isEqualTo(expected.get(version));
+            });
+  }
+
+  private static List<Statistic> listStatistics(List<Integer> keys) {
+    List<Statistic> statistics =
+        new ArrayList<>(keys.stream().map(key -> new Statistic(Statistic.Kind.KEY, key)).toList());
+    statistics.add(Statistic.ROW_COUNT);
+    EnumSet.range(Statistic.Kind.VALUE_COUNT, Statistic.Kind.MAXIMUM)
+        .forEach(kind -> statistics.add(new Statistic(kind, AMOUNT)));
+    return statistics;
   }
 
   private static List<Object> convertToRun(List<Object> row, List<Integer> keys) {

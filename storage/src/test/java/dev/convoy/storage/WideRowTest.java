@@ -13,6 +13,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.scan.SplittableScan;
+import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
@@ -27,7 +28,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.roaringbitmap.RoaringBitmap;
 
 final class WideRowTest {
   @TempDir Path directory;
@@ -96,7 +96,7 @@ final class WideRowTest {
         new SplittableScan.PartKey(
             1,
             1,
-            new RoaringBitmap(),
+            PositionSet.EMPTY,
             Map.of(),
             List.of(new InList(new Column(0, "note", SqlType.TEXT), values)));
     assertThat(key.estimateBytes()).isGreaterThan(100_000);

@@ -6,7 +6,9 @@ public enum HeapShare {
   POOL(60),
   /** What small queries may reserve while others hold the whole pool. */
   SMALL_QUERY_RESERVE(5),
-  RESULT_CACHE(10),
+  RESULT_CACHE(7),
+  /** Bitmaps of deleted rows, and key summaries without those rows. */
+  SEGMENT_CACHE(3),
   PLAN_CACHE(2),
   REGEX_CACHES(2),
   QUERY_LOG(1),

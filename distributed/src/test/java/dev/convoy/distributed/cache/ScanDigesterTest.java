@@ -11,6 +11,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.SplittableScan;
+import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.roaringbitmap.RoaringBitmap;
 
 class ScanDigesterTest {
   private final NodeCache cache = new NodeCache(64 << 20);
@@ -61,7 +61,7 @@ class ScanDigesterTest {
   private record TransientSegment(Batch rows) implements SplittableScan, SplittableScan.Part {
     @Override
     public PartKey getKey() {
-      return new PartKey(1, Long.MAX_VALUE, new RoaringBitmap(), Map.of(), List.of());
+      return new PartKey(1, Long.MAX_VALUE, PositionSet.EMPTY, Map.of(), List.of());
     }
 
     @Override

@@ -69,7 +69,7 @@ final class SegmentPart implements SplittableScan.Part {
     return new SplittableScan.PartKey(
         segment.getInstanceId(),
         hasLaterRows() ? visibility.version() : WriteStamp.PENDING,
-        stored.marks().collectPositions(visibility.seesDelete()),
+        VisibleDeletes.collectPositions(stored, visibility.seesDelete()),
         valueSets,
         residuals);
   }

@@ -7,6 +7,7 @@ import dev.convoy.storage.segment.ColumnFormat;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.InversionReader;
 import dev.convoy.storage.segment.PositionIndexReader;
+import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
@@ -32,6 +33,8 @@ final class SegmentScanner {
 
   // For fewer rows, page faults cost less than reading whole columns.
   private static final int MAX_BLOCKS_PER_PREFETCHED_ROW = 8;
+  // Comparing the columns of one block in this many costs less than reading all inversions.
+  private static final int MIN_BLOCKS_PER_SEARCHED_BLOCK = 10;
 
   private final ScanFilter filter;
   private final Visibility visibility;
@@ -55,6 +58,7 @@ final class SegmentScanner {
   private final InversionReader inversionReader = new InversionReader();
 
   private @Nullable StoredSegment stored;
+  private @Nullable PositionSet deletedPositions;
   private boolean readsInversions;
   private @Nullable CopiedRowReader copiedRows;
 
@@ -178,6 +182,7 @@ final class SegmentScanner {
     Segment segment = next.segment();
     segment.recordScan();
     stored = next;
+    deletedPositions = null;
     positions = positionsById.remove(segment.getInstanceId());
 
     for (ColumnReader reader : readers) {
@@ -196,6 +201,7 @@ final class SegmentScanner {
     // Only one list of positions can start a block's selection.
     InversionFilter inversions =
         selectsDeletedRows || positions != null ? null : InversionFilter.find(filter, segment);
+    inversions = inversions != null && hasFewMatchingBlocks(segment) ? null : inversions;
     readsInversions = inversions != null;
     for (BlockFilter.Conjunct conjunct : conjuncts) {
       if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
@@ -207,6 +213,14 @@ final class SegmentScanner {
             candidate instanceof BlockFilter.CodeSet codes && codes.matchesSegment(segment));
     sortFilters();
     return inversions == null ? null : openInversions(next, inversions);
+  }
+
+  private boolean hasFewMatchingBlocks(Segment segment) {
+    int remainingCount = segment.getBlockCount() / MIN_BLOCKS_PER_SEARCHED_BLOCK;
+    for (int block = 0; block < segment.getBlockCount() && remainingCount >= 0; block++) {
+      remainingCount -= mayMatchBlock(block) ? 1 : 0;
+    }
+    return remainingCount >= 0;
   }
 
   private @Nullable CopiedRowReader openInversions(StoredSegment next, InversionFilter inversions) {
@@ -242,8 +256,8 @@ final class SegmentScanner {
           return false;
         }
       }
-      inversionReader.excludeRows(block, scratch, findDeletedRows(current, block));
     }
+    inversionReader.excludeRows(getDeletedPositions());
     return true;
   }
 
@@ -322,14 +336,11 @@ final class SegmentScanner {
 
   /** Keeps the rows of the whole {@code block} that are among {@code positions} and visible. */
   private void retainPositions(StoredSegment current, int block, RowSelection selection) {
-    int[] deletedRows = new int[1];
+
     int count = 0;
     for (int i = findFirstPosition(block), end = findFirstPosition(block + 1); i < end; i++) {
       int position = requireNonNull(positions)[i];
-      boolean isDeleted =
-          current.marks().findRows(position, position + 1, visibility.seesDelete(), deletedRows)
-              > 0;
-      if (isDeleted == selectsDeletedRows) {
+      if (current.marks().hasMark(position, visibility.seesDelete()) == selectsDeletedRows) {
         scratch[count++] = position - current.segment().getBlockStart(block);
       }
     }
@@ -350,7 +361,11 @@ final class SegmentScanner {
       if (positions != null) {
         retainPositions(current, block, selection);
       } else {
-        selection.retainRows(scratch, findDeletedRows(current, block));
+        Segment segment = current.segment();
+        selection.retainRows(
+            scratch,
+            getDeletedPositions()
+                .findRows(segment.getBlockStart(block), segment.getBlockStart(block + 1), scratch));
       }
       applyFilters(pureFiltersByCost, block, selection);
       applyFilters(orderedFilters, block, selection);
@@ -372,10 +387,7 @@ final class SegmentScanner {
 
     // Deleted rows are removed late, because whole blocks decode fastest, but before they can raise
     // an error.
-    int deletedCount = findDeletedRows(current, block);
-    if (deletedCount > 0) {
-      selection.removeRows(scratch, deletedCount);
-    }
+    selection.removePositions(getDeletedPositions(), current.segment().getBlockStart(block));
     applyFilters(orderedFilters, block, selection);
   }
 
@@ -385,16 +397,12 @@ final class SegmentScanner {
     }
   }
 
-  /** Writes the deleted rows of {@code block} to {@code scratch}, and returns their count. */
-  private int findDeletedRows(StoredSegment current, int block) {
-    Segment segment = current.segment();
-    return current
-        .marks()
-        .findRows(
-            segment.getBlockStart(block),
-            segment.getBlockStart(block + 1),
-            visibility.seesDelete(),
-            scratch);
+  private PositionSet getDeletedPositions() {
+    if (deletedPositions == null) {
+      deletedPositions =
+          VisibleDeletes.collectPositions(requireNonNull(stored), visibility.seesDelete());
+    }
+    return deletedPositions;
   }
 
   /** Returns about the size of an output row of the open segment in flat vectors. */

@@ -3,6 +3,7 @@ package dev.convoy.storage.scan;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.InList;
+import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.WriteStamp;
@@ -10,7 +11,6 @@ import dev.convoy.types.BoxedValues;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import java.util.Map;
-import org.roaringbitmap.RoaringBitmap;
 
 /** A scan from which whole segments can be detached, so that results can be cached per segment. */
 public interface SplittableScan extends BatchSource {
@@ -51,7 +51,7 @@ public interface SplittableScan extends BatchSource {
   record PartKey(
       long segmentInstanceId,
       long version,
-      RoaringBitmap deletedPositions,
+      PositionSet deletedPositions,
       Map<Integer, ValueSet> valueSets,
       List<Expression> residuals) {
     private static final int FIXED_BYTES = 256;
@@ -59,12 +59,12 @@ public interface SplittableScan extends BatchSource {
     /** Returns the key of the same segment and filter, with all rows visible. */
     public PartKey removeVisibility() {
       return new PartKey(
-          segmentInstanceId, WriteStamp.PENDING, new RoaringBitmap(), valueSets, residuals);
+          segmentInstanceId, WriteStamp.PENDING, PositionSet.EMPTY, valueSets, residuals);
     }
 
     public long estimateBytes() {
       return FIXED_BYTES
-          + deletedPositions.getLongSizeInBytes()
+          + deletedPositions.estimateBytes()
           + valueSets.values().stream().mapToLong(ValueSet::getByteCount).sum()
           + residuals.stream().mapToLong(PartKey::estimateConstantBytes).sum();
     }

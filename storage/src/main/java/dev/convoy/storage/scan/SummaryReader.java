@@ -2,65 +2,57 @@ package dev.convoy.storage.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.plan.expression.Column;
+import com.google.common.collect.Lists;
 import dev.convoy.storage.segment.Chunk;
 import dev.convoy.storage.segment.ColumnFormat;
 import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.KeySummary;
-import dev.convoy.storage.segment.PageReader;
+import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.RowLayout;
-import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.Visibility;
+import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the stored runs of one scan, segment after segment. A block is <em>covered</em> if it has
- * few deleted rows and none that is too new, its ranges decide the filters, and only the summary's
- * keys vary among the requested keys. Filters on the summary's keys are applied to the runs. Not
- * thread-safe.
+ * no row that is too new, its ranges decide the filters, and only the summary's keys vary among the
+ * requested keys. Filters on the summary's keys are applied to the runs. Not thread-safe.
  */
 final class SummaryReader {
+  private static final int MAX_SEARCHED_KEY_COUNT = 128;
+
   private final ScanFilter filter;
   private final Visibility visibility;
   // The requested statistics, of stored ordinals.
   private final List<Statistic> storedStatistics;
-  private final List<SqlType> types;
   private final Map<Integer, ValueSet> valueSetsByOrdinal = new HashMap<>();
-  private final Map<Integer, ColumnReader> directories = new HashMap<>();
+  private final Map<Integer, long[]> searchedKeysByOrdinal = new HashMap<>();
+  private final Map<Integer, ColumnReader> columnReaders = new HashMap<>();
   private final ValueSelector valueSelector = new ValueSelector();
-  private final RowSelector rowSelector;
-  private final DeletedRuns deletedRuns;
-  private final List<StatisticReader> readers;
-
-  private final Map<Integer, RunKeyReader> keyReadersByOrdinal = new HashMap<>();
-  // The readers of the keys of the open summary.
-  private final List<RunKeyReader> keyReaders = new ArrayList<>();
-  private final PageReader blockPages = new PageReader(SqlType.BIGINT);
-  private KeySummary summary = KeySummary.NONE;
-  private final BitSet coveredBlocks = new BitSet();
-  // The first run of each block, and then the run count.
-  private int[] blockStarts = new int[0];
-  private int pageStart;
+  private final CorrectedSummary.Scratch scratch = new CorrectedSummary.Scratch();
+  // The values of the selected runs. Those of a subkey are codes.
+  private final Map<Statistic, LongVector> vectors = new HashMap<>();
   private int[] selectedRuns = new int[0];
   private int[] matchingRuns = new int[0];
 
@@ -76,20 +68,27 @@ final class SummaryReader {
                         ? statistic
                         : new Statistic(statistic.kind(), ordinals[statistic.column()]))
             .toList();
-    List<SqlType> columnTypes = filter.getRequest().columns().stream().map(Column::type).toList();
-    types = statistics.stream().map(statistic -> statistic.getType(columnTypes)).toList();
     filter
         .getValueSets()
         .forEach(
             (index, values) ->
                 valueSetsByOrdinal.merge(ordinals[index], values, ValueSet::intersect));
+    for (ScanRequest.ColumnKeyFilter keyFilter : filter.getRequest().keyFilters()) {
+      if (keyFilter.filter().getKeys() instanceof LongVector keys
+          && keys.getRowCount() <= MAX_SEARCHED_KEY_COUNT) {
+        searchedKeysByOrdinal.put(
+            ordinals[filter.getColumnIndex(keyFilter.column())],
+            Arrays.copyOf(keys.getValues(), keys.getRowCount()));
+      }
+    }
+    valueSetsByOrdinal.forEach(
+        (ordinal, values) -> {
+          long[] keys = values.listValues(MAX_SEARCHED_KEY_COUNT);
+          if (keys != null) {
+            searchedKeysByOrdinal.put(ordinal, keys);
+          }
+        });
     valueSetsByOrdinal.put(Segment.VERSION_ORDINAL, ValueSet.ofRange(0, visibility.version()));
-    rowSelector = new RowSelector(types);
-    deletedRuns = new DeletedRuns(filter, visibility);
-    readers =
-        IntStream.range(0, types.size())
-            .mapToObj(i -> new StatisticReader(storedStatistics.get(i), types.get(i)))
-            .toList();
   }
 
   /** Returns a summary of {@code segment} that answers the scan, or null. */
@@ -155,251 +154,328 @@ final class SummaryReader {
     return ordinals;
   }
 
-  List<Chunk> listReadRanges(Segment segment) {
-    KeySummary found = requireNonNull(findSummary(segment));
+  /** Returns the stored statistics from which the requested ones, but the keys, follow. */
+  private List<Statistic> listMeasures(KeySummary summary) {
+    Set<Statistic> measures = new LinkedHashSet<>();
+    measures.add(Statistic.ROW_COUNT);
+    for (Statistic statistic : storedStatistics) {
+      if (statistic.isNullWithoutValues()) {
+        measures.add(statistic);
+      }
+      if (statistic.isNullWithoutValues() || statistic.kind() == Statistic.Kind.VALUE_COUNT) {
+        measures.add(getValueCount(summary, statistic.column()));
+      }
+    }
+    return List.copyOf(measures);
+  }
+
+  private static Statistic getValueCount(KeySummary summary, int storedOrdinal) {
+    Statistic valueCount = new Statistic(Statistic.Kind.VALUE_COUNT, storedOrdinal);
+    return summary.chunks().containsKey(valueCount) ? valueCount : Statistic.ROW_COUNT;
+  }
+
+  List<Chunk> listReadRanges(Segment segment, KeySummary summary) {
+    if (SegmentCache.findEntry(segment, CorrectedSummary.class, summary.subkeyOrdinal()) != null) {
+      return List.of();
+    }
     List<Chunk> ranges = new ArrayList<>();
-    ranges.add(found.blockRunCounts());
-    ranges.add(found.getKeyChunk(segment.getClusteringOrdinal()));
-    if (found.subkeyOrdinal() != RowLayout.NONE) {
-      ranges.add(found.getKeyChunk(found.subkeyOrdinal()));
-      ColumnHeader subkey = segment.getColumn(found.subkeyOrdinal());
+    ranges.add(summary.blockRunCounts());
+    ranges.add(summary.getKeyChunk(segment.getClusteringOrdinal()));
+    if (summary.subkeyOrdinal() != RowLayout.NONE) {
+      ranges.add(summary.getKeyChunk(summary.subkeyOrdinal()));
+      ColumnHeader subkey = segment.getColumn(summary.subkeyOrdinal());
       if (subkey.format() == ColumnFormat.DICTIONARY) {
         ranges.add(subkey.symbols());
       }
     }
-    listUndecidedOrdinals(segment, found)
+    listUndecidedOrdinals(segment, summary)
         .forEach(ordinal -> ranges.add(segment.getColumn(ordinal).directory()));
-    readers.forEach(reader -> reader.collectRanges(segment, found, ranges));
+    listMeasures(summary)
+        .forEach(measure -> ranges.add(requireNonNull(summary.findChunk(measure))));
+    for (Statistic statistic : storedStatistics) {
+      if (summary.findChunk(statistic) == null) {
+        ranges.add(segment.getColumn(statistic.column()).directory());
+      }
+    }
     return ranges;
   }
 
-  /**
-   * Moves to a segment for which {@link #findSummary} has a result. Returns the blocks that are
-   * covered or have no match.
-   */
-  BitSet openSegment(StoredSegment stored) {
-    Segment segment = stored.segment();
-    segment.recordScan();
-    summary = requireNonNull(findSummary(segment));
-    readBlockStarts(segment);
-    coveredBlocks.clear();
-    for (int block = 0; block < segment.getBlockCount(); block++) {
-      coveredBlocks.set(block, blockStarts[block] < blockStarts[block + 1]);
+  private ColumnReader openColumn(Segment segment, int ordinal) {
+    ColumnReader reader = columnReaders.computeIfAbsent(ordinal, filter::createReader);
+    if (!reader.isOpenOn(segment)) {
+      reader.open(segment);
     }
-    BitSet answeredBlocks = new BitSet();
-    for (int ordinal : listUndecidedOrdinals(segment, summary)) {
-      BlockFilter.CodeSet codes =
-          new BlockFilter.CodeSet(
-              openDirectory(segment, ordinal),
-              requireNonNull(valueSetsByOrdinal.get(ordinal)),
-              valueSelector);
-      for (int block = 0; block < segment.getBlockCount(); block++) {
-        if (!codes.matchesBlock(block)) {
-          coveredBlocks.clear(block);
-        }
-        if (!codes.mayMatchBlock(block)) {
-          answeredBlocks.set(block);
-        }
-      }
-    }
-    deletedRuns.openSegment(stored, summary, blockStarts, coveredBlocks, selectedRuns);
-    readers.forEach(reader -> reader.openSegment(segment));
-    keyReaders.clear();
-    for (int ordinal : new int[] {segment.getClusteringOrdinal(), summary.subkeyOrdinal()}) {
-      if (ordinal != RowLayout.NONE && !coveredBlocks.isEmpty()) {
-        RunKeyReader reader =
-            keyReadersByOrdinal.computeIfAbsent(
-                ordinal, _ -> new RunKeyReader(filter.createReader(ordinal)));
-        reader.open(segment, summary);
-        keyReaders.add(reader);
-      }
-    }
-    pageStart = 0;
-    answeredBlocks.or(coveredBlocks);
-    return answeredBlocks;
-  }
-
-  private void readBlockStarts(Segment segment) {
-    if (selectedRuns.length == 0) {
-      selectedRuns = new int[Batch.MAX_ROW_COUNT];
-      matchingRuns = new int[Batch.MAX_ROW_COUNT];
-    }
-    blockStarts = new int[segment.getBlockCount() + 1];
-    blockPages.open(segment, summary.blockRunCounts(), segment.getBlockCount());
-    for (int block = 0; blockPages.hasNextPage(); ) {
-      LongVector runCounts = blockPages.readPage();
-      for (int i = 0; i < runCounts.getRowCount(); i++, block++) {
-        blockStarts[block + 1] = blockStarts[block] + (int) runCounts.getValues()[i];
-      }
-    }
-  }
-
-  private ColumnReader openDirectory(Segment segment, int ordinal) {
-    ColumnReader reader = directories.computeIfAbsent(ordinal, filter::createReader);
-    reader.open(segment);
     return reader;
   }
 
-  /**
-   * Returns the next runs of the covered blocks, valid until the next call, or null at the end of
-   * the segment.
-   */
-  @Nullable Batch readRuns() {
-    while (!keyReaders.isEmpty() && pageStart < blockStarts[coveredBlocks.length()]) {
-      keyReaders.forEach(RunKeyReader::readPage);
-      int runCount = keyReaders.getFirst().getPage().getRowCount();
-      Vector[] vectors = new Vector[readers.size()];
-      Arrays.setAll(vectors, i -> readers.get(i).readPage(runCount));
-      int count = deletedRuns.removeEmptyRuns(pageStart, selectedRuns, selectRuns(runCount));
-      pageStart += runCount;
-      Batch page = new Batch(runCount, vectors);
-      if (count > 0) {
-        return count == page.getRowCount()
-            ? page
-            : rowSelector.selectRows(page, selectedRuns, count);
-      }
-    }
-    return null;
+  private LongVector getVector(Statistic statistic) {
+    return vectors.computeIfAbsent(
+        statistic,
+        _ -> {
+          SqlType type =
+              statistic.equals(Statistic.ROW_COUNT)
+                  ? SqlType.BIGINT
+                  : new Statistic(statistic.kind(), 0)
+                      .getType(List.of(filter.getStoredType(statistic.column())));
+          return new LongVector(
+              type.getPhysicalType() == PhysicalType.LONG ? type : SqlType.BIGINT);
+        });
   }
 
   /**
-   * Writes the covered, matching runs of the current page to {@code selectedRuns}, and returns
-   * their count.
+   * Moves to a segment for which {@link #findSummary} has returned {@code summary}.
+   *
+   * @param fillsCache whether to keep the decoded summary for other scans
    */
-  private int selectRuns(int runCount) {
-    int count = 0;
-    for (int block = coveredBlocks.nextSetBit(0); block >= 0; ) {
-      int endBlock = coveredBlocks.nextClearBit(block);
-      count =
-          RowSelection.appendRange(
-              getPageIndex(block, runCount), getPageIndex(endBlock, runCount), selectedRuns, count);
-      block = coveredBlocks.nextSetBit(endBlock);
-    }
-    for (RunKeyReader keys : keyReaders) {
-      ValueSet values = valueSetsByOrdinal.get(keys.getStoredOrdinal());
-      if (values != null) {
-        count =
-            retainMatchingRuns(
-                count,
-                valueSelector.selectRows(
-                    values,
-                    (LongVector) keys.getPage(),
-                    Long.MIN_VALUE,
-                    Long.MAX_VALUE,
-                    matchingRuns));
+  SegmentRuns openSegment(StoredSegment stored, KeySummary summary, boolean fillsCache) {
+    stored.segment().recordScan();
+    return new SegmentRuns(stored, summary, fillsCache);
+  }
+
+  /** The matching runs in the covered blocks of one segment. */
+  final class SegmentRuns {
+    private final Segment segment;
+    private final KeySummary summary;
+    private final List<Statistic> measures;
+    private final PositionSet deleted;
+    private final RunTable table;
+    private final BitSet answeredBlocks = new BitSet();
+    private final BitSet candidateRuns = new BitSet();
+    private CorrectedSummary corrected;
+    private int nextRun;
+    private int count;
+
+    private SegmentRuns(StoredSegment stored, KeySummary summary, boolean fillsCache) {
+      segment = stored.segment();
+      this.summary = summary;
+      measures = listMeasures(summary);
+      corrected = loadSummary(segment, summary, measures, fillsCache);
+      table = corrected.getRuns();
+      deleted = VisibleDeletes.collectPositions(stored, visibility.seesDelete());
+      BitSet coveredBlocks = findCoveredBlocks();
+      answeredBlocks.or(coveredBlocks);
+      for (int block = coveredBlocks.nextSetBit(0); block >= 0; ) {
+        int endBlock = coveredBlocks.nextClearBit(block);
+        candidateRuns.set(table.getFirstRun(block), table.getFirstRun(endBlock));
+        block = coveredBlocks.nextSetBit(endBlock);
+      }
+      long[] searchedKeys = searchedKeysByOrdinal.get(segment.getClusteringOrdinal());
+      if (searchedKeys != null) {
+        table.retainKeys(searchedKeys, candidateRuns);
+      }
+      int capacity = Math.min(Batch.MAX_ROW_COUNT, candidateRuns.cardinality());
+      if (selectedRuns.length < capacity) {
+        selectedRuns = new int[Math.min(Batch.MAX_ROW_COUNT, 2 * capacity)];
+        matchingRuns = new int[selectedRuns.length];
       }
     }
-    int[] ordinals = filter.getStoredOrdinals();
-    for (ScanRequest.ColumnKeyFilter keyFilter : filter.getRequest().keyFilters()) {
-      int ordinal = ordinals[filter.getColumnIndex(keyFilter.column())];
-      if (count > 0 && summary.hasKey(ordinal)) {
-        count =
-            retainMatchingRuns(
-                count, keyFilter.filter().selectRows(getKeyPage(ordinal), matchingRuns));
-      }
-    }
-    for (ScanFilter.Residual residual : filter.getResiduals()) {
-      if (!residual.isPure()) {
-        // canRead has shown that it holds.
-        continue;
-      }
-      Vector[] keys =
-          Arrays.stream(residual.getColumnIndexes())
-              .mapToObj(index -> getKeyPage(ordinals[index]))
-              .toArray(Vector[]::new);
-      count =
-          retainMatchingRuns(count, residual.selectRows(new Batch(runCount, keys), matchingRuns));
-    }
-    return count;
-  }
 
-  private Vector getKeyPage(int storedOrdinal) {
-    return requireNonNull(keyReadersByOrdinal.get(storedOrdinal)).getPage();
-  }
-
-  private int retainMatchingRuns(int selectedCount, int matchingCount) {
-    return RowSelection.intersectRows(selectedRuns, selectedCount, matchingRuns, matchingCount);
-  }
-
-  /**
-   * Returns the index in the current page of the first run of {@code block}, clamped to the page.
-   */
-  private int getPageIndex(int block, int runCount) {
-    return Math.clamp((long) blockStarts[block] - pageStart, 0, runCount);
-  }
-
-  /**
-   * Reads one statistic: from its chunk, or for a key that is constant in each block, from the
-   * block directory.
-   */
-  private final class StatisticReader {
-    private final Statistic statistic;
-    private final Statistic valueCount;
-    private final PageReader pages;
-    private final PageReader valueCountPages = new PageReader(SqlType.BIGINT);
-    private final LongVector constants;
-    private @Nullable ColumnReader directory;
-
-    StatisticReader(Statistic statistic, SqlType type) {
-      this.statistic = statistic;
-      valueCount = new Statistic(Statistic.Kind.VALUE_COUNT, statistic.column());
-      pages = new PageReader(type);
-      constants = new LongVector(type);
+    /** Returns the blocks that are covered or have no match. */
+    BitSet getAnsweredBlocks() {
+      return answeredBlocks;
     }
 
-    /** Returns null unless the statistic is NULL where these counts are 0. */
-    private @Nullable Chunk findValueCounts(KeySummary source) {
-      return statistic.isNullWithoutValues() ? source.chunks().get(valueCount) : null;
-    }
-
-    void collectRanges(Segment segment, KeySummary source, List<Chunk> ranges) {
-      Chunk chunk = source.findChunk(statistic);
-      ranges.add(chunk == null ? segment.getColumn(statistic.column()).directory() : chunk);
-      Optional.ofNullable(findValueCounts(source)).ifPresent(ranges::add);
-    }
-
-    void openSegment(Segment segment) {
-      Chunk chunk = summary.findChunk(statistic);
-      directory = null;
-      if (chunk == null) {
-        directory = openDirectory(segment, statistic.column());
+    /** Also adds the blocks without a match to {@code answeredBlocks}. */
+    private BitSet findCoveredBlocks() {
+      BitSet covered = new BitSet();
+      covered.set(0, segment.getBlockCount());
+      retainBlocks(covered, table::hasRuns);
+      for (int ordinal : listUndecidedOrdinals(segment, summary)) {
+        BlockFilter.CodeSet codes =
+            new BlockFilter.CodeSet(
+                openColumn(segment, ordinal),
+                requireNonNull(valueSetsByOrdinal.get(ordinal)),
+                valueSelector);
+        retainBlocks(covered, codes::matchesBlock);
         for (int block = 0; block < segment.getBlockCount(); block++) {
-          if (directory.getMinimum(block) != directory.getMaximum(block)
-              || directory.getNullCount(block) > 0) {
-            coveredBlocks.clear(block);
+          if (!codes.mayMatchBlock(block)) {
+            answeredBlocks.set(block);
           }
         }
-      } else if (statistic.kind() != Statistic.Kind.KEY) {
-        Chunk valueCounts = findValueCounts(summary);
-        pages.open(segment, chunk, summary.runCount());
-        valueCountPages.open(
-            segment,
-            valueCounts == null ? chunk : valueCounts,
-            valueCounts == null ? 0 : summary.runCount());
+      }
+      for (Statistic statistic : storedStatistics) {
+        if (statistic.kind() == Statistic.Kind.KEY
+            && !isSummaryKey(statistic.column())
+            && !segment.getColumn(statistic.column()).isConstant()) {
+          ColumnReader key = openColumn(segment, statistic.column());
+          retainBlocks(
+              covered,
+              block ->
+                  key.getMinimum(block) == key.getMaximum(block) && key.getNullCount(block) == 0);
+        }
+      }
+      return covered;
+    }
+
+    private void retainBlocks(BitSet blocks, IntPredicate isRetained) {
+      for (int block = 0; block < segment.getBlockCount(); block++) {
+        if (!isRetained.test(block)) {
+          blocks.clear(block);
+        }
       }
     }
 
-    Vector readPage(int runCount) {
-      if (directory != null) {
-        constants.reset(runCount);
-        for (int block = 0; block < blockStarts.length - 1; block++) {
-          Arrays.fill(
-              constants.getValues(),
-              getPageIndex(block, runCount),
-              getPageIndex(block + 1, runCount),
-              directory.getMinimum(block));
-        }
-        return constants;
-      }
-      if (statistic.kind() == Statistic.Kind.KEY) {
-        return getKeyPage(statistic.column());
-      }
-      LongVector page = deletedRuns.correctPage(statistic, pageStart, pages.readPage());
-      if (valueCountPages.hasNextPage()) {
-        Statistic.setNulls(
-            deletedRuns.correctPage(valueCount, pageStart, valueCountPages.readPage()), page);
-      }
-      return page;
+    private boolean isSummaryKey(int storedOrdinal) {
+      return storedOrdinal >= 0
+          && (storedOrdinal == segment.getClusteringOrdinal()
+              || storedOrdinal == summary.subkeyOrdinal());
     }
+
+    /** Returns the next runs, valid until the next call, or null at the end of the segment. */
+    @Nullable Batch readRuns() {
+      while (selectCandidates()) {
+        applyFilters();
+        copyMeasures();
+        if (count > 0 && !deleted.isEmpty()) {
+          removeEmptyRuns();
+        }
+        if (count > 0) {
+          Vector[] columns = new Vector[storedStatistics.size()];
+          Arrays.setAll(columns, i -> readStatistic(storedStatistics.get(i)));
+          return new Batch(count, columns);
+        }
+      }
+      return null;
+    }
+
+    /** Selects the next candidate runs, or returns false if there are none. */
+    private boolean selectCandidates() {
+      count = 0;
+      for (int start;
+          count < selectedRuns.length && (start = candidateRuns.nextSetBit(nextRun)) >= 0; ) {
+        nextRun = Math.min(candidateRuns.nextClearBit(start), start + selectedRuns.length - count);
+        for (int run = start, index = count; run < nextRun; run++) {
+          selectedRuns[index++] = run;
+        }
+        count += nextRun - start;
+      }
+      return count > 0;
+    }
+
+    private void applyFilters() {
+      valueSetsByOrdinal.forEach(
+          (ordinal, values) -> {
+            if (count > 0 && isSummaryKey(ordinal)) {
+              retainMatchingRuns(
+                  valueSelector.selectRows(
+                      values,
+                      (LongVector) readKeys(ordinal),
+                      Long.MIN_VALUE,
+                      Long.MAX_VALUE,
+                      matchingRuns));
+            }
+          });
+      int[] ordinals = filter.getStoredOrdinals();
+      for (ScanRequest.ColumnKeyFilter keyFilter : filter.getRequest().keyFilters()) {
+        int ordinal = ordinals[filter.getColumnIndex(keyFilter.column())];
+        if (count > 0 && isSummaryKey(ordinal)) {
+          retainMatchingRuns(keyFilter.filter().selectRows(readKeys(ordinal), matchingRuns));
+        }
+      }
+      for (ScanFilter.Residual residual : filter.getResiduals()) {
+        // canRead has shown that an impure one holds.
+        if (count > 0 && residual.isPure()) {
+          Vector[] keys =
+              Arrays.stream(residual.getColumnIndexes())
+                  .mapToObj(index -> readKeys(ordinals[index]))
+                  .toArray(Vector[]::new);
+          retainMatchingRuns(residual.selectRows(new Batch(count, keys), matchingRuns));
+        }
+      }
+    }
+
+    private void retainMatchingRuns(int matchingCount) {
+      if (matchingCount < count) {
+        for (int i = 0; i < matchingCount; i++) {
+          selectedRuns[i] = selectedRuns[matchingRuns[i]];
+        }
+        count = matchingCount;
+      }
+    }
+
+    private void copyMeasures() {
+      List<LongVector> outputs = Lists.transform(measures, SummaryReader.this::getVector);
+      while (count > 0
+          && !corrected.tryCopyRuns(deleted, selectedRuns, count, measures, outputs, scratch)) {
+        corrected = new CorrectedSummary(segment, summary, Set.copyOf(measures), scratch);
+      }
+    }
+
+    private void removeEmptyRuns() {
+      long[] rowCounts = getVector(Statistic.ROW_COUNT).getValues();
+      int matchingCount = 0;
+      for (int i = 0; i < count; i++) {
+        matchingRuns[matchingCount] = i;
+        matchingCount += (int) (-rowCounts[i] >>> 63);
+      }
+      if (matchingCount < count) {
+        retainMatchingRuns(matchingCount);
+        copyMeasures();
+      }
+    }
+
+    private Vector readStatistic(Statistic statistic) {
+      if (statistic.kind() == Statistic.Kind.KEY) {
+        return readKeys(statistic.column());
+      }
+      if (statistic.equals(Statistic.ROW_COUNT)) {
+        return getVector(statistic);
+      }
+      Statistic valueCount = getValueCount(summary, statistic.column());
+      if (!statistic.isNullWithoutValues()) {
+        return getVector(valueCount);
+      }
+      if (!valueCount.equals(Statistic.ROW_COUNT)) {
+        Statistic.setNulls(getVector(valueCount), getVector(statistic));
+      }
+      return getVector(statistic);
+    }
+
+    /** Reads a key of the summary, or one that is constant in each covered block. */
+    private Vector readKeys(int storedOrdinal) {
+      LongVector codes = getVector(new Statistic(Statistic.Kind.KEY, storedOrdinal));
+      ColumnHeader header = segment.getColumn(storedOrdinal);
+      if (storedOrdinal == segment.getClusteringOrdinal()) {
+        CorrectedSummary.copyValues(table.getKeys(), selectedRuns, count, codes);
+        return codes;
+      }
+      if (isSummaryKey(storedOrdinal)) {
+        CorrectedSummary.copyValues(table.getSubkeyCodes(), selectedRuns, count, codes);
+        header.decodeNulls(codes);
+        return openColumn(segment, storedOrdinal).convertCodes(codes);
+      }
+      codes.reset(count);
+      if (header.isConstant()) {
+        Arrays.fill(codes.getValues(), 0, count, header.minimum());
+        return codes;
+      }
+      ColumnReader directory = openColumn(segment, storedOrdinal);
+      for (int i = 0, block = 0; i < count; block++) {
+        long key = directory.getMinimum(block);
+        for (int endRun = table.getFirstRun(block + 1);
+            i < count && selectedRuns[i] < endRun;
+            i++) {
+          codes.getValues()[i] = key;
+        }
+      }
+      return codes;
+    }
+  }
+
+  /** Returns the cached summary, or a new one with its statistics and {@code measures}. */
+  private CorrectedSummary loadSummary(
+      Segment segment, KeySummary summary, List<Statistic> measures, boolean fillsCache) {
+    CorrectedSummary cached =
+        SegmentCache.findEntry(segment, CorrectedSummary.class, summary.subkeyOrdinal());
+    if (cached != null && cached.getStatistics().containsAll(measures) && !cached.hasFailed()) {
+      return cached;
+    }
+    Set<Statistic> statistics = new HashSet<>(measures);
+    statistics.addAll(cached == null ? Set.of() : cached.getStatistics());
+    CorrectedSummary loaded = new CorrectedSummary(segment, summary, statistics, scratch);
+    if (fillsCache) {
+      SegmentCache.putEntry(segment, summary.subkeyOrdinal(), loaded);
+    }
+    return loaded;
   }
 }

@@ -27,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +37,8 @@ public final class TableScan implements SplittableScan {
 
   // An estimate precedes the runtime filters, which may exclude nearly all segments.
   private static final int MAX_SAMPLED_SEGMENT_COUNT = 32;
+  // A scan of more segments would evict the summaries that other scans read often.
+  private static final int MAX_CACHED_SUMMARY_COUNT = 512;
 
   private final ScanFilter filter;
   private final Visibility visibility;
@@ -209,31 +210,44 @@ public final class TableScan implements SplittableScan {
    */
   Supplier<@Nullable Batch> detachStoredRuns(List<Statistic> statistics) {
     SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
-    Map<Boolean, List<StoredSegment>> bySummary =
-        segments.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    stored -> summaries.findSummary(stored.segment()) != null));
-    List<StoredSegment> remaining = new ArrayList<>(requireNonNull(bySummary.get(false)));
-    segments = remaining;
-    ScanPrefetcher summarized =
-        new ScanPrefetcher(
-            requireNonNull(bySummary.get(true)),
-            scanner::isCandidate,
-            summaries::listReadRanges,
-            task);
-    return () -> {
-      Batch runs = isClosed ? null : summaries.readRuns();
-      for (StoredSegment stored;
-          !isClosed && runs == null && (stored = summarized.awaitNextSegment()) != null;
-          runs = summaries.readRuns()) {
-        BitSet answeredBlocks = summaries.openSegment(stored);
-        if (answeredBlocks.cardinality() < stored.segment().getBlockCount()) {
-          remaining.add(stored);
-          skippedBlocksById.put(stored.id(), answeredBlocks);
-        }
+    Map<Segment, KeySummary> found = new HashMap<>();
+    List<StoredSegment> summarized = new ArrayList<>();
+    List<StoredSegment> remaining = new ArrayList<>();
+    for (StoredSegment stored : segments) {
+      KeySummary summary = summaries.findSummary(stored.segment());
+      (summary == null ? remaining : summarized).add(stored);
+      if (summary != null) {
+        found.put(stored.segment(), summary);
       }
-      return runs;
+    }
+    segments = remaining;
+    ScanPrefetcher candidates =
+        new ScanPrefetcher(
+            summarized,
+            scanner::isCandidate,
+            segment -> summaries.listReadRanges(segment, requireNonNull(found.get(segment))),
+            task);
+    return new Supplier<>() {
+      private SummaryReader.@Nullable SegmentRuns current;
+
+      @Override
+      public @Nullable Batch get() {
+        Batch runs = isClosed || current == null ? null : current.readRuns();
+        for (StoredSegment stored;
+            !isClosed && runs == null && (stored = candidates.awaitNextSegment()) != null; ) {
+          current =
+              summaries.openSegment(
+                  stored,
+                  requireNonNull(found.get(stored.segment())),
+                  summarized.size() <= MAX_CACHED_SUMMARY_COUNT);
+          if (current.getAnsweredBlocks().cardinality() < stored.segment().getBlockCount()) {
+            remaining.add(stored);
+            skippedBlocksById.put(stored.id(), current.getAnsweredBlocks());
+          }
+          runs = current.readRuns();
+        }
+        return runs;
+      }
     };
   }
 

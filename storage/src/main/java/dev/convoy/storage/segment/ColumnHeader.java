@@ -46,6 +46,11 @@ public record ColumnHeader(
     return (!hasNulls || codes.containsNull()) && codes.containsAll(minimum, maximum);
   }
 
+  /** Returns whether all rows have one code. */
+  public boolean isConstant() {
+    return minimum == maximum && !hasNulls;
+  }
+
   /** Returns the code of NULL in summaries and in the copies of inversions. */
   public long getNullCode() {
     return maximum + 1;

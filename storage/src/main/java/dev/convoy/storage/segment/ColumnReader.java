@@ -92,6 +92,10 @@ public final class ColumnReader {
     pattern = null;
   }
 
+  public boolean isOpenOn(Segment other) {
+    return segment == other;
+  }
+
   /** Declares that all selections of the open segment are among the rows of {@code listed}. */
   public void restrictTo(InversionReader listed) {
     inversions =

@@ -21,11 +21,13 @@ public final class InversionReader {
   // equal.
   private int includedFlags;
   private final BitSet excludedEntries = new BitSet();
+  private PositionSet excludedPositions = PositionSet.EMPTY;
 
   public void open(
       Segment next, Inversions inversions, boolean includesGreater, boolean includesEqual) {
     segment = next;
     excludedEntries.clear();
+    excludedPositions = PositionSet.EMPTY;
     copies = inversions.copies();
     includedFlags = (includesGreater ? 1 : 0) | (includesEqual ? 2 : 0);
     pages.readAll(next, inversions.entries(), inversions.rowCount(), entries);
@@ -50,15 +52,9 @@ public final class InversionReader {
     excludedEntries.set(firstEntries[block], firstEntries[block + 1]);
   }
 
-  /** Makes {@link #retainIncluded} remove {@code rows[0, count)} of {@code block}. */
-  public void excludeRows(int block, int[] rows, int count) {
-    for (int i = 0; i < count; i++) {
-      int position = requireNonNull(segment).getBlockStart(block) + rows[i];
-      int entry = findEntry(firstEntries[block], firstEntries[block + 1], position);
-      if (entry < firstEntries[block + 1] && entries.getValues()[entry] >>> 1 == position) {
-        excludedEntries.set(entry);
-      }
-    }
+  /** Makes {@link #retainIncluded} remove the rows at {@code positions}. */
+  public void excludeRows(PositionSet positions) {
+    excludedPositions = positions;
   }
 
   /**
@@ -71,7 +67,11 @@ public final class InversionReader {
     for (int i = 0; i < count; i++) {
       int entry = firstEntry + offsets[i];
       offsets[retainedCount] = offsets[i];
-      retainedCount += excludedEntries.get(entry) ? 0 : (includedFlags >>> (values[entry] & 1)) & 1;
+      retainedCount +=
+          excludedEntries.get(entry)
+              ? 0
+              : (includedFlags >>> (values[entry] & 1))
+                  & (1 - excludedPositions.getBit((int) (values[entry] >>> 1)));
     }
     return retainedCount;
   }

@@ -41,12 +41,14 @@ public final class PageReader {
     return page;
   }
 
-  /** Returns one value. {@code index} must not be less than in the previous call. */
-  public long readValue(int index) {
-    while (index >= readCount) {
-      var _ = readPage();
+  /** Returns all values of {@code chunk} in a new array. */
+  public long[] readAll(Segment segment, Chunk chunk, int valueCount) {
+    open(segment, chunk, valueCount);
+    long[] values = new long[valueCount];
+    for (int start = 0; hasNextPage(); start = readCount) {
+      System.arraycopy(readPage().getValues(), 0, values, start, page.getRowCount());
     }
-    return page.getValues()[index % Batch.MAX_ROW_COUNT];
+    return values;
   }
 
   /** Replaces the rows of {@code output} by all values of {@code chunk}. */

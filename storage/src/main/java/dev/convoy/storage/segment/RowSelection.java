@@ -164,6 +164,54 @@ public final class RowSelection {
     isDense = false;
   }
 
+  /**
+   * Removes the members of {@code removed} from this selection, whose one block starts at {@code
+   * blockStart}.
+   */
+  public void removePositions(PositionSet removed, int blockStart) {
+    if (removed.isEmpty()) {
+      return;
+    }
+    if (isWholeBlock()) {
+      int blockEnd = blockStart + pieceEnds[0];
+      int removedCount = removed.countMembers(blockStart, blockEnd);
+      if (removedCount <= MAX_GAP_COUNT) {
+        gapCount = removed.findRows(blockStart, blockEnd, gaps);
+      } else {
+        selectComplement(removed, blockStart);
+      }
+      pieceEnds[0] -= removedCount;
+      return;
+    }
+    if (isDense && removed.countMembers(blockStart, blockStart + pieceEnds[0] + gapCount) == 0) {
+      return;
+    }
+    int[] current = getRows();
+    int count = 0;
+    for (int i = 0, end = pieceEnds[0]; i < end; i++) {
+      int row = current[i];
+      current[count] = row;
+      count += 1 - removed.getBit(blockStart + row);
+    }
+    pieceEnds[0] = count;
+    isDense = false;
+  }
+
+  /** Lists the rows of this whole block that {@code removed} lacks. */
+  private void selectComplement(PositionSet removed, int blockStart) {
+    reserveRows(Batch.MAX_ROW_COUNT);
+    int[] selected = rows;
+    int blockRowCount = pieceEnds[0];
+    for (int start = 0, count = 0; start < blockRowCount; start += Long.SIZE) {
+      // The rows beyond the block's end follow the selected ones, and are ignored.
+      long bits = ~removed.getBits(blockStart + start, blockStart + blockRowCount);
+      for (int end = count + Long.bitCount(bits); count < end; count++, bits &= bits - 1) {
+        selected[count] = start + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    isDense = false;
+  }
+
   private void insertGap(int row) {
     int index = -Arrays.binarySearch(gaps, 0, gapCount, row) - 1;
     if (index >= 0) {

@@ -133,49 +133,28 @@ public final class DeleteMarks {
     return count;
   }
 
-  private void forEachPosition(int start, int end, DeleteFilter filter, IntConsumer visitor) {
+  /** Returns whether {@code position} has a mark that passes {@code filter}. */
+  public boolean hasMark(int position, DeleteFilter filter) {
+    WriteStamp stamp = findStamp(position);
+    return stamp != null && filter.test(stamp);
+  }
+
+  /** Visits the positions whose mark passes {@code filter}, in any order. */
+  public void forEachPosition(DeleteFilter filter, IntConsumer visitor) {
     for (MarkRun run : runs) {
-      run.forEachPosition(start, end, filter, visitor);
+      run.forEachPosition(filter, visitor);
     }
     for (Layer layer : layers) {
       if (filter.test(layer.stamp())) {
-        layer.positions().forEachInRange(start, end - start, visitor::accept);
+        layer.positions().forEach((int position) -> visitor.accept(position));
       }
     }
-  }
-
-  /**
-   * Writes the ascending positions from {@code start} to before {@code end} whose mark passes
-   * {@code filter}, less {@code start}, to {@code rows}. Returns their count.
-   */
-  public int findRows(int start, int end, DeleteFilter filter, int[] rows) {
-    if (isEmpty()) {
-      return 0;
-    }
-    long[] words = new long[Math.ceilDiv(end - start, Long.SIZE)];
-    forEachPosition(
-        start, end, filter, position -> words[(position - start) >> 6] |= 1L << (position - start));
-    int count = 0;
-    for (int index = 0; index < words.length; index++) {
-      for (long word = words[index]; word != 0; word &= word - 1) {
-        rows[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(word);
-      }
-    }
-    return count;
   }
 
   /** Returns the positions whose mark passes {@code filter}. */
   public RoaringBitmap collectPositions(DeleteFilter filter) {
     RoaringBitmap included = new RoaringBitmap();
-    for (MarkRun run : runs) {
-      run.forEachPosition(0, Integer.MAX_VALUE, filter, included::add);
-    }
-    for (Layer layer : layers) {
-      if (filter.test(layer.stamp())) {
-        included.or(layer.positions());
-      }
-    }
-    included.runOptimize();
+    forEachPosition(filter, included::add);
     return included;
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.storage.table;
 
+import com.google.common.primitives.Ints;
 import dev.convoy.storage.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ final class MarkRun {
   // A commit version, or the complement of an index in pendingStamps.
   private final long[] versions;
   private final List<WriteStamp> pendingStamps;
+  private final int[] pendingPositions;
   private final long minVersion;
   private final long maxVersion;
 
@@ -27,6 +29,7 @@ final class MarkRun {
     positions = builder.positions;
     versions = builder.versions;
     pendingStamps = List.copyOf(builder.pendingStamps);
+    pendingPositions = builder.pendingPositions;
     minVersion = builder.minVersion;
     maxVersion = builder.maxVersion;
   }
@@ -36,6 +39,7 @@ final class MarkRun {
     private final int[] positions;
     private final long[] versions;
     private final List<WriteStamp> pendingStamps = new ArrayList<>();
+    private int[] pendingPositions = new int[0];
     private int size;
     private long minVersion = Long.MAX_VALUE;
     private long maxVersion = Long.MIN_VALUE;
@@ -50,6 +54,10 @@ final class MarkRun {
       if (version == WriteStamp.PENDING) {
         positions[size] = position;
         versions[size++] = ~pendingStamps.size();
+        pendingPositions =
+            Ints.ensureCapacity(
+                pendingPositions, pendingStamps.size() + 1, pendingStamps.size() + 3);
+        pendingPositions[pendingStamps.size()] = position;
         pendingStamps.add(stamp);
       } else if (version != Outcome.ABORTED) {
         addCommittedMark(position, version);
@@ -138,14 +146,18 @@ final class MarkRun {
     return count;
   }
 
-  /** Visits the positions in {@code [start, end)} whose marks pass {@code filter}. */
-  void forEachPosition(int start, int end, DeleteFilter filter, IntConsumer visitor) {
-    if (pendingStamps.isEmpty() && excludesAllCommits(filter)) {
+  /** Visits the positions whose marks pass {@code filter}, in any order. */
+  void forEachPosition(DeleteFilter filter, IntConsumer visitor) {
+    for (int i = 0; i < pendingStamps.size(); i++) {
+      if (filter.test(pendingStamps.get(i))) {
+        visitor.accept(pendingPositions[i]);
+      }
+    }
+    if (excludesAllCommits(filter)) {
       return;
     }
-    int firstIndex = Arrays.binarySearch(positions, 0, size, start);
-    for (int i = firstIndex < 0 ? ~firstIndex : firstIndex; i < size && positions[i] < end; i++) {
-      if (versions[i] < 0 ? filter.test(getStamp(i)) : filter.includesVersion(versions[i])) {
+    for (int i = 0; i < size; i++) {
+      if (versions[i] >= 0 && filter.includesVersion(versions[i])) {
         visitor.accept(positions[i]);
       }
     }

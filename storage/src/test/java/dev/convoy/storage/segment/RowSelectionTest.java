@@ -6,9 +6,33 @@ import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class RowSelectionTest {
+  @Test
+  void removesPositionsFromWholeAndFilteredBlocks() {
+    Random random = new Random(1);
+    RowSelection selection = new RowSelection();
+    for (int trial = 0; trial < 2000; trial++) {
+      int blockStart = random.nextInt(5000);
+      int rowCount = 1 + random.nextInt(Batch.MAX_ROW_COUNT);
+      BitSet removed = new BitSet();
+      random.ints(1L << random.nextInt(15), 0, 8000).forEach(removed::set);
+      PositionSet.Builder positions = new PositionSet.Builder(PositionSet.EMPTY);
+      removed.stream().forEach(positions::addPosition);
+      int gapInterval = 1 << random.nextInt(1, 20);
+      int[] filtered =
+          IntStream.range(0, rowCount).filter(row -> (row + 1) % gapInterval > 0).toArray();
+      selection.selectBlock(0, rowCount);
+      selection.retainRows(filtered, filtered.length);
+      selection.removePositions(positions.buildSet(), blockStart);
+      assertThat(Arrays.copyOf(selection.getRows(), selection.getRowCount()))
+          .isEqualTo(
+              Arrays.stream(filtered).filter(row -> !removed.get(blockStart + row)).toArray());
+    }
+  }
+
   @Test
   void retainsTheSameRowsAsGapsAndAsIndexes() {
     Random random = new Random(1);

@@ -64,16 +64,12 @@ class DeleteMarksTest {
         IntStream.range(0, ROW_COUNT)
             .filter(row -> model[row] != null && filter.test(model[row]))
             .toArray();
-    assertThat(marks.collectPositions(filter).toArray()).isEqualTo(expected);
+    IntStream.Builder positions = IntStream.builder();
+    marks.forEachPosition(filter, positions);
+    assertThat(positions.build().sorted().toArray()).isEqualTo(expected);
     assertThat(marks.countMarks(filter)).isEqualTo(expected.length);
-    int[] rows = new int[2048];
-    assertThat(Arrays.copyOf(rows, marks.findRows(start, start + rows.length, filter, rows)))
-        .isEqualTo(
-            Arrays.stream(expected)
-                .map(row -> row - start)
-                .filter(row -> row >= 0 && row < rows.length)
-                .toArray());
     for (int row = start; row < start + 100; row++) {
+      assertThat(marks.hasMark(row, filter)).isEqualTo(Arrays.binarySearch(expected, row) >= 0);
       WriteStamp found = marks.findStamp(row);
       assertThat(found != null).isEqualTo(DeleteMarks.isPresent(model[row]));
       if (found != null) {

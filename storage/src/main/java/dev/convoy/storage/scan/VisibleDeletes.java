@@ -1,0 +1,111 @@
+package dev.convoy.storage.scan;
+
+import com.google.common.collect.Iterables;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.segment.PositionSet;
+import dev.convoy.storage.table.DeleteFilter;
+import dev.convoy.storage.table.DeleteMarks;
+import dev.convoy.storage.table.StoredSegment;
+import dev.convoy.storage.table.WriteStamp;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Computes the rows of a segment that a snapshot sees as deleted. It starts from a cached
+ * <em>base</em>, the deletes through an earlier version, and so visits only the later marks.
+ */
+final class VisibleDeletes implements SegmentCache.Entry {
+  private static final Base EMPTY_BASE = new Base(Outcome.ABORTED, Set.of(), PositionSet.EMPTY);
+  // The number of deletes between the two older bases.
+  private static final int OLDER_BASE_DISTANCE = 32;
+
+  private final int rowCount;
+  // Concurrent queries do not scan in the order of their snapshots, so there are older bases.
+  private Base newest = EMPTY_BASE;
+  private Base older = EMPTY_BASE;
+  private Base oldest = EMPTY_BASE;
+
+  /**
+   * Holds the deletes through {@code version}, and those of {@code pendingStamps}. These may be a
+   * reader's own, or be aborted after a loss of data.
+   */
+  private record Base(long version, Set<WriteStamp> pendingStamps, PositionSet positions) {
+    boolean isSubsetOf(DeleteFilter filter) {
+      return version <= filter.throughVersion() && Iterables.all(pendingStamps, filter::test);
+    }
+  }
+
+  private VisibleDeletes(int rowCount) {
+    this.rowCount = rowCount;
+  }
+
+  /**
+   * Returns the positions whose marks pass {@code filter}. Unless it includes all versions, it must
+   * be that of a snapshot: the replica has every commit through its version.
+   */
+  static PositionSet collectPositions(StoredSegment stored, DeleteFilter filter) {
+    if (stored.marks().isEmpty()) {
+      return PositionSet.EMPTY;
+    }
+    if (filter.afterVersion() != Outcome.ABORTED) {
+      return addMarks(PositionSet.EMPTY, stored.marks(), filter);
+    }
+    VisibleDeletes cached = SegmentCache.findEntry(stored.segment(), VisibleDeletes.class, 0);
+    if (cached == null) {
+      cached = new VisibleDeletes(stored.segment().getRowCount());
+      SegmentCache.putEntry(stored.segment(), 0, cached);
+    }
+    return cached.derivePositions(stored.marks(), filter);
+  }
+
+  private PositionSet derivePositions(DeleteMarks marks, DeleteFilter filter) {
+    long version = filter.throughVersion();
+    Base base = findBase(filter);
+    Set<WriteStamp> pendingStamps = new HashSet<>();
+    Predicate<WriteStamp> includesPending =
+        stamp -> {
+          boolean isIncluded = filter.includesPending().test(stamp);
+          if (isIncluded) {
+            pendingStamps.add(stamp);
+          }
+          return isIncluded;
+        };
+    PositionSet positions =
+        addMarks(
+            base.positions(), marks, new DeleteFilter(base.version(), version, includesPending));
+    if (version != WriteStamp.PENDING) {
+      offerBase(new Base(version, pendingStamps, positions));
+    }
+    return positions;
+  }
+
+  private static PositionSet addMarks(PositionSet base, DeleteMarks marks, DeleteFilter filter) {
+    PositionSet.Builder positions = new PositionSet.Builder(base);
+    marks.forEachPosition(filter, positions::addPosition);
+    return positions.buildSet();
+  }
+
+  private synchronized Base findBase(DeleteFilter filter) {
+    if (newest.isSubsetOf(filter)) {
+      return newest;
+    }
+    return older.isSubsetOf(filter) ? older : oldest.isSubsetOf(filter) ? oldest : EMPTY_BASE;
+  }
+
+  private synchronized void offerBase(Base base) {
+    if (base.version() < newest.version()) {
+      return;
+    }
+    newest = base;
+    if (Math.abs(base.positions().getSize() - older.positions().getSize()) >= OLDER_BASE_DISTANCE) {
+      oldest = older;
+      older = base;
+    }
+  }
+
+  @Override
+  public long estimateBytes() {
+    return 3 * PositionSet.estimateMaxBytes(rowCount);
+  }
+}
