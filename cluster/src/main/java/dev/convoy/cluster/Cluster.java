@@ -3,6 +3,7 @@ package dev.convoy.cluster;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.scan.TableReader;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,13 @@ public interface Cluster extends AutoCloseable {
 
   /** Returns the latest committed state: one linearizable read of the metadata group. */
   Snapshot acquireSnapshot();
+
+  /**
+   * Returns a reader of the local replica for a {@link Snapshot#getReadToken read token}, once that
+   * has caught up. Fails with 57P03 if the replica is recovering or lags behind; another replica
+   * may then serve.
+   */
+  CompletableFuture<TableReader> openShard(byte[] readToken);
 
   /** Returns the snapshots that outlive a session, for backups. */
   RetainedSnapshots getRetainedSnapshots();

@@ -45,6 +45,7 @@ final class SqlLogicTest {
     return Stream.of(new File("src/test/resources/sqllogic").list())
         .sorted()
         .map(fileName -> fileName.replace(".slt", ""))
+        .filter(name -> name.matches(System.getProperty("sqllogic.files", ".*")))
         .flatMap(
             name ->
                 Stream.concat(

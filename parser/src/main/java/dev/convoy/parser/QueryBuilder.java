@@ -140,11 +140,13 @@ final class QueryBuilder {
       return new Query(buildSelect(context.select()));
     }
     if (context.VALUES() != null) {
-      return new Query(
-          new Query.ValueRows(
-              context.valuesRow().stream()
-                  .map(row -> terms.buildTerms(row.expressions()))
-                  .toList()));
+      List<List<Term>> rows = new ArrayList<>();
+      if (context.LITERAL_LIST() != null) {
+        LiteralListScanner.getItems(context.LITERAL_LIST())
+            .forEach(row -> rows.add(((Term.Row) row).fields()));
+      }
+      context.valuesRow().forEach(row -> rows.add(terms.buildTerms(row.expressions())));
+      return new Query(new Query.ValueRows(List.copyOf(rows)));
     }
     return context.TABLE() != null
         ? createTableQuery(Lexemes.getQualifiedName(context.qualifiedName()), List.of())

@@ -57,7 +57,11 @@ public final class SqlParser {
           new ParsedStatement(
               new StatementBuilder().visit(context),
               Lexemes.getSourceText(context),
-              tokens.size(),
+              tokens.stream()
+                  .mapToInt(
+                      token ->
+                          token instanceof LiteralListScanner.ListToken list ? list.tokenCount : 1)
+                  .sum(),
               countFromAndJoin(tokens),
               listParameterNumbers(tokens),
               tokens.stream()
@@ -116,10 +120,15 @@ public final class SqlParser {
   }
 
   private static List<Integer> listParameterNumbers(List<CommonToken> tokens) {
-    return tokens.stream()
-        .filter(token -> token.getType() == PostgresParser.PARAMETER)
-        .map(token -> Lexemes.parseInteger(token.getText().substring(1)))
-        .toList();
+    List<Integer> numbers = new ArrayList<>();
+    for (CommonToken token : tokens) {
+      if (token instanceof LiteralListScanner.ListToken list) {
+        numbers.addAll(list.parameterNumbers);
+      } else if (token.getType() == PostgresParser.PARAMETER) {
+        numbers.add(Lexemes.parseInteger(token.getText().substring(1)));
+      }
+    }
+    return List.copyOf(numbers);
   }
 
   /**

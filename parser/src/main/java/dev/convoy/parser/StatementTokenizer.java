@@ -51,12 +51,29 @@ final class StatementTokenizer {
     for (CommonToken token = readToken(); token.getType() != Token.EOF; token = readToken()) {
       if (token.getType() != PostgresLexer.SEMICOLON) {
         tokens.add(token);
+        addLiteralList(tokens);
       } else if (!tokens.isEmpty()) {
         break;
       }
     }
     markQueryParentheses(tokens);
     return tokens;
+  }
+
+  private void addLiteralList(List<CommonToken> tokens) {
+    int lastIndex = tokens.size() - 1;
+    boolean isValues = getType(tokens, lastIndex) == PostgresLexer.VALUES;
+    boolean isInList =
+        getType(tokens, lastIndex) == PostgresLexer.OPEN
+            && getType(tokens, lastIndex - 1) == PostgresLexer.IN;
+    if ((isValues || isInList)
+        && getType(tokens, lastIndex - (isValues ? 1 : 2)) != PostgresLexer.DOT) {
+      LiteralListScanner.ListToken list = LiteralListScanner.tryScan(lexer, isValues);
+      if (list != null) {
+        tokens.add(list);
+        tokenCount += list.tokenCount;
+      }
+    }
   }
 
   private CommonToken readToken() {
@@ -136,7 +153,8 @@ final class StatementTokenizer {
         int nextType = getType(tokens, index + 1);
         if (QUERY_START_TYPES.contains(nextType)
             || (nextType == PostgresLexer.VALUES
-                && getType(tokens, index + 2) == PostgresLexer.OPEN)) {
+                && (getType(tokens, index + 2) == PostgresLexer.OPEN
+                    || getType(tokens, index + 2) == PostgresParser.LITERAL_LIST))) {
           tokens.get(index).setType(PostgresParser.QUERY_OPEN);
         }
       } else if (type == PostgresLexer.CLOSE_PAREN && !openIndexes.isEmpty()) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds value expressions from a parse tree. */
 final class TermBuilder extends PostgresBaseVisitor<Term> {
-  private static final int MAX_PARAMETER_NUMBER = 65_535;
+  static final int MAX_PARAMETER_NUMBER = 65_535;
 
   private final QueryBuilder queries;
   private final NestingLimit nesting;
@@ -89,7 +89,11 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
     return negateIfPresent(
         context.NOT(),
         context.subquery() == null
-            ? new Term.In(operand, buildTerms(context.expressions()))
+            ? new Term.In(
+                operand,
+                context.LITERAL_LIST() == null
+                    ? buildTerms(context.expressions())
+                    : LiteralListScanner.getItems(context.LITERAL_LIST()))
             : new Term.Quantified("=", false, operand, buildTerm(context.subquery())));
   }
 

@@ -354,10 +354,7 @@ public final class ClusterNode implements Cluster {
                 .ifPresent(leader -> task.accept(leader.getState())));
   }
 
-  /**
-   * Returns a reader of the local replica for a {@link Snapshot#getReadToken read token}. Blocks,
-   * and throws 57P03 if the replica is recovering or lags behind; another replica may then serve.
-   */
+  @Override
   public CompletableFuture<TableReader> openShard(byte[] readToken) {
     GroupReadToken read = RecordCodec.decode(readToken, GroupReadToken.class);
     return shardService.openShardAsync(read.groupId(), read.token());

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * insert.
  */
 final class WriteBinder {
-  private static final int MIN_JOINED_KEY_COUNT = 8;
+  private static final int MIN_JOINED_KEY_COUNT = 2;
 
   private final BindingContext context;
   private final CommonTables commonTables;
@@ -140,7 +140,7 @@ final class WriteBinder {
     Expression writeTest =
         hasUniqueKey || !updatesRows
             ? condition
-            : rejectSecondWrite(builder, key, order, condition);
+            : rejectSecondWrite(builder, key, order, condition, nullChecks);
     Column isWritten =
         builder.computeColumn(
             new Coalesce(
@@ -325,8 +325,16 @@ final class WriteBinder {
    * distinguish, the written ones come last.
    */
   private Expression rejectSecondWrite(
-      PlanBuilder builder, List<Column> key, List<SortKey> order, Expression isWritten) {
-    Column written = builder.computeColumn(new Coalesce(List.of(isWritten, Constant.FALSE)));
+      PlanBuilder builder,
+      List<Column> key,
+      List<SortKey> order,
+      Expression isWritten,
+      List<Column> nullChecks) {
+    Expression isValid =
+        Expressions.createConjunction(nullChecks.stream().map(IsNull::new).toList());
+    Column written =
+        builder.computeColumn(
+            new Coalesce(List.of(PlanBuilder.createGuarded(isValid, isWritten), Constant.FALSE)));
     Column followsWrite = context.ids.createColumn("follows_write", SqlType.BOOLEAN);
     builder.setPlan(
         new Window(

@@ -4,7 +4,7 @@ grammar Postgres;
 
 options { caseInsensitive = true; }
 
-tokens { QUERY_OPEN }
+tokens { QUERY_OPEN, LITERAL_LIST }
 
 singleStatement: statement EOF;
 singleExpression: expression EOF;
@@ -166,7 +166,7 @@ unionChain: intersectChain (unionOperator intersectChain)*;
 unionOperator: (UNION | EXCEPT) (ALL | DISTINCT)?;
 intersectChain: queryPrimary (intersectOperator queryPrimary)*;
 intersectOperator: INTERSECT (ALL | DISTINCT)?;
-queryPrimary: select | VALUES valuesRow (COMMA valuesRow)* | TABLE ONLY? qualifiedName | subquery;
+queryPrimary: select | VALUES (valuesRow | LITERAL_LIST) (COMMA valuesRow)* | TABLE ONLY? qualifiedName | subquery;
 valuesRow: open expressions CLOSE_PAREN;
 
 select
@@ -224,7 +224,7 @@ expressions: expression (COMMA expression)*;
 expression
     : valueExpression # value
     | expression NOT? BETWEEN (SYMMETRIC | ASYMMETRIC)? valueExpression AND valueExpression # between
-    | expression NOT? IN (subquery | OPEN expressions CLOSE_PAREN) # in
+    | expression NOT? IN (subquery | OPEN (expressions | LITERAL_LIST) CLOSE_PAREN) # in
     | expression NOT? (LIKE | ILIKE | SIMILAR TO) valueExpression (ESCAPE valueExpression)? # like
     | expression (comparisonOperator | otherOperator | NOT? (LIKE | ILIKE)) (ANY | SOME | ALL)
       (subquery | OPEN expression CLOSE_PAREN) # quantified

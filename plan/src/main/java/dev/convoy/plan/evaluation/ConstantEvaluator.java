@@ -1,6 +1,7 @@
 package dev.convoy.plan.evaluation;
 
 import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
@@ -11,7 +12,9 @@ import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.ValueMemory;
+import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.function.FunctionSignature;
 import dev.convoy.types.time.EvaluationContext;
@@ -35,6 +38,12 @@ public final class ConstantEvaluator {
   /** Returns the boxed value of an expression that reads no column. */
   public static @Nullable Object evaluate(Expression expression, EvaluationContext context) {
     Cancellation.checkCancellation();
+    if (expression instanceof Cast cast && isScalarCast(cast)) {
+      Constant operand = (Constant) cast.operand();
+      return operand.value() == null
+          ? null
+          : Casts.convertValue(operand.value(), operand.type(), cast.type(), cast.mode(), context);
+    }
     return expression instanceof Constant constant
         ? constant.value()
         : ExpressionCompiler.compile(expression, List.of(), context)
@@ -117,5 +126,16 @@ public final class ConstantEvaluator {
       return call;
     }
     return new Call(function.withoutFailure(), call.arguments());
+  }
+
+  /** Each value of a long VALUES list has such a cast, which needs no kernel. */
+  private static boolean isScalarCast(Cast cast) {
+    return cast.operand() instanceof Constant operand
+        && operand.type().elementType() == null
+        && cast.type().elementType() == null
+        && (operand.type().kind() == TypeKind.UNKNOWN
+            || operand.type().isInteger()
+            || operand.type().kind() == TypeKind.NUMERIC
+            || operand.type().kind() == TypeKind.VARCHAR);
   }
 }

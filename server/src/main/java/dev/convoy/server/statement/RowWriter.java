@@ -9,6 +9,7 @@ import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.copy.CopyLoader;
 import dev.convoy.server.copy.NotNullConstraint;
+import dev.convoy.server.local.LocalPlan;
 import dev.convoy.server.settings.RowSizeLimit;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.types.ConflictReason;
@@ -24,6 +25,7 @@ import dev.convoy.types.vector.Vector;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -183,7 +185,7 @@ public record RowWriter(StatementContext context) {
   private long consumeRows(
       BoundQuery query, UnaryOperator<Batch> selector, Consumer<Batch> consumer) {
     long rowCount = 0;
-    try (BatchSource source = new QueryRunner(context).openQuery(query)) {
+    try (BatchSource source = openQuery(query)) {
       for (Batch batch = source.readBatch(); batch != null; batch = readLaterBatch(source)) {
         Batch selected = selector.apply(batch);
         if (selected.getRowCount() > 0) {
@@ -195,6 +197,20 @@ public record RowWriter(StatementContext context) {
     }
     context.trace().setRowCount(rowCount);
     return rowCount;
+  }
+
+  private BatchSource openQuery(BoundQuery query) {
+    LocalPlan plan =
+        LiteralPlans.isLiteral(query.plan())
+            ? null
+            : context
+                .callBinding(
+                    () ->
+                        Optional.ofNullable(
+                            LocalPlan.tryCompile(query.plan(), List.of(), context.evaluation())))
+                .orElse(null);
+    BatchSource rows = plan == null ? null : new KeyLookup(context).tryRunPlan(plan, List.of());
+    return rows != null ? rows : new QueryRunner(context).openQuery(query);
   }
 
   /**

@@ -21,6 +21,7 @@ import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.KeyIndex;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -113,14 +113,24 @@ public final class Casts {
   /** Returns a kernel of one argument. */
   public static FunctionKernel createKernel(
       SqlType source, SqlType target, CastMode mode, EvaluationContext context) {
-    Arguments arguments =
-        new Arguments(
-            new FunctionSignature("cast", List.of(source), target, true, true, false), context);
+    Arguments arguments = createArguments(source, target, context);
     return new FunctionKernel(
         arguments,
         true,
         call -> convertValue(requireNonNull(call.getValue(0)), source, target, mode, call),
         createFastPath(source, target, arguments));
+  }
+
+  private static Arguments createArguments(
+      SqlType source, SqlType target, EvaluationContext context) {
+    return new Arguments(
+        new FunctionSignature("cast", List.of(source), target, true, true, false), context);
+  }
+
+  /** Converts one boxed value as the kernel would. */
+  public static Object convertValue(
+      Object value, SqlType source, SqlType target, CastMode mode, EvaluationContext context) {
+    return convertValue(value, source, target, mode, createArguments(source, target, context));
   }
 
   static Object convertValue(

@@ -1,14 +1,11 @@
-package dev.convoy.storage.write;
+package dev.convoy.types.vector;
 
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** A hash index over the rows of a batch of key columns, which have no NULL. Not thread-safe. */
-final class KeyIndex {
-  static final int NOT_FOUND = -1;
+public final class KeyIndex {
+  public static final int NOT_FOUND = -1;
 
   private final FlatVector[] keys;
   private final int[] keyIndexes;
@@ -18,7 +15,7 @@ final class KeyIndex {
   private final int[] slots;
   private int duplicateRow = NOT_FOUND;
 
-  KeyIndex(Batch batch) {
+  public KeyIndex(Batch batch) {
     keyIndexes = IntStream.range(0, batch.getColumnCount()).toArray();
     keys = flattenKeys(batch);
     hashes = new long[batch.getRowCount()];
@@ -35,7 +32,7 @@ final class KeyIndex {
   }
 
   /** Returns the first indexed row that repeats an earlier key, or {@link #NOT_FOUND}. */
-  int getDuplicateRow() {
+  public int getDuplicateRow() {
     return duplicateRow;
   }
 
@@ -43,16 +40,27 @@ final class KeyIndex {
    * Returns the first row of {@code batch}, which starts with the key columns, whose key is
    * indexed, or {@link #NOT_FOUND}.
    */
-  int findFirstMatch(Batch batch) {
+  public int findFirstMatch(Batch batch) {
+    int[] matches = findMatches(batch);
+    return IntStream.range(0, matches.length)
+        .filter(row -> matches[row] != NOT_FOUND)
+        .findFirst()
+        .orElse(NOT_FOUND);
+  }
+
+  /**
+   * Returns, for each row of {@code batch}, the first indexed row with its key, or {@link
+   * #NOT_FOUND}.
+   */
+  public int[] findMatches(Batch batch) {
     long[] probeHashes = new long[batch.getRowCount()];
     hasher.hashRows(batch, keyIndexes, probeHashes);
     FlatVector[] probeKeys = flattenKeys(batch);
-    for (int row = 0; row < probeHashes.length; row++) {
-      if (slots[findSlot(probeKeys, row, probeHashes[row])] != 0) {
-        return row;
-      }
+    int[] matches = new int[probeHashes.length];
+    for (int row = 0; row < matches.length; row++) {
+      matches[row] = slots[findSlot(probeKeys, row, probeHashes[row])] - 1;
     }
-    return NOT_FOUND;
+    return matches;
   }
 
   private FlatVector[] flattenKeys(Batch batch) {

@@ -1,0 +1,87 @@
+package dev.convoy.server.local;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled local plan. It can be run repeatedly, by one thread at a time. */
+public final class LocalPlan {
+  /** More rows are found faster by a parallel scan. */
+  public static final int MAX_SOURCE_ROW_COUNT = 16_384;
+
+  /** Transforms one batch. The result is borrowed until the next call, and may be empty. */
+  interface Step {
+    Batch apply(Batch rows, LocalRun run);
+  }
+
+  private final Function<LocalRun, BatchSource> source;
+  private final List<Step> steps;
+
+  LocalPlan(Function<LocalRun, BatchSource> source, List<Step> steps) {
+    this.source = source;
+    this.steps = steps;
+  }
+
+  /** Returns null if {@code plan}, which may read {@code parameters}, needs the optimizer. */
+  public static @Nullable LocalPlan tryCompile(
+      PlanNode plan, List<Column> parameters, EvaluationContext evaluation) {
+    try {
+      return new LocalPlanner(parameters, evaluation)
+          .planNode(plan, Set.copyOf(plan.getOutputColumns()))
+          .build(plan.getOutputColumns());
+    } catch (LocalRun.DeclinedException | SqlException _) {
+      Cancellation.checkCancellation();
+      return null;
+    }
+  }
+
+  /**
+   * Returns all rows, which {@code reservation} then covers. Returns null if they are too many or
+   * too large, if an expression fails, or if a key repeats where that matters. The run has had no
+   * effect then.
+   *
+   * @param parameters a vector of one row for each parameter
+   */
+  public @Nullable List<Batch> tryRun(
+      LocalEnvironment environment, List<FlatVector> parameters, MemoryReservation reservation) {
+    try {
+      return collectRows(new LocalRun(environment, parameters, reservation));
+    } catch (LocalRun.DeclinedException _) {
+      reservation.resize(0);
+      return null;
+    }
+  }
+
+  List<Batch> collectRows(LocalRun run) {
+    List<Batch> batches = new ArrayList<>();
+    try (BatchSource input = source.apply(run)) {
+      for (int sourceRowCount = 0; ; ) {
+        Batch rows = run.compute(() -> Optional.ofNullable(input.readBatch())).orElse(null);
+        if (rows == null) {
+          return batches;
+        }
+        sourceRowCount += rows.getRowCount();
+        LocalRun.declineUnless(sourceRowCount <= MAX_SOURCE_ROW_COUNT);
+        for (int index = 0; index < steps.size() && rows.getRowCount() > 0; index++) {
+          rows = steps.get(index).apply(rows, run);
+        }
+        if (rows.getRowCount() > 0) {
+          run.reserveRows(rows);
+          batches.add(rows.copy());
+        }
+      }
+    }
+  }
+}

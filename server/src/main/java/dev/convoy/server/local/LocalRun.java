@@ -1,0 +1,96 @@
+package dev.convoy.server.local;
+
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.function.BatchTooLargeException;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** The state of one run of a {@link LocalPlan}. */
+final class LocalRun {
+  /** Ends a plan or a run that the optimizer's plan must replace. */
+  static final class DeclinedException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    DeclinedException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final long MAX_BYTE_COUNT = 16 << 20;
+  private static final long UNRESERVED_BYTE_COUNT = 256 << 10;
+
+  private final LocalEnvironment environment;
+  private final List<FlatVector> parameters;
+  private final MemoryReservation reservation;
+  private final Map<Object, Set<Long>> hashesByStep = new HashMap<>();
+  private long byteCount;
+
+  LocalRun(
+      LocalEnvironment environment, List<FlatVector> parameters, MemoryReservation reservation) {
+    this.environment = environment;
+    this.parameters = parameters;
+    this.reservation = reservation;
+  }
+
+  static void declineUnless(boolean condition) {
+    if (!condition) {
+      throw new DeclinedException();
+    }
+  }
+
+  LocalEnvironment getEnvironment() {
+    return environment;
+  }
+
+  /**
+   * Calls {@code action}, and declines after its error: the optimizer's plan may not evaluate the
+   * failing expression on that row.
+   */
+  <T> T compute(Supplier<T> action) {
+    try {
+      return environment.callInSlices(action);
+    } catch (SqlException | BatchTooLargeException _) {
+      Cancellation.checkCancellation();
+      throw new DeclinedException();
+    }
+  }
+
+  /** Returns {@code rows} with one more column for each parameter. */
+  Batch appendParameters(Batch rows) {
+    Vector[] vectors = new Vector[parameters.size()];
+    Arrays.setAll(
+        vectors,
+        index ->
+            rows.getRowCount() == 1
+                ? parameters.get(index)
+                : new ConstantVector(parameters.get(index), rows.getRowCount()));
+    return rows.appendColumns(new Batch(rows.getRowCount(), vectors));
+  }
+
+  /** Call before {@code rows} are copied. */
+  void reserveRows(Batch rows) {
+    byteCount += BatchSizes.measureRows(rows, 0, rows.getRowCount());
+    declineUnless(
+        byteCount <= UNRESERVED_BYTE_COUNT
+            || (byteCount <= MAX_BYTE_COUNT && reservation.tryResize(2 * byteCount)));
+  }
+
+  /**
+   * Returns the mutable set in which {@code step} keeps the hashes of the rows that it has seen.
+   */
+  Set<Long> getSeenHashes(Object step) {
+    return hashesByStep.computeIfAbsent(step, _ -> new HashSet<>());
+  }
+}

@@ -1,0 +1,217 @@
+package dev.convoy.server.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.Values;
+import dev.convoy.runtime.QueryResources;
+import dev.convoy.server.local.LocalEnvironment;
+import dev.convoy.server.local.LocalPlan;
+import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.scan.TableReader;
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.RowPartitioner;
+import dev.convoy.types.vector.ShardFunction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows by primary key for a local plan: from this node's replicas on the session's thread,
+ * and from all other shards by one query.
+ */
+record KeyLookup(StatementContext context) implements LocalEnvironment {
+  /** A query can choose another replica than one that lags for longer. */
+  private static final Duration REPLICA_TIMEOUT = Duration.ofMillis(50);
+
+  /** See {@link LocalPlan#tryRun}. */
+  @Nullable BatchSource tryRunPlan(LocalPlan plan, List<FlatVector> parameters) {
+    QueryResources resources = context.node().resources().openQuery(0);
+    List<Batch> batches = null;
+    try {
+      batches = plan.tryRun(this, parameters, resources.createReservation());
+    } finally {
+      if (batches == null) {
+        resources.close();
+      }
+    }
+    if (batches == null) {
+      return null;
+    }
+    BatchSource rows = BatchSource.of(batches);
+    return Concatenation.defer(() -> rows, resources::close);
+  }
+
+  @Override
+  public <T> T callInSlices(Supplier<T> action) {
+    return context.callInSlices(action);
+  }
+
+  @Override
+  public void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer) {
+    int shardCount = context.snapshot().getShardMap().shardCount();
+    RowPartitioner partitioner = new RowPartitioner(shardCount);
+    partitioner.partitionRows(
+        computeShardIndexes(scan.table(), keys, shardCount), keys.getRowCount());
+    Map<Integer, CompletableFuture<TableReader>> readers = new TreeMap<>();
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      if (partitioner.getRowCount(shardIndex) > 0) {
+        readers.put(shardIndex, openLocalReplica(shardIndex));
+      }
+    }
+    long deadlineNanos = System.nanoTime() + REPLICA_TIMEOUT.toNanos();
+    List<SqlType> keyTypes = keys.getTypes();
+    BatchBuilder remoteKeys = new BatchBuilder(keyTypes);
+    readers.forEach(
+        (shardIndex, reader) -> {
+          BatchBuilder shardKeys = new BatchBuilder(keyTypes);
+          shardKeys.appendSelected(
+              keys,
+              partitioner.getRows(),
+              partitioner.getOffset(shardIndex),
+              partitioner.getRowCount(shardIndex));
+          if (!tryReadReplica(reader, deadlineNanos, scan, shardKeys.toBatch(), consumer)) {
+            remoteKeys.appendAll(shardKeys.toBatch());
+          }
+        });
+    if (remoteKeys.getRowCount() > 0) {
+      readRows(
+          new QueryRunner(context).openQuery(createQuery(scan, remoteKeys.toBatch())), consumer);
+    }
+  }
+
+  /** Every shard has all rows of a replicated table. */
+  private int[] computeShardIndexes(TableDescriptor table, Batch keys, int shardCount) {
+    if (table.distribution() == TableDistribution.SHARDED) {
+      return ShardFunction.getShards(
+          keys.getVector(table.primaryKey().indexOf(table.shardKey())), shardCount);
+    }
+    int[] shardIndexes = new int[keys.getRowCount()];
+    Arrays.fill(
+        shardIndexes,
+        IntStream.range(0, shardCount).filter(this::hasLocalReplica).findFirst().orElse(0));
+    return shardIndexes;
+  }
+
+  private boolean hasLocalReplica(int shardIndex) {
+    return context.snapshot().getReplicaNodeIds(shardIndex).contains(context.node().nodeId());
+  }
+
+  /** The result is cancelled if this node has no running replica of the shard. */
+  private CompletableFuture<TableReader> openLocalReplica(int shardIndex) {
+    if (hasLocalReplica(shardIndex)) {
+      byte[] readToken = context.snapshot().getReadToken(shardIndex);
+      try {
+        return context.node().cluster().openShard(readToken);
+      } catch (SqlException _) {
+        // The replica is recovering, or has moved.
+      }
+    }
+    CompletableFuture<TableReader> missing = new CompletableFuture<>();
+    missing.cancel(false);
+    return missing;
+  }
+
+  private static boolean tryReadReplica(
+      CompletableFuture<TableReader> replica,
+      long deadlineNanos,
+      Scan scan,
+      Batch keys,
+      Consumer<Batch> consumer) {
+    if (replica.isCompletedExceptionally()) {
+      return false;
+    }
+    try {
+      TableReader reader =
+          Uninterruptibles.getUninterruptibly(
+              replica, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      readRows(
+          requireNonNull(reader)
+              .scan(
+                  ScanRequest.createKeyLookup(scan.table(), scan.ordinals(), keys),
+                  Cancellation::checkCancellation),
+          consumer);
+      return true;
+    } catch (ExecutionException | TimeoutException | SqlException _) {
+      Cancellation.checkCancellation();
+      return false;
+    }
+  }
+
+  private static void readRows(BatchSource source, Consumer<Batch> consumer) {
+    try (source) {
+      for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+        consumer.accept(batch);
+      }
+    }
+  }
+
+  private static BoundQuery createQuery(Scan scan, Batch keys) {
+    IdAllocator ids =
+        new IdAllocator(scan.columns().stream().mapToInt(Column::id).max().orElseThrow() + 1);
+    List<Column> keyColumns = new ArrayList<>();
+    List<Expression> equalities = new ArrayList<>();
+    for (Column column : scan.columns().subList(0, keys.getColumnCount())) {
+      keyColumns.add(ids.createColumn(column.name(), column.type()));
+      equalities.add(new Comparison(ComparisonOperator.EQUAL, column, keyColumns.getLast()));
+    }
+    List<List<Expression>> rows =
+        IntStream.range(0, keys.getRowCount())
+            .mapToObj(
+                row ->
+                    IntStream.range(0, keyColumns.size())
+                        .<Expression>mapToObj(
+                            index ->
+                                new Constant(
+                                    keyColumns.get(index).type(),
+                                    keys.getVector(index).getValue(row)))
+                        .toList())
+            .toList();
+    return new BoundQuery(
+        new Project(
+            new Join(
+                JoinKind.INNER,
+                scan,
+                new Values(List.copyOf(keyColumns), rows),
+                Expressions.createConjunction(equalities),
+                null),
+            scan.columns().stream().map(column -> new Assignment(column, column)).toList()),
+        scan.columns().stream().map(Column::name).toList(),
+        ColumnLayout.getTypes(scan.columns()),
+        ids);
+  }
+}
