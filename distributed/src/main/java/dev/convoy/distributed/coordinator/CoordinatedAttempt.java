@@ -47,7 +47,8 @@ final class CoordinatedAttempt implements BatchSource {
   private final ReadAheadTimer readAheadTimer = new ReadAheadTimer();
   private final AttemptStart.Program program;
   private final NodeAttempt local;
-  private final TaskContext task;
+  private final Fetcher fetcher;
+private final TaskContext task;
   // By node, the coordinator included. The report of a lost node is empty.
   private final Map<Integer, CompletableFuture<Optional<NodeReport>>> pendingReports =
       new HashMap<>();
@@ -67,7 +68,7 @@ final class CoordinatedAttempt implements BatchSource {
       AttemptPlanner.PreparedAttempt prepared,
       Transport transport,
       ReplicaSelector selector,
-      AttemptRegistry registry) {
+      AttemptRegistry registry, QueryCoordinator coordinator) {
     this.prepared = prepared;
     this.transport = transport;
     this.selector = selector;
@@ -106,7 +107,8 @@ final class CoordinatedAttempt implements BatchSource {
             request.virtualTables(),
             supervisor::acceptReport);
     var _ = supervisor.getStopSignal().thenRun(local::stop);
-    task = local.getResources().createTask();
+    fetcher = new Fetcher(request, coordinator, local, supervisor);
+task = local.getResources().createTask();
     task.markUrgent();
     pendingReports.put(localId, local.getReport().thenApply(Optional::of));
     schedule.getRemoteNodeIds().forEach(id -> pendingReports.put(id, new CompletableFuture<>()));
@@ -227,7 +229,9 @@ final class CoordinatedAttempt implements BatchSource {
     return attemptId;
   }
 
-  PlanSupervisor getSupervisor() {
+  Fetcher getFetcher() { return fetcher; }
+
+PlanSupervisor getSupervisor() {
     return supervisor;
   }
 
@@ -292,7 +296,7 @@ final class CoordinatedAttempt implements BatchSource {
 
   private @Nullable Batch readRoot() {
     if (root == null) {
-      root = local.createRoot(task);
+      root = local.createRoot(task, fetcher::openFetch);
     }
     return root.readBatch();
   }

@@ -1,5 +1,8 @@
 package dev.convoy.distributed.coordinator;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import dev.convoy.storage.scan.TableReader;
 import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.cache.SubplanCache;
 import dev.convoy.distributed.placement.ReplicaSelector;
@@ -37,7 +40,8 @@ public final class QueryCoordinator implements AutoCloseable {
 
   private final Transport transport;
   private final NodeResources resources;
-  private final AttemptRegistry registry;
+  private final ShardOpener shardOpener;
+private final AttemptRegistry registry;
   private final ReplicaSelector selector;
   private final SubplanCache subplanCache;
   private final NodeScheduler scheduler;
@@ -63,6 +67,7 @@ public final class QueryCoordinator implements AutoCloseable {
       Transport transport, NodeResources resources, ShardOpener shardOpener, LongSupplier clock) {
     this.transport = transport;
     this.resources = resources;
+this.shardOpener = shardOpener;
     registry = new AttemptRegistry(transport, resources, shardOpener);
     selector = new ReplicaSelector(transport, resources, clock);
     subplanCache =
@@ -147,12 +152,18 @@ public final class QueryCoordinator implements AutoCloseable {
     return scheduler.getLeaseCount();
   }
 
-  QueryResources openResources() {
+  /** Returns whether this node is one of {@code replicaNodeIds}, and is not avoided. */
+boolean hasHealthyReplica(List<Integer> replicaNodeIds) { int localId = transport.getLocalNodeId(); return replicaNodeIds.contains(localId) && selector.isHealthy(localId); }
+
+/** As {@link ShardOpener#openShard}, but never throws. */
+CompletableFuture<TableReader> openShard(int shardId, byte[] readToken) { return CompletableFuture.allOf().thenCompose(_ -> shardOpener.openShard(shardId, readToken)); }
+
+QueryResources openResources() {
     return resources.openQuery(Long.MAX_VALUE);
   }
 
   CoordinatedAttempt startAttempt(AttemptPlanner.PreparedAttempt prepared) {
-    CoordinatedAttempt attempt = new CoordinatedAttempt(prepared, transport, selector, registry);
+    CoordinatedAttempt attempt = new CoordinatedAttempt(prepared, transport, selector, registry, this);
     attempts.put(attempt.getAttemptId(), attempt);
     new WriteBatch().flushWith(attempt::sendRequests);
     var _ = attempt.getReports().whenComplete((_, _) -> attempts.remove(attempt.getAttemptId()));

@@ -153,7 +153,10 @@ public final class QueryExecution implements BatchSource {
     finishQuery();
   }
 
-  private void runAttempts() {
+  /** Prefers the replicas of other nodes. Call it before the first read. */
+void avoidNode(int nodeId) { planner.excludeNodes(Set.of(nodeId)); }
+
+private void runAttempts() {
     long firstFailureNanos = 0;
     while (true) {
       try {
@@ -162,14 +165,13 @@ public final class QueryExecution implements BatchSource {
         return;
       } catch (SqlException e) {
         firstFailureNanos = firstFailureNanos == 0 ? System.nanoTime() : firstFailureNanos;
-        if (!RETRYABLE_STATES.contains(e.getState())
-            || attemptCount >= SchedulingConfig.MAX_ATTEMPT_COUNT
+        CoordinatedAttempt failed = attempt;
+if (!RETRYABLE_STATES.contains(e.getState()) || (failed != null && failed.getFetcher().hasExhaustedRetries()) || attemptCount >= SchedulingConfig.MAX_ATTEMPT_COUNT
             || System.nanoTime() - firstFailureNanos > SchedulingConfig.RETRY_TIMEOUT_NANOS) {
           throw e;
         }
         // A shutdown of this node cancels the query with a retryable state.
         waiter.checkpoint();
-        CoordinatedAttempt failed = attempt;
         if (failed != null) {
           abandonAttempt(failed);
           recordSuspects(failed, e);

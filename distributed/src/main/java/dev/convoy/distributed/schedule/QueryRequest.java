@@ -49,7 +49,7 @@ public record QueryRequest(
    * cached subplan, and overtakes other queries.
    */
   public boolean isShort() {
-    return costMillis < SchedulingConfig.MAX_SHORT_COST_MILLIS;
+    return costMillis < SchedulingConfig.MAX_SHORT_COST_MILLIS || !plan.listFetches().isEmpty();
   }
 
   /** Returns whether the query may read and record the results of subplans. */
@@ -64,11 +64,12 @@ public record QueryRequest(
     return tokens;
   }
 
-  public QueryRequest withPlan(PhysicalPlan newPlan) {
-    return new QueryRequest(
-        newPlan,
-        replanner,
-        costMillis,
+  public QueryRequest withPlan(PhysicalPlan newPlan) { return withPlan(newPlan, costMillis); }
+
+/** Returns the short query that runs {@code part} for a fetch of this one. */
+public QueryRequest withFetchedPart(PhysicalPlan part) { return withPlan(part, 0); }
+
+private QueryRequest withPlan(PhysicalPlan newPlan, double newCostMillis) { return new QueryRequest( newPlan, replanner, newCostMillis,
         prefersFixedReplicas,
         shardCount,
         replicaNodeIds,

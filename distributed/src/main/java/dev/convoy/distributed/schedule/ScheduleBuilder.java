@@ -1,5 +1,6 @@
 package dev.convoy.distributed.schedule;
 
+import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import java.util.ArrayList;
@@ -118,7 +119,10 @@ public final class ScheduleBuilder {
     for (Fragment fragment : Fragment.collectFragments(root)) {
       streamCount += fragment.getMaxStreamCount(workerCount, nodeCount, request.forwarding());
     }
-    int schedulerCount = topology.usesSharedScheduler() || request.usesSubplanCache() ? 1 : 0;
+    for (Exchange fetch : request.plan().listFetches()) {
+// Each shard may need a request and a stream.
+streamCount += 2L * new FetchKeys(fetch, _ -> null, request.shardCount()).getShardIds().size(); }
+int schedulerCount = topology.usesSharedScheduler() || request.usesSubplanCache() ? 1 : 0;
     int checkCount = request.usesSubplanCache() ? nodeCount : 0;
     return streamCount + schedulerCount + checkCount + nodeCount;
   }

@@ -1,5 +1,9 @@
 package dev.convoy.distributed.worker;
 
+import java.util.function.BiFunction;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.storage.scan.TableReader;
+import dev.convoy.distributed.schedule.WorkerLayout;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.cache.NodeCache;
@@ -62,7 +66,8 @@ public final class NodeAttempt {
   private final CompletableFuture<NodeReport> report = new CompletableFuture<>();
   private final Map<Integer, NodeReport.StageTime> stageTimes = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> forwardingEnd = new CompletableFuture<>();
-  private final long startNanos = System.nanoTime();
+  private final CompletableFuture<SqlException> failureSignal = new CompletableFuture<>();
+private final long startNanos = System.nanoTime();
   // Starts at 1 for the creator, who calls release when it has started the tasks or, on the
   // coordinator, ended the root.
   private final AtomicInteger holderCount = new AtomicInteger(1);
@@ -137,10 +142,35 @@ public final class NodeAttempt {
     startSpoolTasks(state.program().root(), new Placement.Coordinator());
   }
 
-  public BatchSource createRoot(TaskContext task) {
-    return getWorker(state.program().layout().getCoordinatorIndex())
-        .createFragment(state.program().root(), task);
-  }
+  public BatchSource createRoot(TaskContext task, BiFunction<Exchange, OperatorContext, BatchSource> fetcher) {
+int workerIndex = state.program().layout().getCoordinatorIndex();
+WorkerState worker = getWorker(workerIndex);
+worker.setFetcher((fetch, context) -> worker.monitorRows(fetcher.apply(fetch, context), fetch, 1, context,
+   observation -> sendReport(new SenderReport(attemptId, workerIndex, observation))));
+return worker.createFragment(state.program().root(), task); }
+
+/** Returns the operators of {@code input}, a variant of the input of {@code fetch}, on one local replica. */
+public BatchSource createShardReader(Exchange fetch, PlanNode input, int shardId, TableReader reader, TaskContext task) {
+  WorkerLayout layout = new WorkerLayout(List.of(new WorkerLayout.Worker(nodeId, List.of(shardId))), nodeId, state.program().layout().shardCount(), 0);
+  ShardScans shards = new ShardScans(layout, state.program().evaluationContext());
+  shards.addReader(shardId, reader);
+  PlanProfiler profiler = state.profiler();
+  if (profiler != null) { profiler.addVariant(fetch.input(), input); }
+  return new WorkerState(state.withShards(shards), 0).createFragment(input, task);
+}
+
+/** Delays the report of this attempt until {@code end}, and passes its failure to {@code canceller}. */
+public void includeQuery(CompletableFuture<?> end, Consumer<SqlException> canceller) {
+  holderCount.incrementAndGet();
+  var _ = end.whenComplete((_, _) -> releaseWithoutBlocking());
+  var _ = failureSignal.thenAccept(canceller);
+}
+
+/** Adds the {@code profiles} of the subtree of {@code node}, in pre-order. */
+public void addProfiles(PlanNode node, List<OperatorProfile> profiles) {
+  PlanProfiler profiler = state.profiler();
+  if (profiler != null) { profiler.addProfiles(node, profiles); }
+}
 
   /** Returns the number of chunks that have arrived for the root fragment. */
   public long countRootChunks() {
@@ -196,7 +226,7 @@ public final class NodeAttempt {
     return attemptId;
   }
 
-  int getCoordinatorNodeId() {
+  public int getCoordinatorNodeId() {
     return state.program().layout().coordinatorNodeId();
   }
 
@@ -215,6 +245,7 @@ public final class NodeAttempt {
         new NodeReport.Failure(
             exception.getState(), exception.getMessage(), exception.getDetail(), suspectNodeId))) {
       resources.cancel(exception);
+failureSignal.complete(exception);
       forwardingEnd.complete(null);
       if (exception.getState() == SqlState.INTERNAL_ERROR || cause instanceof OutOfMemoryError) {
         LOGGER.error("A query failed", cause);

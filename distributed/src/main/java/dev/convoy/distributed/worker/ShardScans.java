@@ -63,7 +63,9 @@ final class ShardScans {
         shardId, CompletableFuture.allOf().thenCompose(_ -> opener.openShard(shardId, readToken)));
   }
 
-  boolean areAllOpen() {
+  void addReader(int shardId, TableReader reader) { readers.put(shardId, CompletableFuture.completedFuture(reader)); }
+
+boolean areAllOpen() {
     return readers.values().stream().allMatch(CompletableFuture::isDone);
   }
 

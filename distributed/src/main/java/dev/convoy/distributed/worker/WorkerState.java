@@ -1,5 +1,6 @@
 package dev.convoy.distributed.worker;
 
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.cache.CachedAggregation;
@@ -93,7 +94,8 @@ final class WorkerState {
       Function<TableDescriptor, Batch> virtualTables,
       Map<Object, CompletableFuture<Object>> values,
       @Nullable NodeCache cache,
-      @Nullable PlanProfiler profiler) {}
+      @Nullable PlanProfiler profiler) {
+NodeState withShards(ShardScans newShards) { return new NodeState(program, exchanges, spoolDefinitions, newShards, virtualTables, values, cache, profiler); }}
 
   private final NodeState node;
   private final int workerIndex;
@@ -104,6 +106,8 @@ final class WorkerState {
       Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<Integer, Object> spoolKeys = new ConcurrentHashMap<>();
   private final Recursion.@Nullable Iteration iteration;
+// Only the coordinator's worker has one.
+private @Nullable BiFunction<Exchange, OperatorContext, BatchSource> fetcher;
 
   WorkerState(NodeState node, int workerIndex) {
     this(node, workerIndex, null);
@@ -121,7 +125,9 @@ final class WorkerState {
     return new WorkerState(node, workerIndex, next);
   }
 
-  BatchSource createFragment(PlanNode root, TaskContext task) {
+  void setFetcher(BiFunction<Exchange, OperatorContext, BatchSource> fetcher) { this.fetcher = fetcher; }
+
+BatchSource createFragment(PlanNode root, TaskContext task) {
     return createOperator(root, createContext(task));
   }
 
@@ -132,14 +138,16 @@ final class WorkerState {
   BatchSource createSenderInput(
       Exchange exchange, TaskContext task, Consumer<ExchangeObservation> reporter) {
     OperatorContext context = createContext(task);
-    BatchSource input = createOperator(exchange.input(), context);
+    return monitorRows(createOperator(exchange.input(), context), exchange, node.program().layout().getWorkerIndexes(exchange.source()).length, context, reporter); }
+
+/** {@code input} has the rows of one of the {@code senderCount} senders of {@code exchange}. */
+BatchSource monitorRows(BatchSource input, Exchange exchange, int senderCount, OperatorContext context, Consumer<ExchangeObservation> reporter) {
     for (ExchangeLimit limit : node.program().limits()) {
       if (limit.exchangeId() == exchange.exchangeId()) {
         return new ExchangeMonitor(
             input,
             exchange,
-            limit,
-            node.program().layout().getWorkerIndexes(exchange.source()).length,
+            limit, senderCount,
             context::hasUniqueKeys,
             reporter);
       }
@@ -281,8 +289,8 @@ final class WorkerState {
                   "work table " + scan.workTableId() + " is read outside its RecursiveUnion");
           case With with -> createOperator(with.body(), context);
           case SpoolScan scan -> createSpoolScan(scan, context);
-          case Exchange exchange ->
-              node.exchanges().openReceiver(exchange, workerIndex, context.getTask());
+          case Exchange fetch when fetch.isFetch() -> requireNonNull(fetcher).apply(fetch, context);
+case Exchange exchange -> node.exchanges().openReceiver(exchange, workerIndex, context.getTask());
           case Join _, Apply _, Choice _ ->
               throw new IllegalArgumentException(
                   plan.getClass().getSimpleName() + " is not a physical operator");
@@ -322,7 +330,8 @@ final class WorkerState {
       return;
     }
     switch (plan) {
-      case Exchange exchange -> node.exchanges().discardRows(exchange, workerIndex);
+      case Exchange fetch when fetch.isFetch() -> {}
+case Exchange exchange -> node.exchanges().discardRows(exchange, workerIndex);
       case With with -> discardExchanges(with.body());
       default -> plan.getInputs().forEach(this::discardExchanges);
     }

@@ -126,7 +126,7 @@ class AttemptRegistryTest {
     NodeAttempt attempt = startAttempt(receiver, program);
     CompletableFuture<Batch> read =
         CompletableFuture.supplyAsync(
-            () -> attempt.createRoot(attempt.getResources().createTask()).readBatch(),
+            () -> attempt.createRoot(attempt.getResources().createTask(), null).readBatch(),
             Thread::startVirtualThread);
     checkPeersUntil(receiver, read, TIMEOUT);
     assertThat(read).isCompletedExceptionally();
@@ -245,7 +245,7 @@ class AttemptRegistryTest {
   /** Reads the root fragment, and releases {@code attempt}. */
   private static int countRows(NodeAttempt attempt) {
     int rowCount = 0;
-    try (BatchSource root = attempt.createRoot(attempt.getResources().createTask())) {
+    try (BatchSource root = attempt.createRoot(attempt.getResources().createTask(), null)) {
       for (Batch batch = root.readBatch(); batch != null; batch = root.readBatch()) {
         rowCount += batch.getRowCount();
       }

@@ -1,5 +1,6 @@
 package dev.convoy.execution.join;
 
+import dev.convoy.plan.node.PhysicalPlan;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
@@ -86,8 +87,7 @@ final class BitmapBuild {
         return false;
       }
     }
-    if (rowCount < MIN_ROW_COUNT
-        || range.getMinimum() > range.getMaximum()
+    if (rowCount < MIN_ROW_COUNT || (rowCount <= BuildKeyFilter.MAX_LISTED_KEY_COUNT && fetchesProbeRows()) || range.getMinimum() > range.getMaximum()
         || !range.isSpanBelow(MAX_BITS_PER_ROW * rowCount)
         || !memory.tryResize(
             byteCount + 2 * (range.getMaximum() - range.getMinimum()) / Byte.SIZE)) {
@@ -99,7 +99,10 @@ final class BitmapBuild {
     return true;
   }
 
-  private boolean includeKeys(Batch batch) {
+  /** A fetch needs a runtime filter that lists its keys. */
+private boolean fetchesProbeRows() { return !new PhysicalPlan(layout.node(), null).listFetches().isEmpty(); }
+
+private boolean includeKeys(Batch batch) {
     if (encoder == null) {
       range.includeKeys(batch.getVector(0));
       return true;

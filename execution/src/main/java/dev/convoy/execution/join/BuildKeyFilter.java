@@ -16,7 +16,7 @@ final class BuildKeyFilter implements KeyFilter {
   // Past this many keys a Bloom filter misses the cache, and costs as much as the join's own
   // lookup.
   private static final int MAX_BLOOM_KEY_COUNT = 1 << 21;
-  private static final int MAX_LISTED_KEY_COUNT = 4096;
+  static final int MAX_LISTED_KEY_COUNT = 4096;
 
   private final @Nullable RangeBitmap bitmap;
   private final @Nullable BloomFilter bloomFilter;

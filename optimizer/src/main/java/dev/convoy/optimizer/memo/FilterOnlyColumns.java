@@ -16,7 +16,7 @@ import java.util.Set;
  * Finds the columns that are read only by a Filter directly over their Scan. A logical Filter
  * returns them, but the physical plan drops them, so they must not count toward the row size.
  */
-final class FilterOnlyColumns {
+public final class FilterOnlyColumns {
   private final Set<PlanNode> visited = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Column> filterColumns = new HashSet<>();
   private final Set<Column> otherColumns = new HashSet<>();
@@ -24,7 +24,7 @@ final class FilterOnlyColumns {
   private FilterOnlyColumns() {}
 
   /** Returns the filter-only columns of {@code root}, over all forms of its subqueries. */
-  static Set<Column> findColumns(PlanNode root) {
+  public static Set<Column> findColumns(PlanNode root) {
     FilterOnlyColumns finder = new FilterOnlyColumns();
     finder.otherColumns.addAll(root.getOutputColumns());
     finder.visitNode(root);

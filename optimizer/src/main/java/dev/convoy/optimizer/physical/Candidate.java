@@ -215,4 +215,6 @@ public final class Candidate {
         receivedFraction,
         exchangeCost);
   }
+
+Candidate addCost(double addedCost) { return new Candidate(node, inputs, distribution, estimate, busiestFraction, ownCost + addedCost, filterEffect, alternatives, index); }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.physical;
 
+import dev.convoy.plan.expression.KeyRestrictions;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.cost.ColumnEstimate;
@@ -171,7 +172,7 @@ final class IndexScanPlanner {
       Set<Constant> spreadKeys,
       RelationEstimate scanned) {
     if (keyConjuncts.stream()
-        .map(conjunct -> ShardPruner.findKeyValues(conjunct, key))
+        .map(conjunct -> KeyRestrictions.findValues(conjunct, key))
         .anyMatch(values -> values.stream().anyMatch(spreadKeys::contains))) {
       return 0;
     }

@@ -236,13 +236,11 @@ public final class JoinPlanner {
     Candidate build = buildsLeft ? placement.left() : placement.right();
     Candidate probe = buildsLeft ? placement.right() : placement.left();
     JoinKind kind = join.kind();
-    boolean preservesProbe =
-        kind == JoinKind.FULL || (!buildsLeft && kind != JoinKind.INNER && kind != JoinKind.SEMI);
+    
     RuntimeFilterEffect effect =
         canExcludeKeys && !buildsLeft
             ? RuntimeFilterEffect.estimateExclusion(probe, build, condition.keys().getFirst())
-            : preservesProbe
-                ? RuntimeFilterEffect.NONE
+            : preservesProbe(kind, buildsLeft) ? RuntimeFilterEffect.NONE
                 : RuntimeFilterEffect.estimateEffect(
                     probe, build, buildsLeft ? commutedKeys : condition.keys());
 
@@ -302,4 +300,7 @@ public final class JoinPlanner {
         null,
         null);
   }
+
+/** Returns whether the probe rows without a match affect the result. */
+static boolean preservesProbe(JoinKind kind, boolean buildsLeft) { return kind == JoinKind.FULL || (!buildsLeft && kind != JoinKind.INNER && kind != JoinKind.SEMI); }
 }

@@ -62,10 +62,7 @@ public final class LeafPlanner {
     List<Expression> pushed = new ArrayList<>(Expressions.getConjuncts(scan.filter()));
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : Expressions.getConjuncts(predicate)) {
-      // Storage may evaluate a filter on deleted rows, and once per dictionary entry.
-      boolean isPushable =
-          !ExpressionFailures.canFail(conjunct) && !Expressions.isVolatile(conjunct);
-      (isPushable ? pushed : kept).add(conjunct);
+      (isPushable(conjunct) ? pushed : kept).add(conjunct);
     }
     Scan filtered =
         new Scan(
@@ -241,4 +238,7 @@ public final class LeafPlanner {
     Set<Column> columns = Expressions.getColumns(conjunct);
     return columns.size() == 1 && table.getColumn(columns.iterator().next()).isClustered();
   }
+
+/** Storage may evaluate a filter on deleted rows, and once per dictionary entry. */
+static boolean isPushable(Expression conjunct) { return !ExpressionFailures.canFail(conjunct) && !Expressions.isVolatile(conjunct); }
 }

@@ -123,7 +123,7 @@ public final class PlanExtractor {
         switch (candidate.node) {
           case Scan scan -> narrowScan(scan, required, filters);
           case SpoolScan scan -> extractReader(candidate, scan, required);
-          case Exchange exchange -> extractExchange(candidate, exchange, required);
+          case Exchange exchange -> extractExchange(candidate, exchange, required, filters);
           case HashJoin join ->
               extractJoin(
                   candidate,
@@ -262,7 +262,7 @@ public final class PlanExtractor {
         reader);
   }
 
-  private PlanNode extractExchange(Candidate candidate, Exchange exchange, Set<Column> required) {
+  private PlanNode extractExchange(Candidate candidate, Exchange exchange, Set<Column> required, List<RuntimeFilter> filters) {
     if (candidate.readsWorkTable()) {
       throw new IllegalStateException("an exchange reads the work table of a recursive query");
     }
@@ -272,8 +272,7 @@ public final class PlanExtractor {
     used.addAll(required);
     return new Exchange(
         exchangeId,
-        extractInput(candidate, 0, used, List.of(), true),
-        exchange.source(),
+        extractInput(candidate, 0, used, passFilters(candidate, 0, filters), true), exchange.source(),
         exchange.routing());
   }
 

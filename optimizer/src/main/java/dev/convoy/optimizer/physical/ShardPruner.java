@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.physical;
 
+import dev.convoy.plan.expression.KeyRestrictions;
 import dev.convoy.plan.catalog.SpreadKeyHashes;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -69,7 +70,7 @@ public final class ShardPruner {
       return false;
     }
     for (Expression conjunct : Expressions.getConjuncts(predicate)) {
-      List<Constant> values = findKeyValues(conjunct, scan.columns().get(keyIndex));
+      List<Constant> values = KeyRestrictions.findValues(conjunct, scan.columns().get(keyIndex));
       if (!values.isEmpty() && !containsSpreadKey(scan, values)) {
         values.forEach(
             value ->
@@ -86,19 +87,5 @@ public final class ShardPruner {
     return values.stream()
         .anyMatch(
             value -> hashes.containsHash(VectorHasher.hashValue(value.type(), value.value())));
-  }
-
-  /** Returns the values to which {@code conjunct} restricts {@code key}; none if it does not. */
-  static List<Constant> findKeyValues(Expression conjunct, Column key) {
-    return switch (conjunct) {
-      case Comparison(var operator, Column column, Constant value)
-          when operator == ComparisonOperator.EQUAL && column.equals(key) ->
-          List.of(value);
-      case Comparison(var operator, Constant value, Column column)
-          when operator == ComparisonOperator.EQUAL && column.equals(key) ->
-          List.of(value);
-      case InList(Column column, List<Constant> values) when column.equals(key) -> values;
-      default -> List.of();
-    };
   }
 }

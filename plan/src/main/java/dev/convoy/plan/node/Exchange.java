@@ -23,4 +23,6 @@ public record Exchange(int exchangeId, PlanNode input, Placement source, Routing
   public PlanNode withInputs(List<PlanNode> newInputs) {
     return new Exchange(exchangeId, newInputs.get(0), source, routing);
   }
+
+public boolean isFetch() { return routing instanceof Routing.Fetch; }
 }

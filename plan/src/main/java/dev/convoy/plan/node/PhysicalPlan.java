@@ -1,5 +1,6 @@
 package dev.convoy.plan.node;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,4 +19,17 @@ public record PhysicalPlan(
   public PhysicalPlan(PlanNode root, @Nullable List<Integer> shardIds) {
     this(root, shardIds, List.of(), 1);
   }
+
+/** Returns the {@link Routing.Fetch} exchanges. A plan that has one has no other kind of exchange. */
+public List<Exchange> listFetches() { List<Exchange> fetches = new ArrayList<>(); collectFetches(root, fetches); return fetches; }
+
+  private static void collectFetches(PlanNode node, List<Exchange> fetches) {
+    if (!(node instanceof Exchange exchange)) {
+      node.getInputs().forEach(input -> collectFetches(input, fetches));
+    } else if (exchange.isFetch()) {
+      fetches.add(exchange);
+    }
+  }
+
+
 }

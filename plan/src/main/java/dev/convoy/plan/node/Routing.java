@@ -12,7 +12,7 @@ public sealed interface Routing {
       case Hash hash -> hash.keys();
       case SkewedHash skewed -> List.of(skewed.key());
       case Relayed relayed -> List.of(relayed.key());
-      case Broadcast _, Merge _ -> List.of();
+      case Broadcast _, Merge _, Fetch _ -> List.of();
     };
   }
 
@@ -21,7 +21,7 @@ public sealed interface Routing {
     return switch (this) {
       case SkewedHash skewed -> skewed.replicatesFrequent();
       case Relayed relayed -> relayed.replicates();
-      case Broadcast _, Merge _, Hash _ -> false;
+      case Broadcast _, Merge _, Hash _, Fetch _ -> false;
     };
   }
 
@@ -52,4 +52,8 @@ public sealed interface Routing {
    * every worker.
    */
   record Relayed(Column key, List<Constant> spreadKeys, boolean replicates) implements Routing {}
+
+/** A gather to the coordinator that starts at its first read. Its input is one scan below unary operators, and runs only on the shards of the keys that
+ * the scan's filter or the coordinator's runtime filters list. The rows of {@code spreadKeys} may be on any shard. */
+record Fetch(List<Constant> spreadKeys) implements Routing {}
 }

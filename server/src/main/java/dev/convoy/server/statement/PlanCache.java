@@ -64,7 +64,7 @@ public final class PlanCache {
   /** A plan, and its executable form. */
   record Entry(OptimizedPlan found, PhysicalPlan executable) {
     static Entry search(Optimizer optimizer, Environment environment) {
-      OptimizedPlan found = optimizer.findParallelPlan(environment.coreCount());
+      OptimizedPlan found = optimizer.findFetchPlan().orElseGet(() -> optimizer.findParallelPlan(environment.coreCount()));
       return new Entry(found, optimizer.addLimits(found, environment.replanRowCount()));
     }
 
