@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * inferred.
  */
 final class Parameters {
-  private @Nullable List<Constant> values;
+  private @Nullable List<? extends Expression> values;
   private final List<SqlType> types;
 
   /** The indexes of the placeholders that had no type at their first reference. */
@@ -37,12 +37,12 @@ final class Parameters {
   private boolean hasRepeatedPlaceholder;
   private boolean isOrderedInference;
 
-  private Parameters(@Nullable List<Constant> values, List<SqlType> types) {
+  private Parameters(@Nullable List<? extends Expression> values, List<SqlType> types) {
     this.values = values;
     this.types = new ArrayList<>(types);
   }
 
-  static Parameters createValues(List<Constant> values) {
+  static Parameters createValues(List<? extends Expression> values) {
     return new Parameters(values, List.of());
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.cost;
 
+import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
@@ -98,7 +99,8 @@ public final class FilterEstimator {
           operator == ComparisonOperator.EQUAL || value.value() instanceof Number;
       case Comparison(var operator, Constant value, Column column) ->
           isDescribedByStatistics(new Comparison(operator, column, value));
-      case InList(Column _, _), IsNull(Column _), Not(IsNull(Column _)) -> true;
+      case Comparison(_, Column _, Expression value) -> Placeholders.isPlaceholder(value);
+case InList(Column _, _), IsNull(Column _), Not(IsNull(Column _)) -> true;
       default -> false;
     };
   }
@@ -151,8 +153,7 @@ public final class FilterEstimator {
     return switch (operator) {
       case EQUAL, NOT_DISTINCT, IDENTICAL ->
           right instanceof Constant constant
-              ? applyValues(left, List.of(constant))
-              : estimateEquality(left, right);
+              ? applyValues(left, List.of(constant)) : Placeholders.isPlaceholder(right) ? applyValues(left, List.of(new Constant(right.type(), null))) : estimateEquality(left, right);
       case NOT_EQUAL ->
           Math.max(
               1 - estimateOperand(new Comparison(ComparisonOperator.EQUAL, left, right)), 0.05);

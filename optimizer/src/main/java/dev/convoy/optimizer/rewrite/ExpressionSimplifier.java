@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -180,7 +181,7 @@ final class ExpressionSimplifier {
 
   private Expression simplifyComparison(Comparison original) {
     Comparison comparison =
-        original.left() instanceof Constant ? Predicates.commute(original) : original;
+        original.left() instanceof Constant || (Placeholders.isPlaceholder(original.left()) && original.right() instanceof Column) ? Predicates.commute(original) : original;
     if (!(comparison.right() instanceof Constant constant)) {
       return comparison;
     }

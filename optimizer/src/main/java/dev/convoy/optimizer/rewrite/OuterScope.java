@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -30,9 +31,7 @@ record OuterScope(
   OuterScope enter(PlanNode left, RewriteContext context) {
     Map<Column, Expression> newReplacements = new HashMap<>(replacements);
     Map<Column, ValueRange> newRanges = new HashMap<>(ranges);
-    if (context.properties.isCorrelated(left)) {
-      collectEqualities(left, left, context, newReplacements);
-    }
+    collectEqualities(left, left, context, newReplacements);
     context
         .ranges
         .getRanges(left)
@@ -71,9 +70,8 @@ record OuterScope(
             Column outer = free.contains(left) ? left : right;
             Column inner = free.contains(left) ? right : left;
             if (free.contains(outer) && context.isComputable(inner, root)) {
-              replacements.put(outer, inner);
-            }
-          }
+              replacements.put(outer, inner); } } else if (conjunct instanceof Comparison(var operator, Column column, Expression value) && operator == ComparisonOperator.EQUAL
+ && Placeholders.isPlaceholder(value) && column.type().equals(value.type()) && isInterchangeable(column.type()) && context.isComputable(column, root)) { replacements.put(column, value); }
         }
         collectEqualities(filter.input(), root, context, replacements);
       }

@@ -31,8 +31,7 @@ public record NodeServices(
     Workload workload,
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
-    PlanCache planCache,
-    PlanningService planningService,
+    PlanCache planCache, PreparedPlans preparedPlans, PlanningService planningService,
     RemotePlanning remotePlanning,
     SessionMemoryPool sessionMemory,
     SessionScheduler sessionScheduler,
@@ -60,7 +59,8 @@ public record NodeServices(
     cluster.addZoneListener(zones -> coordinator.recordZones(zones.getNodeIdsByZone().values()));
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
     long replyCacheBytes = HeapShare.PLAN_CACHE.getBytes() / 4;
-    PlanCache planCache = new PlanCache(HeapShare.PLAN_CACHE.getBytes() - replyCacheBytes);
+    long planBytes = (HeapShare.PLAN_CACHE.getBytes() - replyCacheBytes) / 2;
+PlanCache planCache = new PlanCache(planBytes);
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,
@@ -70,8 +70,7 @@ public record NodeServices(
         new Workload(transport, queryLog),
         sessions,
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
-        planCache,
-        new PlanningService(
+        planCache, new PreparedPlans(planBytes), new PlanningService(
             transport,
             () -> PlanningService.VersionedCatalog.read(cluster),
             planCache,

@@ -68,7 +68,14 @@ public final class PlanCache {
       return new Entry(found, optimizer.addLimits(found, environment.replanRowCount()));
     }
 
-    boolean hasEstimatesOf(Entry other) {
+    /** {@code root} must have the shape of the present one. */
+Entry withRoot(PlanNode root) {
+ PhysicalPlan plan = new PhysicalPlan(root, executable.shardIds(), executable.limits(), executable.workersPerShard());
+ return new Entry(new OptimizedPlan(plan, found.estimates(), found.cost(), found.subqueries(), found.counters()), plan); }
+
+long estimateBytes() { return (long) HEAP_BYTES_PER_ENCODED_BYTE * RecordCodec.encodeSharing(executable).length; }
+
+boolean hasEstimatesOf(Entry other) {
       return found.estimates().equals(other.found.estimates())
           && Objects.equals(executable.shardIds(), other.executable.shardIds())
           && DoubleMath.fuzzyEquals(
@@ -183,8 +190,8 @@ public final class PlanCache {
   }
 
   private static int estimateBytes(Key key, Entry entry) {
-    long planBytes = RecordCodec.encodeSharing(entry.executable()).length;
+    
     return Math.clamp(
-        key.template().capacity() + HEAP_BYTES_PER_ENCODED_BYTE * planBytes, 0, Integer.MAX_VALUE);
+        key.template().capacity() + entry.estimateBytes(), 0, Integer.MAX_VALUE);
   }
 }

@@ -58,7 +58,10 @@ final class PlanTemplate {
     return template.isCacheable ? template : null;
   }
 
-  /** Returns the encoding of the template and of the indexes of its tables. */
+  /** Returns whether {@code expression} is one of the four operators on numbers. */
+static boolean isArithmetic(Expression expression) { return expression instanceof Call call && ARITHMETIC_OPERATORS.contains(call.function().name()) && call.arguments().stream().allMatch(argument -> NUMBER_KINDS.contains(argument.type().kind())); }
+
+/** Returns the encoding of the template and of the indexes of its tables. */
   ByteBuffer getKey() {
     return ByteBuffer.wrap(key.toByteArray());
   }
@@ -98,10 +101,7 @@ final class PlanTemplate {
   }
 
   private Object hideOperands(Object record) {
-    if (!(record instanceof Call call)
-        || !ARITHMETIC_OPERATORS.contains(call.function().name())
-        || !call.arguments().stream()
-            .allMatch(argument -> NUMBER_KINDS.contains(argument.type().kind()))) {
+    if (!(record instanceof Call call) || !isArithmetic(call)) {
       return record;
     }
     return call.withOperands(call.arguments().stream().map(this::hideConstant).toList());

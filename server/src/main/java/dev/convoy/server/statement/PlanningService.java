@@ -156,17 +156,7 @@ public final class PlanningService implements AutoCloseable {
             .applyTo(new SystemCatalog(current.catalog(), QualifiedName.TEMPORARY_SCHEMA));
     Set<RemotePlan.RelationRead> reads = new LinkedHashSet<>();
     BoundQuery query =
-        (BoundQuery)
-            new Binder(
-                    catalog,
-                    request.searchPath(),
-                    request.evaluation(),
-                    SystemFunctions::findSessionlessFunction)
-                .bind(
-                    parseQuery(request.sql()),
-                    request.parameters(),
-                    (schema, name, view) ->
-                        reads.add(new RemotePlan.RelationRead(schema, name, view)));
+        RemotePlan.bindWithoutSession(parseQuery(request.sql()), request.parameters(), catalog, request.searchPath(), request.evaluation(), reads);
     PlanCache.Entry entry =
         plans.getPlan(
             query.plan(),
@@ -183,11 +173,7 @@ public final class PlanningService implements AutoCloseable {
                     environment));
     byte[] bytes =
         RecordCodec.encodeSharing(
-            new RemotePlan(
-                RemotePlan.computeDigest(List.copyOf(reads), current.catalog()),
-                List.copyOf(reads),
-                ResultColumns.of(query),
-                entry));
+            RemotePlan.create(query, reads, current.catalog(), entry));
     if (bytes.length > MAX_REPLY_BYTES) {
       throw createRefusal("its plan has " + bytes.length + " bytes");
     }

@@ -21,7 +21,8 @@ public final class SelectRunner {
   private static final int MIN_REMOTE_SCAN_COUNT = 2;
   private static final int MAX_VISITED_NODE_COUNT = 200;
 
-  private final Statement.Select statement;
+  private final ParsedStatement parsed;
+private final Statement.Select statement;
   private final List<Constant> parameters;
   private final Supplier<Optional<RemotePlanning.PendingPlan>> planRequester;
   private Optional<RemotePlanning.PendingPlan> pendingPlan;
@@ -34,7 +35,8 @@ public final class SelectRunner {
       ParsedStatement parsed,
       List<Constant> parameters,
       Supplier<Optional<RemotePlanning.PendingPlan>> planRequester) {
-    statement = (Statement.Select) parsed.statement();
+    this.parsed = parsed;
+statement = (Statement.Select) parsed.statement();
     this.parameters = parameters;
     this.planRequester = planRequester;
     pendingPlan =
@@ -45,8 +47,9 @@ public final class SelectRunner {
     Supplier<BoundQuery> query =
         Suppliers.memoize(() -> (BoundQuery) context.bindStatement(statement, parameters));
     QueryRunner runner = new QueryRunner(context);
-    if (pendingPlan.isEmpty()
-        && runner.getBasis().mayPlanRemotely(context.settings())
+    Optional<RemotePlan> prepared = context.node().preparedPlans().findPlan(parsed, parameters, context, runner.getBasis());
+if (prepared.isPresent()) { checkReads(prepared.get(), context); return runner.runSelect(prepared.get(), query); }
+if (pendingPlan.isEmpty() && runner.getBasis().mayPlanRemotely(context.settings())
         && hasSeveralScans(query.get().plan())) {
       pendingPlan = planRequester.get();
     }
@@ -60,16 +63,22 @@ public final class SelectRunner {
     if (plan.isEmpty()) {
       return runner.runSelect(query.get());
     }
+checkReads(plan.get(), context);
+return runner.runSelect(plan.get(), query);
+}
+
+/** Does what binding the statement in this session would. */
+private void checkReads(RemotePlan plan, StatementContext context) {
     context.trace().setParameters(parameters);
-    plan.get()
+    plan
         .reportReads(
             new PrivilegeChecker(
                 context.authorizer(), context.getCatalog(), statement, context.trace()));
-    plan.get()
+    plan
         .reportReads(
             (schema, name, _) -> context.recordRead(new CatalogContents.Name(schema, name), true));
-    plan.get().reportReads(new DamageChecker(context.snapshot().getContents()));
-    return runner.runSelect(plan.get(), query);
+    plan.reportReads(new DamageChecker(context.snapshot().getContents()));
+
   }
 
   /** Visits few nodes, because a plan with shared inputs has exponentially many paths. */
