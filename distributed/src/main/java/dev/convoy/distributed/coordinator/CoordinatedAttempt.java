@@ -48,7 +48,7 @@ final class CoordinatedAttempt implements BatchSource {
   private final AttemptStart.Program program;
   private final NodeAttempt local;
   private final Fetcher fetcher;
-private final TaskContext task;
+  private final TaskContext task;
   // By node, the coordinator included. The report of a lost node is empty.
   private final Map<Integer, CompletableFuture<Optional<NodeReport>>> pendingReports =
       new HashMap<>();
@@ -68,7 +68,8 @@ private final TaskContext task;
       AttemptPlanner.PreparedAttempt prepared,
       Transport transport,
       ReplicaSelector selector,
-      AttemptRegistry registry, QueryCoordinator coordinator) {
+      AttemptRegistry registry,
+      QueryCoordinator coordinator) {
     this.prepared = prepared;
     this.transport = transport;
     this.selector = selector;
@@ -108,7 +109,7 @@ private final TaskContext task;
             supervisor::acceptReport);
     var _ = supervisor.getStopSignal().thenRun(local::stop);
     fetcher = new Fetcher(request, coordinator, local, supervisor);
-task = local.getResources().createTask();
+    task = local.getResources().createTask();
     task.markUrgent();
     pendingReports.put(localId, local.getReport().thenApply(Optional::of));
     schedule.getRemoteNodeIds().forEach(id -> pendingReports.put(id, new CompletableFuture<>()));
@@ -229,9 +230,11 @@ task = local.getResources().createTask();
     return attemptId;
   }
 
-  Fetcher getFetcher() { return fetcher; }
+  Fetcher getFetcher() {
+    return fetcher;
+  }
 
-PlanSupervisor getSupervisor() {
+  PlanSupervisor getSupervisor() {
     return supervisor;
   }
 

@@ -1,44 +1,48 @@
 package dev.convoy.distributed.coordinator;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
+import dev.convoy.distributed.schedule.FetchKeys;
+import dev.convoy.distributed.schedule.QueryRequest;
+import dev.convoy.distributed.worker.NodeAttempt;
+import dev.convoy.distributed.worker.SenderReport;
+import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.Concatenation;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import dev.convoy.execution.operator.UnaryOperatorBase;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.ExchangeObservation;
-import dev.convoy.distributed.schedule.FetchKeys;
-import java.util.concurrent.Future;
+import dev.convoy.plan.node.PhysicalPlan;
+import dev.convoy.plan.node.Routing;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.storage.scan.TableReader;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.convoy.distributed.worker.NodeAttempt;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.execution.OperatorContext;
-import dev.convoy.plan.node.PhysicalPlan;
-import dev.convoy.distributed.schedule.QueryRequest;
 import java.util.Queue;
-import dev.convoy.plan.node.Routing;
-import dev.convoy.distributed.worker.SenderReport;
-import dev.convoy.types.SqlException;
-import java.util.stream.Stream;
-import dev.convoy.storage.scan.TableReader;
-import dev.convoy.runtime.TaskContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import dev.convoy.execution.operator.UnaryOperatorBase;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Runs the {@link Routing.Fetch} exchanges of one attempt. The root fragment's thread reads the coordinator's own replicas. The other shards
- * of a fetch are read by one <em>remote query</em>, a gather that chooses its replicas and retries like any query.
+ * Runs the {@link Routing.Fetch} exchanges of one attempt. The root fragment's thread reads the
+ * coordinator's own replicas. The other shards of a fetch are read by one <em>remote query</em>, a
+ * gather that chooses its replicas and retries like any query.
  */
 final class Fetcher {
   // A local replica that needs longer to reach the snapshot leaves its shard to the remote query.
   private static final long CATCH_UP_TIMEOUT_MILLIS = 30;
-  // After this CPU time, the remote query reads the remaining shards in parallel.
-  private static final long MAX_LOCAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  // A fetch may take this CPU time, and as much again for each shard that it has read. Beyond that,
+  // idle
+  // cores read its remaining shards in the remote query.
+  private static final long LOCAL_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(8);
 
   private final QueryRequest request;
   private final QueryCoordinator coordinator;
@@ -48,7 +52,11 @@ final class Fetcher {
   private final Queue<QueryStatistics> remoteStatistics = new ConcurrentLinkedQueue<>();
   private volatile boolean hasExhaustedRetries;
 
-  Fetcher(QueryRequest request, QueryCoordinator coordinator, NodeAttempt local, PlanSupervisor supervisor) {
+  Fetcher(
+      QueryRequest request,
+      QueryCoordinator coordinator,
+      NodeAttempt local,
+      PlanSupervisor supervisor) {
     this.request = request;
     this.coordinator = coordinator;
     this.local = local;
@@ -57,7 +65,8 @@ final class Fetcher {
 
   /** The fetch starts at its first read, when the joins above it have published their keys. */
   BatchSource openFetch(Exchange fetch, OperatorContext context) {
-    return Concatenation.defer(() -> new Concatenation(new Fetch(fetch, context)::openNextSource, () -> {}), () -> {});
+    return Concatenation.defer(
+        () -> new Concatenation(new Fetch(fetch, context)::openNextSource, () -> {}), () -> {});
   }
 
   /** Complete once the attempt has its reports. */
@@ -65,7 +74,10 @@ final class Fetcher {
     return remoteStatistics;
   }
 
-  /** Returns whether a remote query has failed although it could still retry, so that another attempt is futile. */
+  /**
+   * Returns whether a remote query has failed although it could still retry, so that another
+   * attempt is futile.
+   */
   boolean hasExhaustedRetries() {
     return hasExhaustedRetries;
   }
@@ -75,7 +87,8 @@ final class Fetcher {
   }
 
   private CompletableFuture<TableReader> openReader(int shardId) {
-    return readers.computeIfAbsent(shardId, _ -> coordinator.openShard(shardId, request.readTokens().apply(shardId)));
+    return readers.computeIfAbsent(
+        shardId, _ -> coordinator.openShard(shardId, request.readTokens().apply(shardId)));
   }
 
   /** The shards that one fetch has not read yet. */
@@ -85,55 +98,80 @@ final class Fetcher {
     private final FetchKeys keys;
     private final Queue<Integer> localShardIds = new ArrayDeque<>();
     private final List<Integer> remoteShardIds = new ArrayList<>();
-    private final long endCpuNanos;
+    private long endCpuNanos;
     private boolean avoidsCoordinator;
 
     Fetch(Exchange exchange, OperatorContext context) {
       this.exchange = exchange;
       this.context = context;
-      endCpuNanos = context.getTask().getCpuNanos() + MAX_LOCAL_NANOS;
+      endCpuNanos = context.getTask().getCpuNanos() + LOCAL_NANOS_PER_SHARD;
       keys = new FetchKeys(exchange, context::findRuntimeFilter, request.shardCount());
       if (keys.hasUnlistedKeys()) {
-        supervisor.acceptReport(new SenderReport(0, 0, new ExchangeObservation(exchange.exchangeId(), Long.MAX_VALUE, false, List.of())));
+        supervisor.acceptReport(
+            new SenderReport(
+                0,
+                0,
+                new ExchangeObservation(exchange.exchangeId(), Long.MAX_VALUE, false, List.of())));
         context.getTask().await(supervisor.getSearches());
         context.checkpoint();
       }
       List<Integer> shardIds = keys.getShardIds();
       if (keys.isReplicated() && !shardIds.isEmpty()) {
-        shardIds = List.of(shardIds.stream().filter(Fetcher.this::isLocal).findFirst()
-            .orElse(ThreadLocalRandom.current().nextInt(request.shardCount())));
+        shardIds =
+            List.of(
+                shardIds.stream()
+                    .filter(Fetcher.this::isLocal)
+                    .findFirst()
+                    .orElse(ThreadLocalRandom.current().nextInt(request.shardCount())));
       }
       shardIds.forEach(shardId -> (isLocal(shardId) ? localShardIds : remoteShardIds).add(shardId));
     }
 
     @Nullable BatchSource openNextSource() {
-      while (!localShardIds.isEmpty() && context.getTask().getCpuNanos() < endCpuNanos) {
+      while (!localShardIds.isEmpty()
+          && (context.getTask().getCpuNanos() < endCpuNanos || !coordinator.hasIdleCore())) {
+        endCpuNanos += LOCAL_NANOS_PER_SHARD;
         int shardId = localShardIds.remove();
         TableReader reader = awaitReader(shardId);
         if (reader != null) {
-          return local.createShardReader(exchange, keys.restrictInput(List.of(shardId)), shardId, reader, context.getTask());
+          return local.createShardReader(
+              exchange, keys.restrictInput(List.of(shardId)), shardId, reader, context.getTask());
         }
         avoidsCoordinator = true;
         remoteShardIds.add(shardId);
       }
-      List<Integer> shardIds = Stream.concat(localShardIds.stream(), remoteShardIds.stream()).toList();
+      List<Integer> shardIds =
+          Stream.concat(localShardIds.stream(), remoteShardIds.stream()).toList();
       localShardIds.clear();
       remoteShardIds.clear();
       return shardIds.isEmpty() ? null : openRemoteQuery(shardIds);
     }
 
-    /** Returns null if the replica fails or is behind. Only the first such replica is waited for. */
+    /**
+     * Returns null if the replica fails or is behind. Only the first such replica is waited for.
+     */
     private @Nullable TableReader awaitReader(int shardId) {
       CompletableFuture<TableReader> reader = openReader(shardId);
       if (!reader.isDone() && !avoidsCoordinator) {
-        context.getTask().await(reader.handle((_, _) -> true).completeOnTimeout(false, CATCH_UP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+        context
+            .getTask()
+            .await(
+                reader
+                    .handle((_, _) -> true)
+                    .completeOnTimeout(false, CATCH_UP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
       }
       return reader.state() == Future.State.SUCCESS ? reader.resultNow() : null;
     }
 
     private BatchSource openRemoteQuery(List<Integer> shardIds) {
-      Exchange gather = new Exchange(exchange.exchangeId(), keys.restrictInput(shardIds), exchange.source(), new Routing.Broadcast());
-      QueryExecution query = coordinator.execute(request.withFetchedPart(new PhysicalPlan(gather, shardIds)));
+      Exchange gather =
+          new Exchange(
+              exchange.exchangeId(),
+              keys.restrictInput(shardIds),
+              exchange.source(),
+              new Routing.Broadcast());
+      QueryExecution query =
+          coordinator.execute(request.withFetchedPart(new PhysicalPlan(gather, shardIds)));
       if (avoidsCoordinator) {
         query.avoidNode(local.getCoordinatorNodeId());
       }

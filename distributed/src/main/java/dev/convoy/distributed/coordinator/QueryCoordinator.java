@@ -1,8 +1,5 @@
 package dev.convoy.distributed.coordinator;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import dev.convoy.storage.scan.TableReader;
 import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.cache.SubplanCache;
 import dev.convoy.distributed.placement.ReplicaSelector;
@@ -16,13 +13,16 @@ import dev.convoy.distributed.worker.AttemptStatus;
 import dev.convoy.runtime.NodeClock;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
+import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.WriteBatch;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -41,7 +41,7 @@ public final class QueryCoordinator implements AutoCloseable {
   private final Transport transport;
   private final NodeResources resources;
   private final ShardOpener shardOpener;
-private final AttemptRegistry registry;
+  private final AttemptRegistry registry;
   private final ReplicaSelector selector;
   private final SubplanCache subplanCache;
   private final NodeScheduler scheduler;
@@ -67,7 +67,7 @@ private final AttemptRegistry registry;
       Transport transport, NodeResources resources, ShardOpener shardOpener, LongSupplier clock) {
     this.transport = transport;
     this.resources = resources;
-this.shardOpener = shardOpener;
+    this.shardOpener = shardOpener;
     registry = new AttemptRegistry(transport, resources, shardOpener);
     selector = new ReplicaSelector(transport, resources, clock);
     subplanCache =
@@ -153,17 +153,27 @@ this.shardOpener = shardOpener;
   }
 
   /** Returns whether this node is one of {@code replicaNodeIds}, and is not avoided. */
-boolean hasHealthyReplica(List<Integer> replicaNodeIds) { int localId = transport.getLocalNodeId(); return replicaNodeIds.contains(localId) && selector.isHealthy(localId); }
+  boolean hasHealthyReplica(List<Integer> replicaNodeIds) {
+    int localId = transport.getLocalNodeId();
+    return replicaNodeIds.contains(localId) && selector.isHealthy(localId);
+  }
 
-/** As {@link ShardOpener#openShard}, but never throws. */
-CompletableFuture<TableReader> openShard(int shardId, byte[] readToken) { return CompletableFuture.allOf().thenCompose(_ -> shardOpener.openShard(shardId, readToken)); }
+  /** As {@link ShardOpener#openShard}, but never throws. */
+  CompletableFuture<TableReader> openShard(int shardId, byte[] readToken) {
+    return CompletableFuture.allOf().thenCompose(_ -> shardOpener.openShard(shardId, readToken));
+  }
 
-QueryResources openResources() {
+  boolean hasIdleCore() {
+    return resources.getRunnableTaskCount() < resources.getCoreCount();
+  }
+
+  QueryResources openResources() {
     return resources.openQuery(Long.MAX_VALUE);
   }
 
   CoordinatedAttempt startAttempt(AttemptPlanner.PreparedAttempt prepared) {
-    CoordinatedAttempt attempt = new CoordinatedAttempt(prepared, transport, selector, registry, this);
+    CoordinatedAttempt attempt =
+        new CoordinatedAttempt(prepared, transport, selector, registry, this);
     attempts.put(attempt.getAttemptId(), attempt);
     new WriteBatch().flushWith(attempt::sendRequests);
     var _ = attempt.getReports().whenComplete((_, _) -> attempts.remove(attempt.getAttemptId()));

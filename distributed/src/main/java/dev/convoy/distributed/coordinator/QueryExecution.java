@@ -154,9 +154,11 @@ public final class QueryExecution implements BatchSource {
   }
 
   /** Prefers the replicas of other nodes. Call it before the first read. */
-void avoidNode(int nodeId) { planner.excludeNodes(Set.of(nodeId)); }
+  void avoidNode(int nodeId) {
+    planner.excludeNodes(Set.of(nodeId));
+  }
 
-private void runAttempts() {
+  private void runAttempts() {
     long firstFailureNanos = 0;
     while (true) {
       try {
@@ -166,7 +168,9 @@ private void runAttempts() {
       } catch (SqlException e) {
         firstFailureNanos = firstFailureNanos == 0 ? System.nanoTime() : firstFailureNanos;
         CoordinatedAttempt failed = attempt;
-if (!RETRYABLE_STATES.contains(e.getState()) || (failed != null && failed.getFetcher().hasExhaustedRetries()) || attemptCount >= SchedulingConfig.MAX_ATTEMPT_COUNT
+        if (!RETRYABLE_STATES.contains(e.getState())
+            || (failed != null && failed.getFetcher().hasExhaustedRetries())
+            || attemptCount >= SchedulingConfig.MAX_ATTEMPT_COUNT
             || System.nanoTime() - firstFailureNanos > SchedulingConfig.RETRY_TIMEOUT_NANOS) {
           throw e;
         }

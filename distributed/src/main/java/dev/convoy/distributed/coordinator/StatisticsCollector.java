@@ -65,16 +65,21 @@ final class StatisticsCollector {
             .orElse(List.of());
     CachePlan cachePlan = last == null ? null : last.getPrepared().cachePlan();
     long checkNanos = cachePlan == null ? 0 : cachePlan.checkCpuNanos();
-    Collection<QueryStatistics> fetched = last == null ? List.of() : last.getFetcher().getRemoteStatistics();
-return new QueryStatistics(
+    Collection<QueryStatistics> fetched =
+        last == null ? List.of() : last.getFetcher().getRemoteStatistics();
+    return new QueryStatistics(
         planner.getRoundTripCount()
             + allReports.stream().mapToLong(NodeReport::roundTripCount).sum(),
-        planner.getRoundTripBound(), attemptCount + fetched.stream().mapToInt(part -> Math.max(0, part.attemptCount() - 1)).sum(),
+        planner.getRoundTripBound(),
+        attemptCount
+            + fetched.stream().mapToInt(part -> Math.max(0, part.attemptCount() - 1)).sum(),
         replanCount,
         cachePlan == null ? 0 : cachePlan.getHitCount(),
         allReports.stream().mapToLong(NodeReport::frameCount).sum(),
         allReports.stream().mapToLong(NodeReport::networkBytes).sum(),
-        allReports.stream().mapToLong(NodeReport::cpuNanos).sum() + fetched.stream().mapToLong(QueryStatistics::cpuNanos).sum() + checkNanos,
+        allReports.stream().mapToLong(NodeReport::cpuNanos).sum()
+            + fetched.stream().mapToLong(QueryStatistics::cpuNanos).sum()
+            + checkNanos,
         reportsByAttempt.stream()
                 .mapToLong(part -> part.stream().mapToLong(NodeReport::cpuNanos).max().orElse(0))
                 .sum()

@@ -1,40 +1,45 @@
 package dev.convoy.distributed.schedule;
 
-import java.util.ArrayList;
-import java.util.function.BinaryOperator;
-import java.util.Collection;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.catalog.SpreadKeyHashes;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
-import java.util.Comparator;
 import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.types.vector.FlatVector;
 import dev.convoy.plan.expression.InList;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.plan.expression.KeyRestrictions;
+import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Limit;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
-import java.util.Set;
-import dev.convoy.types.vector.ShardFunction;
-import dev.convoy.plan.catalog.SpreadKeyHashes;
-import dev.convoy.types.SqlType;
-import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.node.TopNPerKey;
-import java.util.TreeMap;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.KeyFilter;
+import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.VectorHasher;
-import static java.util.Objects.requireNonNull;
-/** The values to which the scan of a {@link Routing.Fetch} is restricted, and the shards that hold them. */
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values to which the scan of a {@link Routing.Fetch} is restricted, and the shards that hold
+ * them.
+ */
 public final class FetchKeys {
   // More values of a column other than the shard key would rarely skip a block.
   private static final int MAX_OTHER_VALUE_COUNT = 128;
@@ -48,16 +53,21 @@ public final class FetchKeys {
   private boolean hasUnlistedKeys;
 
   /** {@code runtimeFilters} returns the published filter with an id, or null. */
-  public FetchKeys(Exchange fetch, IntFunction<@Nullable KeyFilter> runtimeFilters, int shardCount) {
+  public FetchKeys(
+      Exchange fetch, IntFunction<@Nullable KeyFilter> runtimeFilters, int shardCount) {
     this.fetch = fetch;
     scan = findScan(fetch);
     shardKey = scan.findShardKey();
     for (RuntimeFilter reference : scan.runtimeFilters()) {
       KeyFilter filter = runtimeFilters.apply(reference.filterId());
       FlatVector keys = filter == null ? null : filter.getKeys();
-      if (keys != null && keys.getType().elementType() == null
+      if (keys != null
+          && keys.getType().elementType() == null
           && (reference.column().equals(shardKey) || keys.getRowCount() <= MAX_OTHER_VALUE_COUNT)) {
-        valuesByColumn.merge(reference.column(), toConstants(keys), BinaryOperator.minBy(Comparator.comparingInt(Set::size)));
+        valuesByColumn.merge(
+            reference.column(),
+            toConstants(keys),
+            BinaryOperator.minBy(Comparator.comparingInt(Set::size)));
       }
     }
     if (valuesByColumn.values().stream().noneMatch(Set::isEmpty)) {
@@ -79,7 +89,10 @@ public final class FetchKeys {
     return hasUnlistedKeys;
   }
 
-  /** Returns the input of the fetch for {@code shardIds}. Its scan has the values of the runtime filters in its filter. */
+  /**
+   * Returns the input of the fetch for {@code shardIds}. Its scan has the values of the runtime
+   * filters in its filter.
+   */
   public PlanNode restrictInput(List<Integer> shardIds) {
     Map<Column, Set<Constant>> values = new LinkedHashMap<>(valuesByColumn);
     if (values.containsKey(shardKey)) {
@@ -105,35 +118,53 @@ public final class FetchKeys {
   private void routeKeys(int shardCount) {
     Collection<Constant> keys = valuesByColumn.get(shardKey);
     for (Expression conjunct : Expressions.getConjuncts(scan.filter())) {
-      List<Constant> values = shardKey == null ? List.of() : KeyRestrictions.findValues(conjunct, shardKey);
+      List<Constant> values =
+          shardKey == null ? List.of() : KeyRestrictions.findValues(conjunct, shardKey);
       keys = !values.isEmpty() && (keys == null || values.size() < keys.size()) ? values : keys;
     }
     if (keys == null) {
-      hasUnlistedKeys = scan.runtimeFilters().stream().anyMatch(filter -> filter.column().equals(shardKey));
+      hasUnlistedKeys =
+          scan.runtimeFilters().stream().anyMatch(filter -> filter.column().equals(shardKey));
       IntStream.range(0, shardCount).forEach(shardId -> keysByShard.put(shardId, List.of()));
       return;
     }
-    SpreadKeyHashes spreadKeys = new SpreadKeyHashes(((Routing.Fetch) fetch.routing()).spreadKeys());
+    SpreadKeyHashes spreadKeys =
+        new SpreadKeyHashes(((Routing.Fetch) fetch.routing()).spreadKeys());
     for (Constant key : keys) {
       IntStream shardIds =
           spreadKeys.containsHash(VectorHasher.hashValue(key.type(), key.value()))
               ? IntStream.range(0, shardCount)
               : IntStream.of(ShardFunction.getShardOfValue(key.type(), key.value(), shardCount));
-      shardIds.forEach(shardId -> keysByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(key));
+      shardIds.forEach(
+          shardId -> keysByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(key));
     }
   }
 
   private PlanNode restrictNode(PlanNode node, Map<Column, Set<Constant>> values) {
     if (node instanceof Scan) {
       List<Expression> conjuncts = new ArrayList<>();
-      values.forEach((column, constants) -> conjuncts.add(new InList(column, List.copyOf(constants))));
+      values.forEach(
+          (column, constants) -> conjuncts.add(new InList(column, List.copyOf(constants))));
       conjuncts.add(scan.filter());
-      return new Scan(scan.table(), scan.columns(), scan.ordinals(), scan.outputCount(), Expressions.createConjunction(conjuncts), List.of());
+      return new Scan(
+          scan.table(),
+          scan.columns(),
+          scan.ordinals(),
+          scan.outputCount(),
+          Expressions.createConjunction(conjuncts),
+          List.of());
     }
     PlanNode input = restrictNode(node.getInputs().getFirst(), values);
-    // With one key, a limit returns the same rows, and lets the scan skip those beyond the best so far.
-    return node instanceof TopNPerKey top && top.keys().stream().allMatch(key -> values.getOrDefault(key, Set.of()).size() == 1)
-        ? new Limit(input, top.order(), new Constant(SqlType.BIGINT, top.count()), new Constant(SqlType.BIGINT, null), false)
+    // With one key, a limit returns the same rows, and lets the scan skip those beyond the best so
+    // far.
+    return node instanceof TopNPerKey top
+            && top.keys().stream().allMatch(key -> values.getOrDefault(key, Set.of()).size() == 1)
+        ? new Limit(
+            input,
+            top.order(),
+            new Constant(SqlType.BIGINT, top.count()),
+            new Constant(SqlType.BIGINT, null),
+            false)
         : node.withInputs(List.of(input));
   }
 }

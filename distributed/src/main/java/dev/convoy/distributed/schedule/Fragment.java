@@ -17,7 +17,9 @@ import java.util.stream.IntStream;
 public record Fragment(Exchange exchange, Placement target, boolean isLimited) {
   private static final Placement RELAY = new Placement.SomeWorkers(1);
 
-  /** Returns all fragments below the root fragment, consumers first. The input of a fetch is none. */
+  /**
+   * Returns all fragments below the root fragment, consumers first. The input of a fetch is none.
+   */
   public static List<Fragment> collectFragments(PlanNode root) {
     List<Fragment> fragments = new ArrayList<>();
     collect(root, new Placement.Coordinator(), false, fragments);
@@ -27,8 +29,10 @@ public record Fragment(Exchange exchange, Placement target, boolean isLimited) {
   private static void collect(
       PlanNode node, Placement placement, boolean isLimited, List<Fragment> fragments) {
     if (node instanceof Exchange exchange) {
-      if (exchange.isFetch()) { return; }
-fragments.add(new Fragment(exchange, placement, isLimited));
+      if (exchange.isFetch()) {
+        return;
+      }
+      fragments.add(new Fragment(exchange, placement, isLimited));
       collect(exchange.input(), exchange.source(), isLimited, fragments);
     } else {
       boolean isInputLimited =

@@ -64,12 +64,20 @@ public record QueryRequest(
     return tokens;
   }
 
-  public QueryRequest withPlan(PhysicalPlan newPlan) { return withPlan(newPlan, costMillis); }
+  public QueryRequest withPlan(PhysicalPlan newPlan) {
+    return withPlan(newPlan, costMillis);
+  }
 
-/** Returns the short query that runs {@code part} for a fetch of this one. */
-public QueryRequest withFetchedPart(PhysicalPlan part) { return withPlan(part, 0); }
+  /** Returns the short query that runs {@code part} for a fetch of this one. */
+  public QueryRequest withFetchedPart(PhysicalPlan part) {
+    return withPlan(part, 0);
+  }
 
-private QueryRequest withPlan(PhysicalPlan newPlan, double newCostMillis) { return new QueryRequest( newPlan, replanner, newCostMillis,
+  private QueryRequest withPlan(PhysicalPlan newPlan, double newCostMillis) {
+    return new QueryRequest(
+        newPlan,
+        replanner,
+        newCostMillis,
         prefersFixedReplicas,
         shardCount,
         replicaNodeIds,

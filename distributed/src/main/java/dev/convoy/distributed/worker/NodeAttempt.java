@@ -1,9 +1,5 @@
 package dev.convoy.distributed.worker;
 
-import java.util.function.BiFunction;
-import dev.convoy.execution.OperatorContext;
-import dev.convoy.storage.scan.TableReader;
-import dev.convoy.distributed.schedule.WorkerLayout;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.cache.NodeCache;
@@ -11,6 +7,8 @@ import dev.convoy.distributed.exchange.NodeExchanges;
 import dev.convoy.distributed.exchange.StreamMessage;
 import dev.convoy.distributed.schedule.Fragment;
 import dev.convoy.distributed.schedule.ShardOpener;
+import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.execution.OperatorContext;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.OperatorProfile;
@@ -21,6 +19,7 @@ import dev.convoy.plan.property.WorkTables;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
+import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
@@ -36,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,7 @@ public final class NodeAttempt {
   private final Map<Integer, NodeReport.StageTime> stageTimes = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> forwardingEnd = new CompletableFuture<>();
   private final CompletableFuture<SqlException> failureSignal = new CompletableFuture<>();
-private final long startNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
   // Starts at 1 for the creator, who calls release when it has started the tasks or, on the
   // coordinator, ended the root.
   private final AtomicInteger holderCount = new AtomicInteger(1);
@@ -142,35 +142,59 @@ private final long startNanos = System.nanoTime();
     startSpoolTasks(state.program().root(), new Placement.Coordinator());
   }
 
-  public BatchSource createRoot(TaskContext task, BiFunction<Exchange, OperatorContext, BatchSource> fetcher) {
-int workerIndex = state.program().layout().getCoordinatorIndex();
-WorkerState worker = getWorker(workerIndex);
-worker.setFetcher((fetch, context) -> worker.monitorRows(fetcher.apply(fetch, context), fetch, 1, context,
-   observation -> sendReport(new SenderReport(attemptId, workerIndex, observation))));
-return worker.createFragment(state.program().root(), task); }
+  public BatchSource createRoot(
+      TaskContext task, BiFunction<Exchange, OperatorContext, BatchSource> fetcher) {
+    int workerIndex = state.program().layout().getCoordinatorIndex();
+    WorkerState worker = getWorker(workerIndex);
+    worker.setFetcher(
+        (fetch, context) ->
+            worker.monitorRows(
+                fetcher.apply(fetch, context),
+                fetch,
+                1,
+                context,
+                observation -> sendReport(new SenderReport(attemptId, workerIndex, observation))));
+    return worker.createFragment(state.program().root(), task);
+  }
 
-/** Returns the operators of {@code input}, a variant of the input of {@code fetch}, on one local replica. */
-public BatchSource createShardReader(Exchange fetch, PlanNode input, int shardId, TableReader reader, TaskContext task) {
-  WorkerLayout layout = new WorkerLayout(List.of(new WorkerLayout.Worker(nodeId, List.of(shardId))), nodeId, state.program().layout().shardCount(), 0);
-  ShardScans shards = new ShardScans(layout, state.program().evaluationContext());
-  shards.addReader(shardId, reader);
-  PlanProfiler profiler = state.profiler();
-  if (profiler != null) { profiler.addVariant(fetch.input(), input); }
-  return new WorkerState(state.withShards(shards), 0).createFragment(input, task);
-}
+  /**
+   * Returns the operators of {@code input}, a variant of the input of {@code fetch}, on one local
+   * replica.
+   */
+  public BatchSource createShardReader(
+      Exchange fetch, PlanNode input, int shardId, TableReader reader, TaskContext task) {
+    WorkerLayout layout =
+        new WorkerLayout(
+            List.of(new WorkerLayout.Worker(nodeId, List.of(shardId))),
+            nodeId,
+            state.program().layout().shardCount(),
+            0);
+    ShardScans shards = new ShardScans(layout, state.program().evaluationContext());
+    shards.addReader(shardId, reader);
+    PlanProfiler profiler = state.profiler();
+    if (profiler != null) {
+      profiler.addVariant(fetch.input(), input);
+    }
+    return new WorkerState(state.withShards(shards), 0).createFragment(input, task);
+  }
 
-/** Delays the report of this attempt until {@code end}, and passes its failure to {@code canceller}. */
-public void includeQuery(CompletableFuture<?> end, Consumer<SqlException> canceller) {
-  holderCount.incrementAndGet();
-  var _ = end.whenComplete((_, _) -> releaseWithoutBlocking());
-  var _ = failureSignal.thenAccept(canceller);
-}
+  /**
+   * Delays the report of this attempt until {@code end}, and passes its failure to {@code
+   * canceller}.
+   */
+  public void includeQuery(CompletableFuture<?> end, Consumer<SqlException> canceller) {
+    holderCount.incrementAndGet();
+    var _ = end.whenComplete((_, _) -> releaseWithoutBlocking());
+    var _ = failureSignal.thenAccept(canceller);
+  }
 
-/** Adds the {@code profiles} of the subtree of {@code node}, in pre-order. */
-public void addProfiles(PlanNode node, List<OperatorProfile> profiles) {
-  PlanProfiler profiler = state.profiler();
-  if (profiler != null) { profiler.addProfiles(node, profiles); }
-}
+  /** Adds the {@code profiles} of the subtree of {@code node}, in pre-order. */
+  public void addProfiles(PlanNode node, List<OperatorProfile> profiles) {
+    PlanProfiler profiler = state.profiler();
+    if (profiler != null) {
+      profiler.addProfiles(node, profiles);
+    }
+  }
 
   /** Returns the number of chunks that have arrived for the root fragment. */
   public long countRootChunks() {
@@ -245,7 +269,7 @@ public void addProfiles(PlanNode node, List<OperatorProfile> profiles) {
         new NodeReport.Failure(
             exception.getState(), exception.getMessage(), exception.getDetail(), suspectNodeId))) {
       resources.cancel(exception);
-failureSignal.complete(exception);
+      failureSignal.complete(exception);
       forwardingEnd.complete(null);
       if (exception.getState() == SqlState.INTERNAL_ERROR || cause instanceof OutOfMemoryError) {
         LOGGER.error("A query failed", cause);

@@ -26,16 +26,26 @@ public final class PlanProfiler {
         first.networkBytes() + second.networkBytes());
   }
 
-  void addProfile(PlanNode node, OperatorProfile profile) { addProfiles(node, List.of(profile)); }
+  void addProfile(PlanNode node, OperatorProfile profile) {
+    addProfiles(node, List.of(profile));
+  }
 
-/** {@code added} belongs to {@code node} and the nodes that follow it in pre-order. */
-synchronized void addProfiles(PlanNode node, List<OperatorProfile> added) { int index = requireNonNull(indexes.get(node)); for (OperatorProfile profile : added) { profiles.set(index, combine(profiles.get(index), profile)); index++; } }
+  /** {@code added} belongs to {@code node} and the nodes that follow it in pre-order. */
+  synchronized void addProfiles(PlanNode node, List<OperatorProfile> added) {
+    int index = requireNonNull(indexes.get(node));
+    for (OperatorProfile profile : added) {
+      profiles.set(index, combine(profiles.get(index), profile));
+      index++;
+    }
+  }
 
-/** Counts each node of {@code variant} as the node at its position in {@code original}. */
-synchronized void addVariant(PlanNode original, PlanNode variant) {
- indexes.put(variant, requireNonNull(indexes.get(original)));
- for (int i = 0; i < original.getInputs().size(); i++) { addVariant(original.getInputs().get(i), variant.getInputs().get(i)); }
-}
+  /** Counts each node of {@code variant} as the node at its position in {@code original}. */
+  synchronized void addVariant(PlanNode original, PlanNode variant) {
+    indexes.put(variant, requireNonNull(indexes.get(original)));
+    for (int i = 0; i < original.getInputs().size(); i++) {
+      addVariant(original.getInputs().get(i), variant.getInputs().get(i));
+    }
+  }
 
   synchronized List<OperatorProfile> getProfiles() {
     return List.copyOf(profiles);

@@ -63,9 +63,11 @@ final class ShardScans {
         shardId, CompletableFuture.allOf().thenCompose(_ -> opener.openShard(shardId, readToken)));
   }
 
-  void addReader(int shardId, TableReader reader) { readers.put(shardId, CompletableFuture.completedFuture(reader)); }
+  void addReader(int shardId, TableReader reader) {
+    readers.put(shardId, CompletableFuture.completedFuture(reader));
+  }
 
-boolean areAllOpen() {
+  boolean areAllOpen() {
     return readers.values().stream().allMatch(CompletableFuture::isDone);
   }
 

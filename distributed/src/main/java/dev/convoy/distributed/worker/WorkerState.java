@@ -1,6 +1,5 @@
 package dev.convoy.distributed.worker;
 
-import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.cache.CachedAggregation;
@@ -78,6 +77,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -95,7 +95,11 @@ final class WorkerState {
       Map<Object, CompletableFuture<Object>> values,
       @Nullable NodeCache cache,
       @Nullable PlanProfiler profiler) {
-NodeState withShards(ShardScans newShards) { return new NodeState(program, exchanges, spoolDefinitions, newShards, virtualTables, values, cache, profiler); }}
+    NodeState withShards(ShardScans newShards) {
+      return new NodeState(
+          program, exchanges, spoolDefinitions, newShards, virtualTables, values, cache, profiler);
+    }
+  }
 
   private final NodeState node;
   private final int workerIndex;
@@ -106,8 +110,8 @@ NodeState withShards(ShardScans newShards) { return new NodeState(program, excha
       Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<Integer, Object> spoolKeys = new ConcurrentHashMap<>();
   private final Recursion.@Nullable Iteration iteration;
-// Only the coordinator's worker has one.
-private @Nullable BiFunction<Exchange, OperatorContext, BatchSource> fetcher;
+  // Only the coordinator's worker has one.
+  private @Nullable BiFunction<Exchange, OperatorContext, BatchSource> fetcher;
 
   WorkerState(NodeState node, int workerIndex) {
     this(node, workerIndex, null);
@@ -125,9 +129,11 @@ private @Nullable BiFunction<Exchange, OperatorContext, BatchSource> fetcher;
     return new WorkerState(node, workerIndex, next);
   }
 
-  void setFetcher(BiFunction<Exchange, OperatorContext, BatchSource> fetcher) { this.fetcher = fetcher; }
+  void setFetcher(BiFunction<Exchange, OperatorContext, BatchSource> fetcher) {
+    this.fetcher = fetcher;
+  }
 
-BatchSource createFragment(PlanNode root, TaskContext task) {
+  BatchSource createFragment(PlanNode root, TaskContext task) {
     return createOperator(root, createContext(task));
   }
 
@@ -138,18 +144,25 @@ BatchSource createFragment(PlanNode root, TaskContext task) {
   BatchSource createSenderInput(
       Exchange exchange, TaskContext task, Consumer<ExchangeObservation> reporter) {
     OperatorContext context = createContext(task);
-    return monitorRows(createOperator(exchange.input(), context), exchange, node.program().layout().getWorkerIndexes(exchange.source()).length, context, reporter); }
+    return monitorRows(
+        createOperator(exchange.input(), context),
+        exchange,
+        node.program().layout().getWorkerIndexes(exchange.source()).length,
+        context,
+        reporter);
+  }
 
-/** {@code input} has the rows of one of the {@code senderCount} senders of {@code exchange}. */
-BatchSource monitorRows(BatchSource input, Exchange exchange, int senderCount, OperatorContext context, Consumer<ExchangeObservation> reporter) {
+  /** {@code input} has the rows of one of the {@code senderCount} senders of {@code exchange}. */
+  BatchSource monitorRows(
+      BatchSource input,
+      Exchange exchange,
+      int senderCount,
+      OperatorContext context,
+      Consumer<ExchangeObservation> reporter) {
     for (ExchangeLimit limit : node.program().limits()) {
       if (limit.exchangeId() == exchange.exchangeId()) {
         return new ExchangeMonitor(
-            input,
-            exchange,
-            limit, senderCount,
-            context::hasUniqueKeys,
-            reporter);
+            input, exchange, limit, senderCount, context::hasUniqueKeys, reporter);
       }
     }
     return input;
@@ -290,7 +303,8 @@ BatchSource monitorRows(BatchSource input, Exchange exchange, int senderCount, O
           case With with -> createOperator(with.body(), context);
           case SpoolScan scan -> createSpoolScan(scan, context);
           case Exchange fetch when fetch.isFetch() -> requireNonNull(fetcher).apply(fetch, context);
-case Exchange exchange -> node.exchanges().openReceiver(exchange, workerIndex, context.getTask());
+          case Exchange exchange ->
+              node.exchanges().openReceiver(exchange, workerIndex, context.getTask());
           case Join _, Apply _, Choice _ ->
               throw new IllegalArgumentException(
                   plan.getClass().getSimpleName() + " is not a physical operator");
@@ -331,7 +345,7 @@ case Exchange exchange -> node.exchanges().openReceiver(exchange, workerIndex, c
     }
     switch (plan) {
       case Exchange fetch when fetch.isFetch() -> {}
-case Exchange exchange -> node.exchanges().discardRows(exchange, workerIndex);
+      case Exchange exchange -> node.exchanges().discardRows(exchange, workerIndex);
       case With with -> discardExchanges(with.body());
       default -> plan.getInputs().forEach(this::discardExchanges);
     }

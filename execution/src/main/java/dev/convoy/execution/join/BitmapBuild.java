@@ -1,6 +1,5 @@
 package dev.convoy.execution.join;
 
-import dev.convoy.plan.node.PhysicalPlan;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
@@ -9,6 +8,7 @@ import dev.convoy.execution.hash.KeyEncoder;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.PhysicalType;
@@ -87,7 +87,9 @@ final class BitmapBuild {
         return false;
       }
     }
-    if (rowCount < MIN_ROW_COUNT || (rowCount <= BuildKeyFilter.MAX_LISTED_KEY_COUNT && fetchesProbeRows()) || range.getMinimum() > range.getMaximum()
+    if (rowCount < MIN_ROW_COUNT
+        || (rowCount <= BuildKeyFilter.MAX_LISTED_KEY_COUNT && fetchesProbeRows())
+        || range.getMinimum() > range.getMaximum()
         || !range.isSpanBelow(MAX_BITS_PER_ROW * rowCount)
         || !memory.tryResize(
             byteCount + 2 * (range.getMaximum() - range.getMinimum()) / Byte.SIZE)) {
@@ -100,9 +102,11 @@ final class BitmapBuild {
   }
 
   /** A fetch needs a runtime filter that lists its keys. */
-private boolean fetchesProbeRows() { return !new PhysicalPlan(layout.node(), null).listFetches().isEmpty(); }
+  private boolean fetchesProbeRows() {
+    return !new PhysicalPlan(layout.node(), null).listFetches().isEmpty();
+  }
 
-private boolean includeKeys(Batch batch) {
+  private boolean includeKeys(Batch batch) {
     if (encoder == null) {
       range.includeKeys(batch.getVector(0));
       return true;

@@ -61,9 +61,14 @@ public final class Binder {
     return bind(statement, parameters, (_, _, _) -> {});
   }
 
-  /** As {@link #bind(Statement.Bindable, List)}, and reports the relations that are read. A parameter may also be one of the {@link dev.convoy.plan.expression.Placeholders}. */
+  /**
+   * As {@link #bind(Statement.Bindable, List)}, and reports the relations that are read. A
+   * parameter may also be one of the {@link dev.convoy.plan.expression.Placeholders}.
+   */
   public BoundStatement bind(
-      Statement.Bindable statement, List<? extends Expression> parameters, ReadListener readListener) {
+      Statement.Bindable statement,
+      List<? extends Expression> parameters,
+      ReadListener readListener) {
     BindingContext context = createContext(Parameters.createValues(parameters));
     context.readListener = readListener;
     return bindStatement(context, statement);

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.cost;
 
-import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
@@ -18,6 +17,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.types.BoxedValues;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,7 +100,7 @@ public final class FilterEstimator {
       case Comparison(var operator, Constant value, Column column) ->
           isDescribedByStatistics(new Comparison(operator, column, value));
       case Comparison(_, Column _, Expression value) -> Placeholders.isPlaceholder(value);
-case InList(Column _, _), IsNull(Column _), Not(IsNull(Column _)) -> true;
+      case InList(Column _, _), IsNull(Column _), Not(IsNull(Column _)) -> true;
       default -> false;
     };
   }
@@ -153,7 +153,10 @@ case InList(Column _, _), IsNull(Column _), Not(IsNull(Column _)) -> true;
     return switch (operator) {
       case EQUAL, NOT_DISTINCT, IDENTICAL ->
           right instanceof Constant constant
-              ? applyValues(left, List.of(constant)) : Placeholders.isPlaceholder(right) ? applyValues(left, List.of(new Constant(right.type(), null))) : estimateEquality(left, right);
+              ? applyValues(left, List.of(constant))
+              : Placeholders.isPlaceholder(right)
+                  ? applyValues(left, List.of(new Constant(right.type(), null)))
+                  : estimateEquality(left, right);
       case NOT_EQUAL ->
           Math.max(
               1 - estimateOperand(new Comparison(ComparisonOperator.EQUAL, left, right)), 0.05);

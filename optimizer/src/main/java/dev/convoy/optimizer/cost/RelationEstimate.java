@@ -75,20 +75,26 @@ public record RelationEstimate(
     return result.withMaxFrequency(Math.max(result.maxFrequency(), getMaxFrequency(inputs)));
   }
 
-  /** Returns the rows with one of {@code keyCount} values of {@code key}. The values come from other rows, so frequent ones are more likely. */
-public RelationEstimate selectKeys(Column key, double keyCount) {
-  ColumnEstimate column = getColumn(key);
-  double keyFraction = 1 / column.distinctCount();
-  for (ColumnStatistics.FrequentValue frequent : column.getFrequentValues(1 / column.distinctCount())) {
-    keyFraction += frequent.fraction() * frequent.fraction();
+  /**
+   * Returns the rows with one of {@code keyCount} values of {@code key}. The values come from other
+   * rows, so frequent ones are more likely.
+   */
+  public RelationEstimate selectKeys(Column key, double keyCount) {
+    ColumnEstimate column = getColumn(key);
+    double keyFraction = 1 / column.distinctCount();
+    for (ColumnStatistics.FrequentValue frequent :
+        column.getFrequentValues(1 / column.distinctCount())) {
+      keyFraction += frequent.fraction() * frequent.fraction();
+    }
+    RelationEstimate sample = withRowCount(rowCount * Math.min(1, keyCount * keyFraction));
+    Map<Column, ColumnEstimate> selected = new LinkedHashMap<>(sample.columns());
+    selected.computeIfPresent(
+        key,
+        (_, sampled) -> sampled.withDistinctCount(Math.min(keyCount, sampled.distinctCount())));
+    return new RelationEstimate(sample.rowCount(), selected);
   }
-  RelationEstimate sample = withRowCount(rowCount * Math.min(1, keyCount * keyFraction));
-  Map<Column, ColumnEstimate> selected = new LinkedHashMap<>(sample.columns());
-  selected.computeIfPresent(key, (_, sampled) -> sampled.withDistinctCount(Math.min(keyCount, sampled.distinctCount())));
-  return new RelationEstimate(sample.rowCount(), selected);
-}
 
-public double getRowByteCount() {
+  public double getRowByteCount() {
     double byteCount = 0;
     for (ColumnEstimate column : columns.values()) {
       byteCount += column.byteCount();

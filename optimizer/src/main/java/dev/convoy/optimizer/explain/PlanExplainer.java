@@ -137,7 +137,9 @@ public final class PlanExplainer {
           "Exchange "
               + describeRouting(exchange.routing(), placement)
               + " from "
-              + (exchange.isFetch() ? "the shards of its keys" : describePlacement(exchange.source()))
+              + (exchange.isFetch()
+                  ? "the shards of its keys"
+                  : describePlacement(exchange.source()))
               + " to "
               + describePlacement(placement);
       case Aggregate aggregate when aggregate.isPartial() -> "Partial" + description;
@@ -159,7 +161,7 @@ public final class PlanExplainer {
               ? "gather"
               : "broadcast";
       case Routing.Merge _ -> "merge";
-case Routing.Fetch _ -> "fetch";
+      case Routing.Fetch _ -> "fetch";
       case Routing.Relayed relayed ->
           (relayed.replicates() ? "broadcast " : "gather ")
               + relayed.spreadKeys().size()

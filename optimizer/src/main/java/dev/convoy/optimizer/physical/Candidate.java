@@ -216,5 +216,16 @@ public final class Candidate {
         exchangeCost);
   }
 
-Candidate addCost(double addedCost) { return new Candidate(node, inputs, distribution, estimate, busiestFraction, ownCost + addedCost, filterEffect, alternatives, index); }
+  Candidate addCost(double addedCost) {
+    return new Candidate(
+        node,
+        inputs,
+        distribution,
+        estimate,
+        busiestFraction,
+        ownCost + addedCost,
+        filterEffect,
+        alternatives,
+        index);
+  }
 }

@@ -1,60 +1,63 @@
 package dev.convoy.optimizer.physical;
 
-import dev.convoy.plan.node.Aggregate;
-import java.util.ArrayList;
-import dev.convoy.plan.node.AsOfJoin;
-import dev.convoy.plan.node.Assignment;
-import dev.convoy.types.Cancellation;
-import dev.convoy.optimizer.cost.CardinalityEstimator;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.node.Choice;
-import java.util.Collections;
-import dev.convoy.plan.expression.Column;
-import java.util.Comparator;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.node.Exchange;
-import dev.convoy.plan.node.Expand;
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.node.Filter;
-import dev.convoy.plan.node.HashJoin;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import dev.convoy.optimizer.index.IndexMatcher;
-import dev.convoy.plan.node.Join;
-import dev.convoy.optimizer.cost.JoinEstimator;
-import dev.convoy.plan.node.JoinKey;
-import dev.convoy.plan.node.JoinKind;
-import dev.convoy.plan.expression.KeyRestrictions;
-import dev.convoy.plan.node.Limit;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import dev.convoy.plan.node.NodeExpressions;
-import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.OptimizerSettings;
-import java.util.Optional;
+import dev.convoy.optimizer.cost.CardinalityEstimator;
+import dev.convoy.optimizer.cost.JoinEstimator;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.index.IndexMatcher;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.KeyRestrictions;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
-import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.node.Scan;
-import java.util.Set;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
-import java.util.stream.Stream;
-import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
-import static java.util.Objects.requireNonNull;
+import dev.convoy.types.Cancellation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Finds a <em>fetch plan</em>: the coordinator runs all joins, and each {@link Routing.Fetch} reads only the shards of
- * known keys. Unlike the memo, the search passes the <em>key counts</em> of each join's build side down to the scans of its probe side,
- * so that a scan's index and cost depend on them. Costs are nanoseconds on one thread.
+ * Finds a <em>fetch plan</em>: the coordinator runs all joins, and each {@link Routing.Fetch} reads
+ * only the shards of known keys. Unlike the memo, the search passes the <em>key counts</em> of each
+ * join's build side down to the scans of its probe side, so that a scan's index and cost depend on
+ * them. Costs are nanoseconds on one thread.
  */
 public final class FetchPlanner {
   /** A larger query gains more from parallel workers than their start costs. */
@@ -69,32 +72,49 @@ public final class FetchPlanner {
   private final FetchScanPlanner scans;
   private final int taskBudget;
   private final Map<Integer, PlanNode> producers = new HashMap<>();
-  private final IdentityHashMap<PlanNode, Map<Map<Column, Double>, Optional<Candidate>>> plans = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, Map<Map<Column, Double>, Optional<Candidate>>> plans =
+      new IdentityHashMap<>();
   private int taskCount;
 
-  public FetchPlanner(PlanningContext context, CardinalityEstimator estimator, IndexMatcher indexes,
-      Set<Column> filterOnlyColumns, OptimizerSettings settings) {
+  public FetchPlanner(
+      PlanningContext context,
+      CardinalityEstimator estimator,
+      IndexMatcher indexes,
+      Set<Column> filterOnlyColumns,
+      OptimizerSettings settings) {
     this.context = context;
     this.estimator = estimator;
     scans = new FetchScanPlanner(estimator, indexes, filterOnlyColumns, settings.shardCount());
     taskBudget = Math.min(MAX_TASK_COUNT, settings.taskBudget());
   }
 
-  /** Returns false if {@code root} scans no sharded table, or has neither literal rows nor a filter on a shard or index key. */
+  /**
+   * Returns false if {@code root} scans no sharded table, or has neither literal rows nor a filter
+   * on a shard or index key.
+   */
   public static boolean isPromising(PlanNode root, Catalog catalog) {
     Set<PlanNode> nodes = Collections.newSetFromMap(new IdentityHashMap<>());
     collectNodes(root, nodes);
-    return nodes.stream().anyMatch(node -> node instanceof Scan scan && scan.table().distribution() == TableDistribution.SHARDED)
+    return nodes.stream()
+            .anyMatch(
+                node ->
+                    node instanceof Scan scan
+                        && scan.table().distribution() == TableDistribution.SHARDED)
         && nodes.stream().anyMatch(node -> node instanceof Values || restrictsKey(node, catalog));
   }
 
-  /** Returns nothing unless all scans of sharded tables have keys, and the plan is cheap. Under random costs any plan will do. */
+  /**
+   * Returns nothing unless all scans of sharded tables have keys, and the plan is cheap. Under
+   * random costs any plan will do.
+   */
   public Optional<Candidate> findPlan(PlanNode root) {
-    return planGathered(root, Map.of()).filter(best -> best.getCost() < MAX_WORK || context.model().isRandomized());
+    return planGathered(root, Map.of())
+        .filter(best -> best.getCost() < MAX_WORK || context.model().isRandomized());
   }
 
   public OptimizedPlan.SearchCounters getCounters() {
-    return new OptimizedPlan.SearchCounters(plans.size(), taskCount, taskCount, taskCount >= taskBudget);
+    return new OptimizedPlan.SearchCounters(
+        plans.size(), taskCount, taskCount, taskCount >= taskBudget);
   }
 
   private static void collectNodes(PlanNode node, Set<PlanNode> nodes) {
@@ -106,8 +126,11 @@ public final class FetchPlanner {
   private static boolean restrictsKey(PlanNode node, Catalog catalog) {
     return node instanceof Filter(Scan scan, Expression predicate)
         && scan.listKeyColumns(catalog).stream()
-            .anyMatch(key -> Expressions.getConjuncts(predicate).stream()
-                .anyMatch(conjunct -> !KeyRestrictions.findOperands(conjunct, key).isEmpty()));
+            .anyMatch(
+                key ->
+                    Expressions.getConjuncts(predicate).stream()
+                        .anyMatch(
+                            conjunct -> !KeyRestrictions.findOperands(conjunct, key).isEmpty()));
   }
 
   private Optional<Candidate> planGathered(PlanNode node, Map<Column, Double> keyCounts) {
@@ -133,21 +156,31 @@ public final class FetchPlanner {
     return switch (node) {
       case Scan scan when scan.table().distribution() != TableDistribution.VIRTUAL ->
           Optional.of(planScan(node, scan, Constant.TRUE, keyCounts));
-      case Filter(Scan scan, Expression predicate) when scan.table().distribution() != TableDistribution.VIRTUAL ->
+      case Filter(Scan scan, Expression predicate)
+          when scan.table().distribution() != TableDistribution.VIRTUAL ->
           Optional.of(planScan(node, scan, predicate, keyCounts));
       case Filter filter -> planNode(filter.input(), keyCounts).map(rows -> addRowwise(node, rows));
-      case Project project -> planNode(project.input(), renameKeys(keyCounts, project)).map(rows -> addRowwise(node, rows));
+      case Project project ->
+          planNode(project.input(), renameKeys(keyCounts, project))
+              .map(rows -> addRowwise(node, rows));
       case Aggregate aggregate ->
-          planNode(aggregate.input(), retainKeys(keyCounts, aggregate.keys())).map(rows -> addAggregate(aggregate, rows));
+          planNode(aggregate.input(), retainKeys(keyCounts, aggregate.keys()))
+              .map(rows -> addAggregate(aggregate, rows));
       case TopNPerKey top ->
-          planNode(top.input(), retainKeys(keyCounts, top.keys())).map(rows -> addInTwoSteps(top, top, rows));
+          planNode(top.input(), retainKeys(keyCounts, top.keys()))
+              .map(rows -> addInTwoSteps(top, top, rows));
       case Limit limit ->
-          planNode(limit.input(), Map.of()).map(rows -> addInTwoSteps(OrderPlanner.createPrefixLimit(limit, limit.input()), limit, rows));
+          planNode(limit.input(), Map.of())
+              .map(
+                  rows ->
+                      addInTwoSteps(
+                          OrderPlanner.createPrefixLimit(limit, limit.input()), limit, rows));
       case Window window -> planOnCoordinator(node, retainKeys(keyCounts, window.partitionKeys()));
       case Expand _, RangeGroupJoin _, AsOfJoin _ -> planOnCoordinator(node, keyCounts);
       case Values _, Sort _, UnionAll _ -> planOnCoordinator(node, Map.of());
       case Join join ->
-          Stream.of(false, true).flatMap(buildsLeft -> planJoin(join, buildsLeft, keyCounts).stream())
+          Stream.of(false, true)
+              .flatMap(buildsLeft -> planJoin(join, buildsLeft, keyCounts).stream())
               .min(Comparator.comparingDouble(Candidate::getCost));
       case Choice choice -> planChoice(choice, keyCounts);
       case With with -> planWith(with, keyCounts);
@@ -159,7 +192,8 @@ public final class FetchPlanner {
     };
   }
 
-  private static Map<Column, Double> retainKeys(Map<Column, Double> keyCounts, List<Column> columns) {
+  private static Map<Column, Double> retainKeys(
+      Map<Column, Double> keyCounts, List<Column> columns) {
     Map<Column, Double> retained = new LinkedHashMap<>(keyCounts);
     retained.keySet().retainAll(columns);
     return retained;
@@ -176,17 +210,24 @@ public final class FetchPlanner {
     return renamed;
   }
 
-  private Candidate planScan(PlanNode node, Scan scan, Expression predicate, Map<Column, Double> keyCounts) {
-    Candidate rows = Collections.min(
-        context.model().selectAlternatives(scans.listScans(node, scan, predicate, keyCounts)), Comparator.comparingDouble(Candidate::getCost));
+  private Candidate planScan(
+      PlanNode node, Scan scan, Expression predicate, Map<Column, Double> keyCounts) {
+    Candidate rows =
+        Collections.min(
+            context.model().selectAlternatives(scans.listScans(node, scan, predicate, keyCounts)),
+            Comparator.comparingDouble(Candidate::getCost));
     List<Expression> kept = FetchScanPlanner.listKeptConjuncts(predicate);
-    return kept.isEmpty() ? rows : addRowwise(new Filter(scan, Expressions.createConjunction(kept)), rows);
+    return kept.isEmpty()
+        ? rows
+        : addRowwise(new Filter(scan, Expressions.createConjunction(kept)), rows);
   }
 
-  private Optional<Candidate> planOnCoordinator(PlanNode node, Map<Column, Double> firstInputKeyCounts) {
+  private Optional<Candidate> planOnCoordinator(
+      PlanNode node, Map<Column, Double> firstInputKeyCounts) {
     List<Candidate> inputs = new ArrayList<>();
     for (PlanNode input : node.getInputs()) {
-      Optional<Candidate> rows = planGathered(input, inputs.isEmpty() ? firstInputKeyCounts : Map.of());
+      Optional<Candidate> rows =
+          planGathered(input, inputs.isEmpty() ? firstInputKeyCounts : Map.of());
       if (rows.isEmpty()) {
         return rows;
       }
@@ -198,7 +239,8 @@ public final class FetchPlanner {
   private Optional<Candidate> planWith(With with, Map<Column, Double> keyCounts) {
     producers.put(with.spoolId(), with.producer());
     context.properties().registerSpool(with.spoolId(), with.producer());
-    double producerCost = planGathered(with.producer(), Map.of()).map(Candidate::getCost).orElse(0.0);
+    double producerCost =
+        planGathered(with.producer(), Map.of()).map(Candidate::getCost).orElse(0.0);
     return planNode(with.body(), keyCounts).map(body -> body.addCost(producerCost));
   }
 
@@ -206,25 +248,42 @@ public final class FetchPlanner {
     List<Map.Entry<String, Candidate>> forms = new ArrayList<>();
     for (int index = choice.forms().size() - 1; index >= 0; index--) {
       String name = choice.strategies().get(index);
-      planGathered(choice.forms().get(index), keyCounts).ifPresent(form -> forms.add(Map.entry(name, form)));
+      planGathered(choice.forms().get(index), keyCounts)
+          .ifPresent(form -> forms.add(Map.entry(name, form)));
     }
     if (forms.isEmpty()) {
       return Optional.empty();
     }
     Map.Entry<String, Candidate> chosen =
-        Collections.min(context.model().selectAlternatives(forms), Comparator.comparingDouble(form -> form.getValue().getCost()));
+        Collections.min(
+            context.model().selectAlternatives(forms),
+            Comparator.comparingDouble(form -> form.getValue().getCost()));
     Candidate rows = chosen.getValue();
     return Optional.of(
-        new Candidate(choice, List.of(rows), rows.distribution, estimator.estimateNode(choice, List.of(rows.estimate)), 1, 0,
+        new Candidate(
+            choice,
+            List.of(rows),
+            rows.distribution,
+            estimator.estimateNode(choice, List.of(rows.estimate)),
+            1,
+            0,
             RuntimeFilterEffect.NONE,
-            () -> new OptimizedPlan.SubqueryAlternatives(choice.description(),
-                forms.reversed().stream()
-                    .map(form -> new OptimizedPlan.CostedForm(form.getKey(), form.getValue().getCost() / 1e6, form.equals(chosen)))
-                    .toList()),
+            () ->
+                new OptimizedPlan.SubqueryAlternatives(
+                    choice.description(),
+                    forms.reversed().stream()
+                        .map(
+                            form ->
+                                new OptimizedPlan.CostedForm(
+                                    form.getKey(),
+                                    form.getValue().getCost() / 1e6,
+                                    form.equals(chosen)))
+                        .toList()),
             null));
   }
 
-  private Optional<Candidate> planJoin(Join join, boolean buildsLeft, Map<Column, Double> keyCounts) {
+  private Optional<Candidate> planJoin(
+      Join join, boolean buildsLeft, Map<Column, Double> keyCounts) {
     JoinKind kind = join.kind();
     Map<Column, Double> leftCounts = kind == JoinKind.FULL ? Map.of() : keyCounts;
     Map<Column, Double> rightCounts = kind == JoinKind.INNER ? keyCounts : Map.of();
@@ -233,50 +292,87 @@ public final class FetchPlanner {
     if (left == null || right == null) {
       return Optional.empty();
     }
-    JoinCondition condition = JoinCondition.analyzeJoin(join, left.estimate, right.estimate, context);
-    Candidate build = buildsLeft ? appendColumns(left, condition.leftAssignments()) : appendColumns(right, condition.rightAssignments());
+    JoinCondition condition =
+        JoinCondition.analyzeJoin(join, left.estimate, right.estimate, context);
+    Candidate build =
+        buildsLeft
+            ? appendColumns(left, condition.leftAssignments())
+            : appendColumns(right, condition.rightAssignments());
     Map<Column, Double> probeCounts = new LinkedHashMap<>(buildsLeft ? rightCounts : leftCounts);
     List<Column> buildKeys = new ArrayList<>();
     for (JoinKey key : condition.keys()) {
       if (!key.isNullSafe() && !JoinPlanner.preservesProbe(kind, buildsLeft)) {
         buildKeys.add(buildsLeft ? key.left() : key.right());
-        probeCounts.merge(buildsLeft ? key.right() : key.left(), build.estimate.getDistinctCount(List.of(buildKeys.getLast())), Math::min);
+        probeCounts.merge(
+            buildsLeft ? key.right() : key.left(),
+            build.estimate.getDistinctCount(List.of(buildKeys.getLast())),
+            Math::min);
       }
     }
     return planGathered(buildsLeft ? join.right() : join.left(), probeCounts)
-        .map(probe -> {
-          List<Candidate> inputs = buildsLeft
-              ? List.of(build, appendColumns(probe, condition.rightAssignments()))
-              : List.of(appendColumns(probe, condition.leftAssignments()), build);
-          RelationEstimate estimate = estimator.estimateNode(join,
-              buildsLeft ? List.of(left.estimate, probe.estimate) : List.of(probe.estimate, right.estimate));
-          double pairCount = condition.residual().equals(Constant.TRUE)
-              ? estimate.rowCount()
-              : JoinEstimator.estimatePairCount(
-                  inputs.getFirst().estimate, condition.keys().stream().map(JoinKey::left).toList(),
-                  inputs.getLast().estimate, condition.keys().stream().map(JoinKey::right).toList());
-          return new Candidate(
-              new HashJoin(kind, join.left(), join.right(), condition.keys(), condition.residual(), condition.mark(), buildsLeft, false, List.of(), List.of()),
-              inputs, Distribution.COORDINATOR, estimate, 1,
-              context.model().getOperatorCost(Distribution.COORDINATOR.placement())
-                  + ROW_WORK * (2 * build.estimate.rowCount() + probe.estimate.rowCount() + pairCount),
-              new RuntimeFilterEffect(buildKeys, 1, 0), null, null);
-        });
+        .map(
+            probe -> {
+              List<Candidate> inputs =
+                  buildsLeft
+                      ? List.of(build, appendColumns(probe, condition.rightAssignments()))
+                      : List.of(appendColumns(probe, condition.leftAssignments()), build);
+              RelationEstimate estimate =
+                  estimator.estimateNode(
+                      join,
+                      buildsLeft
+                          ? List.of(left.estimate, probe.estimate)
+                          : List.of(probe.estimate, right.estimate));
+              double pairCount =
+                  condition.residual().equals(Constant.TRUE)
+                      ? estimate.rowCount()
+                      : JoinEstimator.estimatePairCount(
+                          inputs.getFirst().estimate,
+                              condition.keys().stream().map(JoinKey::left).toList(),
+                          inputs.getLast().estimate,
+                              condition.keys().stream().map(JoinKey::right).toList());
+              return new Candidate(
+                  new HashJoin(
+                      kind,
+                      join.left(),
+                      join.right(),
+                      condition.keys(),
+                      condition.residual(),
+                      condition.mark(),
+                      buildsLeft,
+                      false,
+                      List.of(),
+                      List.of()),
+                  inputs,
+                  Distribution.COORDINATOR,
+                  estimate,
+                  1,
+                  context.model().getOperatorCost(Distribution.COORDINATOR.placement())
+                      + ROW_WORK
+                          * (2 * build.estimate.rowCount() + probe.estimate.rowCount() + pairCount),
+                  new RuntimeFilterEffect(buildKeys, 1, 0),
+                  null,
+                  null);
+            });
   }
 
   private Candidate appendColumns(Candidate rows, List<Assignment> added) {
     List<Assignment> assignments = new ArrayList<>(added);
-    rows.estimate.columns().keySet().forEach(column -> assignments.add(new Assignment(column, column)));
+    rows.estimate
+        .columns()
+        .keySet()
+        .forEach(column -> assignments.add(new Assignment(column, column)));
     return added.isEmpty() ? rows : addOperator(new Project(rows.node, assignments), List.of(rows));
   }
 
   private Candidate addRowwise(PlanNode node, Candidate rows) {
-    boolean isVolatile = NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::isVolatile);
+    boolean isVolatile =
+        NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::isVolatile);
     return addOperator(node, List.of(isVolatile ? gatherRows(rows) : rows));
   }
 
   private Candidate addAggregate(Aggregate aggregate, Candidate rows) {
-    AggregateSplit split = isGathered(rows) ? null : AggregateSplit.splitCalls(aggregate.aggregates(), context.ids());
+    AggregateSplit split =
+        isGathered(rows) ? null : AggregateSplit.splitCalls(aggregate.aggregates(), context.ids());
     return split == null
         ? addInTwoSteps(null, aggregate, rows)
         : addInTwoSteps(
@@ -285,20 +381,29 @@ public final class FetchPlanner {
             rows);
   }
 
-  /** Applies {@code partial}, if there is one, on the shards of {@code rows}, and then {@code last} on the coordinator. */
+  /**
+   * Applies {@code partial}, if there is one, on the shards of {@code rows}, and then {@code last}
+   * on the coordinator.
+   */
   private Candidate addInTwoSteps(@Nullable PlanNode partial, PlanNode last, Candidate rows) {
-    Candidate reduced = partial == null || isGathered(rows) ? rows : addOperator(partial, List.of(rows));
+    Candidate reduced =
+        partial == null || isGathered(rows) ? rows : addOperator(partial, List.of(rows));
     return addOperator(last, List.of(gatherRows(reduced)));
   }
 
   /** The operator runs where its inputs do. On the shards, the cost of the scan covers the rows. */
   private Candidate addOperator(PlanNode node, List<Candidate> inputs) {
-    RelationEstimate estimate = estimator.estimateNode(node, inputs.stream().map(input -> input.estimate).toList());
+    RelationEstimate estimate =
+        estimator.estimateNode(node, inputs.stream().map(input -> input.estimate).toList());
     if (!inputs.stream().allMatch(FetchPlanner::isGathered)) {
       return new Candidate(node, inputs, FetchScanPlanner.ON_SHARDS, estimate, 1, OPERATOR_WORK);
     }
-    double rowCount = Math.max(estimate.rowCount(), inputs.stream().mapToDouble(input -> input.estimate.rowCount()).sum());
-    return new Candidate(node, inputs, Distribution.COORDINATOR, estimate, 1, OPERATOR_WORK + ROW_WORK * rowCount);
+    double rowCount =
+        Math.max(
+            estimate.rowCount(),
+            inputs.stream().mapToDouble(input -> input.estimate.rowCount()).sum());
+    return new Candidate(
+        node, inputs, Distribution.COORDINATOR, estimate, 1, OPERATOR_WORK + ROW_WORK * rowCount);
   }
 
   private static boolean isGathered(Candidate rows) {
@@ -308,7 +413,12 @@ public final class FetchPlanner {
   private Candidate gatherRows(Candidate rows) {
     return isGathered(rows)
         ? rows
-        : new Candidate(new Exchange(0, rows.node, Distribution.ALL_WORKERS, scans.createRouting(rows)), List.of(rows),
-            Distribution.COORDINATOR, rows.estimate, 1, ROW_WORK * rows.estimate.rowCount());
+        : new Candidate(
+            new Exchange(0, rows.node, Distribution.ALL_WORKERS, scans.createRouting(rows)),
+            List.of(rows),
+            Distribution.COORDINATOR,
+            rows.estimate,
+            1,
+            ROW_WORK * rows.estimate.rowCount());
   }
 }

@@ -1,23 +1,24 @@
 package dev.convoy.optimizer.physical;
 
-import java.util.ArrayList;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
+import dev.convoy.optimizer.cost.FilterEstimator;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.index.IndexMatcher;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.optimizer.cost.FilterEstimator;
-import java.util.IdentityHashMap;
-import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.plan.expression.KeyRestrictions;
-import java.util.List;
-import java.util.Map;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.Scan;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import dev.convoy.plan.catalog.TableDistribution;
+
 /** Costs the scans of a fetch plan: the table and each of its indexes, given the known keys. */
 final class FetchScanPlanner {
   static final Distribution ON_SHARDS = Distribution.createArbitrary(Distribution.ALL_WORKERS);
@@ -40,10 +41,16 @@ final class FetchScanPlanner {
   private final IdentityHashMap<PlanNode, ScanEstimates> estimates = new IdentityHashMap<>();
 
   private record ScanEstimates(
-      Scan scan, RelationEstimate table, RelationEstimate filtered, List<IndexMatcher.Match> matches) {}
+      Scan scan,
+      RelationEstimate table,
+      RelationEstimate filtered,
+      List<IndexMatcher.Match> matches) {}
 
   FetchScanPlanner(
-      CardinalityEstimator estimator, IndexMatcher indexes, Set<Column> filterOnlyColumns, int shardCount) {
+      CardinalityEstimator estimator,
+      IndexMatcher indexes,
+      Set<Column> filterOnlyColumns,
+      int shardCount) {
     this.estimator = estimator;
     this.indexes = indexes;
     this.filterOnlyColumns = filterOnlyColumns;
@@ -52,20 +59,39 @@ final class FetchScanPlanner {
 
   /** Returns the conjuncts of {@code predicate} that storage must not evaluate. */
   static List<Expression> listKeptConjuncts(Expression predicate) {
-    return Expressions.getConjuncts(predicate).stream().filter(conjunct -> !LeafPlanner.isPushable(conjunct)).toList();
+    return Expressions.getConjuncts(predicate).stream()
+        .filter(conjunct -> !LeafPlanner.isPushable(conjunct))
+        .toList();
   }
 
-  /** Returns the scans for {@code node}, which is {@code scan} filtered by {@code predicate}, without the kept conjuncts. */
-  List<Candidate> listScans(PlanNode node, Scan scan, Expression predicate, Map<Column, Double> keyCounts) {
+  /**
+   * Returns the scans for {@code node}, which is {@code scan} filtered by {@code predicate},
+   * without the kept conjuncts.
+   */
+  List<Candidate> listScans(
+      PlanNode node, Scan scan, Expression predicate, Map<Column, Double> keyCounts) {
     ScanEstimates known = estimates.computeIfAbsent(node, _ -> estimateScan(scan, predicate));
     RelationEstimate rows = known.filtered();
     for (Map.Entry<Column, Double> keys : keyCounts.entrySet()) {
       rows = rows.selectKeys(keys.getKey(), keys.getValue());
     }
     List<Candidate> scans = new ArrayList<>();
-    scans.add(new Candidate(known.scan(), List.of(), ON_SHARDS, rows, 1, estimateWork(known.scan(), false, known.table(), keyCounts)));
+    scans.add(
+        new Candidate(
+            known.scan(),
+            List.of(),
+            ON_SHARDS,
+            rows,
+            1,
+            estimateWork(known.scan(), false, known.table(), keyCounts)));
     for (IndexMatcher.Match match : known.matches()) {
-      scans.add(Candidate.createIndexScan(match, ON_SHARDS, rows, 1, estimateWork(match.scan(), true, known.table(), keyCounts)));
+      scans.add(
+          Candidate.createIndexScan(
+              match,
+              ON_SHARDS,
+              rows,
+              1,
+              estimateWork(match.scan(), true, known.table(), keyCounts)));
     }
     return scans;
   }
@@ -80,18 +106,24 @@ final class FetchScanPlanner {
   private ScanEstimates estimateScan(Scan scan, Expression predicate) {
     List<Expression> kept = listKeptConjuncts(predicate);
     List<Expression> pushed = new ArrayList<>(Expressions.getConjuncts(scan.filter()));
-    Expressions.getConjuncts(predicate).stream().filter(LeafPlanner::isPushable).forEach(pushed::add);
-    Scan filtered = (Scan) NodeExpressions.mapExpressions(scan, _ -> Expressions.createConjunction(pushed));
+    Expressions.getConjuncts(predicate).stream()
+        .filter(LeafPlanner::isPushable)
+        .forEach(pushed::add);
+    Scan filtered =
+        (Scan) NodeExpressions.mapExpressions(scan, _ -> Expressions.createConjunction(pushed));
     Set<Column> keptColumns = Expressions.getColumns(Expressions.createConjunction(kept));
     RelationEstimate table = estimator.estimateTable(scan);
     RelationEstimate rows =
         FilterEstimator.estimateFilter(table, pushed)
-            .selectColumns(column -> keptColumns.contains(column) || !filterOnlyColumns.contains(column));
-    return new ScanEstimates(filtered, table, rows, indexes.findMatches(filtered, kept, rows.columns().keySet()));
+            .selectColumns(
+                column -> keptColumns.contains(column) || !filterOnlyColumns.contains(column));
+    return new ScanEstimates(
+        filtered, table, rows, indexes.findMatches(filtered, kept, rows.columns().keySet()));
   }
 
   /** A scan of a sharded table without keys costs more than a fetch plan may. */
-  private double estimateWork(Scan scan, boolean isIndex, RelationEstimate table, Map<Column, Double> keyCounts) {
+  private double estimateWork(
+      Scan scan, boolean isIndex, RelationEstimate table, Map<Column, Double> keyCounts) {
     double rangeRowCount = LeafPlanner.estimateReadRowCount(scan, table);
     if (scan.table().distribution() != TableDistribution.SHARDED) {
       return SHARD_WORK + MATCHED_ROW_WORK * rangeRowCount;
@@ -123,11 +155,14 @@ final class FetchScanPlanner {
           BLOCK_WORK
               * Math.max(1, rangeRowCount / shardCount / SEGMENT_ROW_COUNT)
               * Math.clamp(keyCount, readShardCount, BLOCKS_PER_SEGMENT * readShardCount);
-    } else if (!scan.table().primaryKey().isEmpty() && table.rowCount() <= MAX_ROWS_PER_INDEXED_KEY * distinctCount) {
+    } else if (!scan.table().primaryKey().isEmpty()
+        && table.rowCount() <= MAX_ROWS_PER_INDEXED_KEY * distinctCount) {
       searchWork = POSITION_WORK * keyCount;
     } else {
       searchWork = SKIPPED_ROW_WORK * rangeRowCount * readShardCount / shardCount;
     }
-    return SHARD_WORK * readShardCount + searchWork + MATCHED_ROW_WORK * rangeRowCount * keyFraction;
+    return SHARD_WORK * readShardCount
+        + searchWork
+        + MATCHED_ROW_WORK * rangeRowCount * keyFraction;
   }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.physical;
 
-import dev.convoy.plan.expression.KeyRestrictions;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.cost.ColumnEstimate;
@@ -16,6 +15,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.KeyRestrictions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.PhysicalType;

@@ -236,11 +236,12 @@ public final class JoinPlanner {
     Candidate build = buildsLeft ? placement.left() : placement.right();
     Candidate probe = buildsLeft ? placement.right() : placement.left();
     JoinKind kind = join.kind();
-    
+
     RuntimeFilterEffect effect =
         canExcludeKeys && !buildsLeft
             ? RuntimeFilterEffect.estimateExclusion(probe, build, condition.keys().getFirst())
-            : preservesProbe(kind, buildsLeft) ? RuntimeFilterEffect.NONE
+            : preservesProbe(kind, buildsLeft)
+                ? RuntimeFilterEffect.NONE
                 : RuntimeFilterEffect.estimateEffect(
                     probe, build, buildsLeft ? commutedKeys : condition.keys());
 
@@ -301,6 +302,9 @@ public final class JoinPlanner {
         null);
   }
 
-/** Returns whether the probe rows without a match affect the result. */
-static boolean preservesProbe(JoinKind kind, boolean buildsLeft) { return kind == JoinKind.FULL || (!buildsLeft && kind != JoinKind.INNER && kind != JoinKind.SEMI); }
+  /** Returns whether the probe rows without a match affect the result. */
+  static boolean preservesProbe(JoinKind kind, boolean buildsLeft) {
+    return kind == JoinKind.FULL
+        || (!buildsLeft && kind != JoinKind.INNER && kind != JoinKind.SEMI);
+  }
 }

@@ -239,6 +239,8 @@ public final class LeafPlanner {
     return columns.size() == 1 && table.getColumn(columns.iterator().next()).isClustered();
   }
 
-/** Storage may evaluate a filter on deleted rows, and once per dictionary entry. */
-static boolean isPushable(Expression conjunct) { return !ExpressionFailures.canFail(conjunct) && !Expressions.isVolatile(conjunct); }
+  /** Storage may evaluate a filter on deleted rows, and once per dictionary entry. */
+  static boolean isPushable(Expression conjunct) {
+    return !ExpressionFailures.canFail(conjunct) && !Expressions.isVolatile(conjunct);
+  }
 }

@@ -262,7 +262,8 @@ public final class PlanExtractor {
         reader);
   }
 
-  private PlanNode extractExchange(Candidate candidate, Exchange exchange, Set<Column> required, List<RuntimeFilter> filters) {
+  private PlanNode extractExchange(
+      Candidate candidate, Exchange exchange, Set<Column> required, List<RuntimeFilter> filters) {
     if (candidate.readsWorkTable()) {
       throw new IllegalStateException("an exchange reads the work table of a recursive query");
     }
@@ -272,7 +273,8 @@ public final class PlanExtractor {
     used.addAll(required);
     return new Exchange(
         exchangeId,
-        extractInput(candidate, 0, used, passFilters(candidate, 0, filters), true), exchange.source(),
+        extractInput(candidate, 0, used, passFilters(candidate, 0, filters), true),
+        exchange.source(),
         exchange.routing());
   }
 

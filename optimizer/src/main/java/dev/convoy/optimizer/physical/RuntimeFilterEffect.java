@@ -1,12 +1,12 @@
 package dev.convoy.optimizer.physical;
 
-import dev.convoy.plan.node.Exchange;
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AsOfJoin;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Expand;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.HashJoin;
@@ -125,7 +125,7 @@ record RuntimeFilterEffect(List<Column> buildKeys, double passFraction, double s
     boolean commutes =
         switch (candidate.node) {
           case Filter _, Choice _, Expand _ -> true;
-case Exchange exchange -> exchange.isFetch();
+          case Exchange exchange -> exchange.isFetch();
           case Aggregate aggregate -> aggregate.keys().contains(column);
           case TopNPerKey top -> top.keys().contains(column);
           case Window window -> window.partitionKeys().contains(column);

@@ -1,16 +1,12 @@
 package dev.convoy.optimizer.physical;
 
-import dev.convoy.plan.expression.KeyRestrictions;
 import dev.convoy.plan.catalog.SpreadKeyHashes;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Comparison;
-import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.KeyRestrictions;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;

@@ -1,20 +1,19 @@
 package dev.convoy.optimizer.planner;
 
-import dev.convoy.optimizer.physical.FetchPlanner;
-import dev.convoy.optimizer.memo.FilterOnlyColumns;
-import java.util.Optional;
-import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.EstimateCorrections;
 import dev.convoy.optimizer.feedback.ErrorAttribution;
 import dev.convoy.optimizer.feedback.ExchangeLimits;
 import dev.convoy.optimizer.index.IndexMatcher;
+import dev.convoy.optimizer.memo.FilterOnlyColumns;
 import dev.convoy.optimizer.memo.MemoSearch;
 import dev.convoy.optimizer.memo.SearchDecisions;
 import dev.convoy.optimizer.physical.Candidate;
+import dev.convoy.optimizer.physical.FetchPlanner;
 import dev.convoy.optimizer.physical.PlanExtractor;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.optimizer.physical.ScanSplitPlanner;
@@ -33,6 +32,7 @@ import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +48,8 @@ public final class Optimizer {
   private static final int MAX_RANDOM_WORKERS_PER_SHARD = 3;
   private static final double MAX_REPLAYED_COST_RATIO = 1.25;
   private static final int MIN_REPLAYED_TASK_COUNT = 20;
-// Under random costs, one seed in this many gives a fetch plan, with or without keys.
-private static final int SEEDS_PER_FETCH_PLAN = 5;
+  // Under random costs, one seed in this many gives a fetch plan, with or without keys.
+  private static final int SEEDS_PER_FETCH_PLAN = 5;
 
   private final List<Column> resultColumns;
   private final PlanNode plan;
@@ -61,9 +61,9 @@ private static final int SEEDS_PER_FETCH_PLAN = 5;
   private final IndexMatcher indexes;
   private final EstimateCorrections corrections = new EstimateCorrections();
   private @Nullable Map<Long, SearchDecisions> decisionsByShape;
-private boolean hasCorrections;
+  private boolean hasCorrections;
 
-public Optimizer(
+  public Optimizer(
       PlanNode boundPlan,
       IdAllocator ids,
       Catalog catalog,
@@ -127,18 +127,40 @@ public Optimizer(
     decisionsByShape = settings.costNoiseSeed() == 0 ? decisions : null;
   }
 
-  /** Returns the plan of {@link FetchPlanner}. There is none for a forced strategy, or once estimates have proved wrong. */
-public Optional<OptimizedPlan> findFetchPlan() {
-  long seed = settings.costNoiseSeed();
-  if (hasCorrections || settings.strategy() != SubqueryStrategy.AUTO
-     || !(seed == 0 ? FetchPlanner.isPromising(plan, catalog) : seed % SEEDS_PER_FETCH_PLAN == 1)) { return Optional.empty(); }
-  FetchPlanner planner = new FetchPlanner(createContext(new CostModel(1, 1, seed)), new CardinalityEstimator(catalog, corrections, 1), indexes, FilterOnlyColumns.findColumns(plan), settings);
-  return planner.findPlan(plan).map(best -> PlanExtractor.extractPlan(best, resultColumns, this::findShards, planner.getCounters(), context));
-}
+  /**
+   * Returns the plan of {@link FetchPlanner}. There is none for a forced strategy, or once
+   * estimates have proved wrong.
+   */
+  public Optional<OptimizedPlan> findFetchPlan() {
+    long seed = settings.costNoiseSeed();
+    if (hasCorrections
+        || settings.strategy() != SubqueryStrategy.AUTO
+        || !(seed == 0
+            ? FetchPlanner.isPromising(plan, catalog)
+            : seed % SEEDS_PER_FETCH_PLAN == 1)) {
+      return Optional.empty();
+    }
+    FetchPlanner planner =
+        new FetchPlanner(
+            createContext(new CostModel(1, 1, seed)),
+            new CardinalityEstimator(catalog, corrections, 1),
+            indexes,
+            FilterOnlyColumns.findColumns(plan),
+            settings);
+    return planner
+        .findPlan(plan)
+        .map(
+            best ->
+                PlanExtractor.extractPlan(
+                    best, resultColumns, this::findShards, planner.getCounters(), context));
+  }
 
-private PlanningContext createContext(CostModel model) { return new  PlanningContext(model, ids, new PlanProperties(), new ExpressionFactory(context), context); }
+  private PlanningContext createContext(CostModel model) {
+    return new PlanningContext(
+        model, ids, new PlanProperties(), new ExpressionFactory(context), context);
+  }
 
-private OptimizedPlan searchPlan(int workersPerShard) {
+  private OptimizedPlan searchPlan(int workersPerShard) {
     CostModel model = createCostModel(workersPerShard);
     MemoSearch search = createSearch(model);
     Map<Long, SearchDecisions> decisions = decisionsByShape;
@@ -164,7 +186,8 @@ private OptimizedPlan searchPlan(int workersPerShard) {
 
   private MemoSearch createSearch(CostModel model) {
     return new MemoSearch(
-        plan, createContext(model),
+        plan,
+        createContext(model),
         new CardinalityEstimator(catalog, corrections, model.getWorkerCount()),
         indexes,
         settings);
@@ -206,9 +229,11 @@ private OptimizedPlan searchPlan(int workersPerShard) {
   public void correctEstimates(
       OptimizedPlan running, ExchangeObservation observation, ExchangeLimit limit) {
     hasCorrections = true;
-// The rows of a fetch depend on its keys, and say nothing about the whole scan.
-if (!running.plan().listFetches().isEmpty()) { return; }
-new ErrorAttribution(
+    // The rows of a fetch depend on its keys, and say nothing about the whole scan.
+    if (!running.plan().listFetches().isEmpty()) {
+      return;
+    }
+    new ErrorAttribution(
             running, createCostModel(running.plan().workersPerShard()), corrections, indexes)
         .addCorrections(observation, limit);
   }

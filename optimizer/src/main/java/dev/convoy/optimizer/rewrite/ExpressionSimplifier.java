@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -20,6 +19,7 @@ import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Nullability;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.Cancellation;
@@ -181,7 +181,11 @@ final class ExpressionSimplifier {
 
   private Expression simplifyComparison(Comparison original) {
     Comparison comparison =
-        original.left() instanceof Constant || (Placeholders.isPlaceholder(original.left()) && original.right() instanceof Column) ? Predicates.commute(original) : original;
+        original.left() instanceof Constant
+                || (Placeholders.isPlaceholder(original.left())
+                    && original.right() instanceof Column)
+            ? Predicates.commute(original)
+            : original;
     if (!(comparison.right() instanceof Constant constant)) {
       return comparison;
     }

@@ -1,11 +1,11 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
@@ -70,8 +70,16 @@ record OuterScope(
             Column outer = free.contains(left) ? left : right;
             Column inner = free.contains(left) ? right : left;
             if (free.contains(outer) && context.isComputable(inner, root)) {
-              replacements.put(outer, inner); } } else if (conjunct instanceof Comparison(var operator, Column column, Expression value) && operator == ComparisonOperator.EQUAL
- && Placeholders.isPlaceholder(value) && column.type().equals(value.type()) && isInterchangeable(column.type()) && context.isComputable(column, root)) { replacements.put(column, value); }
+              replacements.put(outer, inner);
+            }
+          } else if (conjunct instanceof Comparison(var operator, Column column, Expression value)
+              && operator == ComparisonOperator.EQUAL
+              && Placeholders.isPlaceholder(value)
+              && column.type().equals(value.type())
+              && isInterchangeable(column.type())
+              && context.isComputable(column, root)) {
+            replacements.put(column, value);
+          }
         }
         collectEqualities(filter.input(), root, context, replacements);
       }

@@ -1,6 +1,7 @@
 package dev.convoy.plan.expression;
 
 import java.util.List;
+
 /** Recognizes the conjuncts that restrict a column to listed values. */
 public final class KeyRestrictions {
   private KeyRestrictions() {}
@@ -9,9 +10,11 @@ public final class KeyRestrictions {
   public static List<Constant> findValues(Expression conjunct, Column key) {
     return switch (conjunct) {
       case Comparison(var operator, Column column, Constant value)
-          when operator == ComparisonOperator.EQUAL && column.equals(key) -> List.of(value);
+          when operator == ComparisonOperator.EQUAL && column.equals(key) ->
+          List.of(value);
       case Comparison(var operator, Constant value, Column column)
-          when operator == ComparisonOperator.EQUAL && column.equals(key) -> List.of(value);
+          when operator == ComparisonOperator.EQUAL && column.equals(key) ->
+          List.of(value);
       case InList(Column column, List<Constant> values) when column.equals(key) -> values;
       default -> List.of();
     };
@@ -20,7 +23,9 @@ public final class KeyRestrictions {
   /** As {@link #findValues}, but the value may also be one of the {@link Placeholders}. */
   public static List<? extends Expression> findOperands(Expression conjunct, Column key) {
     return conjunct instanceof Comparison(var operator, Column column, Expression value)
-            && operator == ComparisonOperator.EQUAL && column.equals(key) && Placeholders.isPlaceholder(value)
+            && operator == ComparisonOperator.EQUAL
+            && column.equals(key)
+            && Placeholders.isPlaceholder(value)
         ? List.of(value)
         : findValues(conjunct, key);
   }

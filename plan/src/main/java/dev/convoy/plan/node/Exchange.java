@@ -24,5 +24,7 @@ public record Exchange(int exchangeId, PlanNode input, Placement source, Routing
     return new Exchange(exchangeId, newInputs.get(0), source, routing);
   }
 
-public boolean isFetch() { return routing instanceof Routing.Fetch; }
+  public boolean isFetch() {
+    return routing instanceof Routing.Fetch;
+  }
 }

@@ -20,8 +20,14 @@ public record PhysicalPlan(
     this(root, shardIds, List.of(), 1);
   }
 
-/** Returns the {@link Routing.Fetch} exchanges. A plan that has one has no other kind of exchange. */
-public List<Exchange> listFetches() { List<Exchange> fetches = new ArrayList<>(); collectFetches(root, fetches); return fetches; }
+  /**
+   * Returns the {@link Routing.Fetch} exchanges. A plan that has one has no other kind of exchange.
+   */
+  public List<Exchange> listFetches() {
+    List<Exchange> fetches = new ArrayList<>();
+    collectFetches(root, fetches);
+    return fetches;
+  }
 
   private static void collectFetches(PlanNode node, List<Exchange> fetches) {
     if (!(node instanceof Exchange exchange)) {
@@ -30,6 +36,4 @@ public List<Exchange> listFetches() { List<Exchange> fetches = new ArrayList<>()
       fetches.add(exchange);
     }
   }
-
-
 }

@@ -53,7 +53,10 @@ public sealed interface Routing {
    */
   record Relayed(Column key, List<Constant> spreadKeys, boolean replicates) implements Routing {}
 
-/** A gather to the coordinator that starts at its first read. Its input is one scan below unary operators, and runs only on the shards of the keys that
- * the scan's filter or the coordinator's runtime filters list. The rows of {@code spreadKeys} may be on any shard. */
-record Fetch(List<Constant> spreadKeys) implements Routing {}
+  /**
+   * A gather to the coordinator that starts at its first read. Its input is one scan below unary
+   * operators, and runs only on the shards of the keys that the scan's filter or the coordinator's
+   * runtime filters list. The rows of {@code spreadKeys} may be on any shard.
+   */
+  record Fetch(List<Constant> spreadKeys) implements Routing {}
 }

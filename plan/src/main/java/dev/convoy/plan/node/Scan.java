@@ -1,13 +1,13 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.catalog.Catalog;
-import java.util.stream.Stream;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +44,19 @@ public record Scan(
   }
 
   /** Returns those of {@code columns} by which the table or one of its indexes is sharded. */
-public List<Column> listKeyColumns(Catalog catalog) {
- return table.distribution() != TableDistribution.SHARDED ? List.of() : Stream.concat(Stream.of(table.shardKey()),
-   catalog.getIndexes(table.tableId()).stream().map(index -> index.tableOrdinals().getFirst()))
-   .filter(ordinal -> ordinal >= 0 && ordinals.contains(ordinal)).map(ordinal -> columns.get(ordinals.indexOf(ordinal))).toList();
-}
+  public List<Column> listKeyColumns(Catalog catalog) {
+    return table.distribution() != TableDistribution.SHARDED
+        ? List.of()
+        : Stream.concat(
+                Stream.of(table.shardKey()),
+                catalog.getIndexes(table.tableId()).stream()
+                    .map(index -> index.tableOrdinals().getFirst()))
+            .filter(ordinal -> ordinal >= 0 && ordinals.contains(ordinal))
+            .map(ordinal -> columns.get(ordinals.indexOf(ordinal)))
+            .toList();
+  }
 
-/** Returns null if the table is not sharded, or the scan does not read its shard key. */
+  /** Returns null if the table is not sharded, or the scan does not read its shard key. */
   public @Nullable Column findShardKey() {
     int index =
         table.distribution() == TableDistribution.SHARDED ? ordinals.indexOf(table.shardKey()) : -1;

@@ -31,7 +31,9 @@ public record NodeServices(
     Workload workload,
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
-    PlanCache planCache, PreparedPlans preparedPlans, PlanningService planningService,
+    PlanCache planCache,
+    PreparedPlans preparedPlans,
+    PlanningService planningService,
     RemotePlanning remotePlanning,
     SessionMemoryPool sessionMemory,
     SessionScheduler sessionScheduler,
@@ -60,7 +62,7 @@ public record NodeServices(
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
     long replyCacheBytes = HeapShare.PLAN_CACHE.getBytes() / 4;
     long planBytes = (HeapShare.PLAN_CACHE.getBytes() - replyCacheBytes) / 2;
-PlanCache planCache = new PlanCache(planBytes);
+    PlanCache planCache = new PlanCache(planBytes);
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,
@@ -70,7 +72,9 @@ PlanCache planCache = new PlanCache(planBytes);
         new Workload(transport, queryLog),
         sessions,
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
-        planCache, new PreparedPlans(planBytes), new PlanningService(
+        planCache,
+        new PreparedPlans(planBytes),
+        new PlanningService(
             transport,
             () -> PlanningService.VersionedCatalog.read(cluster),
             planCache,

@@ -64,18 +64,29 @@ public final class PlanCache {
   /** A plan, and its executable form. */
   record Entry(OptimizedPlan found, PhysicalPlan executable) {
     static Entry search(Optimizer optimizer, Environment environment) {
-      OptimizedPlan found = optimizer.findFetchPlan().orElseGet(() -> optimizer.findParallelPlan(environment.coreCount()));
+      OptimizedPlan found =
+          optimizer
+              .findFetchPlan()
+              .orElseGet(() -> optimizer.findParallelPlan(environment.coreCount()));
       return new Entry(found, optimizer.addLimits(found, environment.replanRowCount()));
     }
 
     /** {@code root} must have the shape of the present one. */
-Entry withRoot(PlanNode root) {
- PhysicalPlan plan = new PhysicalPlan(root, executable.shardIds(), executable.limits(), executable.workersPerShard());
- return new Entry(new OptimizedPlan(plan, found.estimates(), found.cost(), found.subqueries(), found.counters()), plan); }
+    Entry withRoot(PlanNode root) {
+      PhysicalPlan plan =
+          new PhysicalPlan(
+              root, executable.shardIds(), executable.limits(), executable.workersPerShard());
+      return new Entry(
+          new OptimizedPlan(
+              plan, found.estimates(), found.cost(), found.subqueries(), found.counters()),
+          plan);
+    }
 
-long estimateBytes() { return (long) HEAP_BYTES_PER_ENCODED_BYTE * RecordCodec.encodeSharing(executable).length; }
+    long estimateBytes() {
+      return (long) HEAP_BYTES_PER_ENCODED_BYTE * RecordCodec.encodeSharing(executable).length;
+    }
 
-boolean hasEstimatesOf(Entry other) {
+    boolean hasEstimatesOf(Entry other) {
       return found.estimates().equals(other.found.estimates())
           && Objects.equals(executable.shardIds(), other.executable.shardIds())
           && DoubleMath.fuzzyEquals(
@@ -190,8 +201,7 @@ boolean hasEstimatesOf(Entry other) {
   }
 
   private static int estimateBytes(Key key, Entry entry) {
-    
-    return Math.clamp(
-        key.template().capacity() + entry.estimateBytes(), 0, Integer.MAX_VALUE);
+
+    return Math.clamp(key.template().capacity() + entry.estimateBytes(), 0, Integer.MAX_VALUE);
   }
 }

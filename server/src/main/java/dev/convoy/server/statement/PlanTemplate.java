@@ -59,9 +59,14 @@ final class PlanTemplate {
   }
 
   /** Returns whether {@code expression} is one of the four operators on numbers. */
-static boolean isArithmetic(Expression expression) { return expression instanceof Call call && ARITHMETIC_OPERATORS.contains(call.function().name()) && call.arguments().stream().allMatch(argument -> NUMBER_KINDS.contains(argument.type().kind())); }
+  static boolean isArithmetic(Expression expression) {
+    return expression instanceof Call call
+        && ARITHMETIC_OPERATORS.contains(call.function().name())
+        && call.arguments().stream()
+            .allMatch(argument -> NUMBER_KINDS.contains(argument.type().kind()));
+  }
 
-/** Returns the encoding of the template and of the indexes of its tables. */
+  /** Returns the encoding of the template and of the indexes of its tables. */
   ByteBuffer getKey() {
     return ByteBuffer.wrap(key.toByteArray());
   }

@@ -4,7 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.parser.SqlParser;
@@ -13,7 +12,6 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.server.system.SystemCatalog;
-import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
@@ -26,7 +24,6 @@ import dev.convoy.types.time.EvaluationContext;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -156,7 +153,13 @@ public final class PlanningService implements AutoCloseable {
             .applyTo(new SystemCatalog(current.catalog(), QualifiedName.TEMPORARY_SCHEMA));
     Set<RemotePlan.RelationRead> reads = new LinkedHashSet<>();
     BoundQuery query =
-        RemotePlan.bindWithoutSession(parseQuery(request.sql()), request.parameters(), catalog, request.searchPath(), request.evaluation(), reads);
+        RemotePlan.bindWithoutSession(
+            parseQuery(request.sql()),
+            request.parameters(),
+            catalog,
+            request.searchPath(),
+            request.evaluation(),
+            reads);
     PlanCache.Entry entry =
         plans.getPlan(
             query.plan(),
@@ -172,8 +175,7 @@ public final class PlanningService implements AutoCloseable {
                         request.evaluation()),
                     environment));
     byte[] bytes =
-        RecordCodec.encodeSharing(
-            RemotePlan.create(query, reads, current.catalog(), entry));
+        RecordCodec.encodeSharing(RemotePlan.create(query, reads, current.catalog(), entry));
     if (bytes.length > MAX_REPLY_BYTES) {
       throw createRefusal("its plan has " + bytes.length + " bytes");
     }

@@ -1,47 +1,47 @@
 package dev.convoy.server.statement;
 
-import java.lang.ref.WeakReference;
-
-import java.util.function.BiFunction;
-import dev.convoy.optimizer.binder.BoundQuery;
-import dev.convoy.types.BoxedValues;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.convoy.plan.expression.Call;
-import dev.convoy.types.Cancellation;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.optimizer.planner.Optimizer;
+import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
-import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.convoy.plan.node.NodeExpressions;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.convoy.optimizer.planner.Optimizer;
-import java.util.Optional;
-import dev.convoy.parser.ParsedStatement;
 import dev.convoy.plan.expression.Placeholders;
+import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.optimizer.binder.SearchPath;
-import java.util.Set;
-import dev.convoy.types.SqlException;
-import dev.convoy.parser.syntax.Statement;
-import com.google.common.collect.Streams;
-import java.util.function.Supplier;
-import dev.convoy.types.TypeKind;
 import dev.convoy.server.statement.ParameterUses.Use;
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.time.EvaluationContext;
+import java.lang.ref.WeakReference;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The fetch plans of a node's parameterized queries, by their text. A hit is neither bound nor optimized. A plan is right for
- * all values of its <em>hidden</em> parameters, because it was bound with {@link Placeholders} for them. The other values are part of its key.
- * A frequent key is never hidden, so it gets a plan of its own. Thread-safe.
+ * The fetch plans of a node's parameterized queries, by their text. A hit is neither bound nor
+ * optimized. A plan is right for all values of its <em>hidden</em> parameters, because it was bound
+ * with {@link Placeholders} for them. The other values are part of its key. A frequent key is never
+ * hidden, so it gets a plan of its own. Thread-safe.
  */
 public final class PreparedPlans {
   private static final int MAX_KEY_BYTES = 16 << 10;
@@ -50,16 +50,23 @@ public final class PreparedPlans {
   private final Cache<Key, Analysis> analyses;
   private final Cache<Key, Optional<CachedPlan>> plans;
   // The hashes of recent texts: true if the last execution had a plan from here.
-  private final Cache<Integer, Boolean> recentTexts = CacheBuilder.newBuilder().maximumSize(4096).build();
+  private final Cache<Integer, Boolean> recentTexts =
+      CacheBuilder.newBuilder().maximumSize(4096).build();
 
   /** {@code parameters} are constants and placeholders. */
-  private record Key(String sql, SearchPath searchPath, PlanCache.Environment environment, List<Expression> parameters) {
+  private record Key(
+      String sql,
+      SearchPath searchPath,
+      PlanCache.Environment environment,
+      List<Expression> parameters) {
     Key withParameters(List<Expression> newParameters) {
       return new Key(sql, searchPath, environment, newParameters);
     }
   }
 
-  /** What is known about a text for all values. {@code uses} is empty if it has no reusable plan. */
+  /**
+   * What is known about a text for all values. {@code uses} is empty if it has no reusable plan.
+   */
   private static final class Analysis {
     final List<ParameterUses.Parameter> uses;
     // Null until the plans with and without hidden bounds have been compared.
@@ -92,11 +99,21 @@ public final class PreparedPlans {
   }
 
   PreparedPlans(long capacityBytes) {
-    analyses = CacheBuilder.newBuilder().maximumWeight(capacityBytes / 8)
-        .<Key, Analysis>weigher((key, _) -> STATEMENT_BYTES + key.sql().length()).build();
-    plans = CacheBuilder.newBuilder().maximumWeight(capacityBytes - capacityBytes / 8)
-        .<Key, Optional<CachedPlan>>weigher((key, cached) ->
-            Ints.saturatedCast(STATEMENT_BYTES + estimateBytes(key.sql(), key.parameters()) + cached.map(found -> found.plan.entry().estimateBytes()).orElse(0L))).build();
+    analyses =
+        CacheBuilder.newBuilder()
+            .maximumWeight(capacityBytes / 8)
+            .<Key, Analysis>weigher((key, _) -> STATEMENT_BYTES + key.sql().length())
+            .build();
+    plans =
+        CacheBuilder.newBuilder()
+            .maximumWeight(capacityBytes - capacityBytes / 8)
+            .<Key, Optional<CachedPlan>>weigher(
+                (key, cached) ->
+                    Ints.saturatedCast(
+                        STATEMENT_BYTES
+                            + estimateBytes(key.sql(), key.parameters())
+                            + cached.map(found -> found.plan.entry().estimateBytes()).orElse(0L)))
+            .build();
   }
 
   /** Returns whether the next execution of {@code sql} will probably need no planner. */
@@ -104,15 +121,34 @@ public final class PreparedPlans {
     return Boolean.TRUE.equals(recentTexts.getIfPresent(sql.hashCode()));
   }
 
-  /** Returns an executable plan, from the second execution of {@code parsed} on.  A session with temporary tables resolves names differently, and gets none. */
-  Optional<RemotePlan> findPlan(ParsedStatement parsed, List<Constant> values, StatementContext context, PlanningBasis basis) {
+  /**
+   * Returns an executable plan, from the second execution of {@code parsed} on. A session with
+   * temporary tables resolves names differently, and gets none.
+   */
+  Optional<RemotePlan> findPlan(
+      ParsedStatement parsed,
+      List<Constant> values,
+      StatementContext context,
+      PlanningBasis basis) {
     int textHash = parsed.sql().hashCode();
-    if (values.isEmpty() || basis.catalogVersion() < 0 || estimateBytes(parsed.sql(), values) > MAX_KEY_BYTES || !context.snapshot().getCatalog().listTables(context.session().getTemporarySchema()).isEmpty()) {
+    if (values.isEmpty()
+        || basis.catalogVersion() < 0
+        || estimateBytes(parsed.sql(), values) > MAX_KEY_BYTES
+        || !context
+            .snapshot()
+            .getCatalog()
+            .listTables(context.session().getTemporarySchema())
+            .isEmpty()) {
       return Optional.empty();
     }
     Boolean hadPlan = recentTexts.getIfPresent(textHash);
-    Optional<RemotePlan> plan = hadPlan == null ? Optional.empty()
-        : context.callBinding(() -> new Lookup(parsed, values, context, basis.createEnvironment(context.settings())).findPlan());
+    Optional<RemotePlan> plan =
+        hadPlan == null
+            ? Optional.empty()
+            : context.callBinding(
+                () ->
+                    new Lookup(parsed, values, context, basis.createEnvironment(context.settings()))
+                        .findPlan());
     if (hadPlan == null || hadPlan != plan.isPresent()) {
       recentTexts.put(textHash, plan.isPresent());
     }
@@ -122,23 +158,38 @@ public final class PreparedPlans {
   private static long estimateBytes(String sql, List<? extends Expression> parameters) {
     long byteCount = sql.length();
     for (Expression parameter : parameters) {
-      byteCount += parameter instanceof Constant constant ? BoxedValues.estimateBytes(constant.value()) : Long.BYTES;
+      byteCount +=
+          parameter instanceof Constant constant
+              ? BoxedValues.estimateBytes(constant.value())
+              : Long.BYTES;
     }
     return byteCount;
   }
 
-  /** Returns whether {@code generic} has the operators of {@code specific}, and its scans restrict the same columns of the same tables. */
+  /**
+   * Returns whether {@code generic} has the operators of {@code specific}, and its scans restrict
+   * the same columns of the same tables.
+   */
   private static boolean hasSameShape(PlanNode generic, PlanNode specific) {
     if (generic instanceof Scan first && specific instanceof Scan second) {
-      return first.table().equals(second.table()) && listFilteredOrdinals(first).equals(listFilteredOrdinals(second));
+      return first.table().equals(second.table())
+          && listFilteredOrdinals(first).equals(listFilteredOrdinals(second));
     }
-    return generic.getClass() == specific.getClass() && generic.getInputs().size() == specific.getInputs().size()
-        && Streams.zip(generic.getInputs().stream(), specific.getInputs().stream(), PreparedPlans::hasSameShape).allMatch(Boolean::booleanValue);
+    return generic.getClass() == specific.getClass()
+        && generic.getInputs().size() == specific.getInputs().size()
+        && Streams.zip(
+                generic.getInputs().stream(),
+                specific.getInputs().stream(),
+                PreparedPlans::hasSameShape)
+            .allMatch(Boolean::booleanValue);
   }
 
   private static List<Integer> listFilteredOrdinals(Scan scan) {
-    return Expressions.getConjuncts(scan.filter()).stream().flatMap(conjunct -> Expressions.getColumns(conjunct).stream())
-        .map(column -> scan.ordinals().get(scan.columns().indexOf(column))).sorted().toList();
+    return Expressions.getConjuncts(scan.filter()).stream()
+        .flatMap(conjunct -> Expressions.getColumns(conjunct).stream())
+        .map(column -> scan.ordinals().get(scan.columns().indexOf(column)))
+        .sorted()
+        .toList();
   }
 
   /** One execution's use of the caches. */
@@ -148,20 +199,40 @@ public final class PreparedPlans {
     private final StatementContext context;
     private final Key textKey;
 
-    Lookup(ParsedStatement parsed, List<Constant> values, StatementContext context, PlanCache.Environment environment) {
+    Lookup(
+        ParsedStatement parsed,
+        List<Constant> values,
+        StatementContext context,
+        PlanCache.Environment environment) {
       statement = (Statement.Select) parsed.statement();
       this.values = values;
       this.context = context;
       // The context decides the type of an untyped value, but only that of a constant.
-      textKey = new Key(parsed.sql(), context.settings().getSearchPath(), environment,
-          mapValues((index, value) -> value.type().kind() == TypeKind.UNKNOWN ? new Constant(value.type(), null) : Placeholders.create(index, value.type())));
+      textKey =
+          new Key(
+              parsed.sql(),
+              context.settings().getSearchPath(),
+              environment,
+              mapValues(
+                  (index, value) ->
+                      value.type().kind() == TypeKind.UNKNOWN
+                          ? new Constant(value.type(), null)
+                          : Placeholders.create(index, value.type())));
     }
 
     Optional<RemotePlan> findPlan() {
       Analysis analysis = analyses.getIfPresent(textKey);
       if (analysis == null) {
-        analysis = new Analysis(
-            tryPlanning(() -> Optional.of(ParameterUses.analyzePlan(bindQuery(textKey, new HashSet<>()).plan(), values.size(), getCatalog()))).orElse(List.of()));
+        analysis =
+            new Analysis(
+                tryPlanning(
+                        () ->
+                            Optional.of(
+                                ParameterUses.analyzePlan(
+                                    bindQuery(textKey, new HashSet<>()).plan(),
+                                    values.size(),
+                                    getCatalog())))
+                    .orElse(List.of()));
         analyses.put(textKey, analysis);
       }
       if (analysis.uses.isEmpty()) {
@@ -173,24 +244,39 @@ public final class PreparedPlans {
         // Without its bounds, a query may lose a partial index or a derived filter.
         PlanNode root = plan.get().entry().executable().root();
         analysis.maxHiddenUse =
-            getPlan(analysis, Use.BOUND).filter(generic -> hasSameShape(generic.entry().executable().root(), root)).isPresent() ? Use.BOUND : Use.KEY;
+            getPlan(analysis, Use.BOUND)
+                    .filter(generic -> hasSameShape(generic.entry().executable().root(), root))
+                    .isPresent()
+                ? Use.BOUND
+                : Use.KEY;
       }
       return plan;
     }
 
     private List<Expression> mapValues(BiFunction<Integer, Constant, Expression> mapper) {
-      return IntStream.range(0, values.size()).mapToObj(index -> mapper.apply(index, values.get(index))).toList();
+      return IntStream.range(0, values.size())
+          .mapToObj(index -> mapper.apply(index, values.get(index)))
+          .toList();
     }
 
     private Optional<RemotePlan> getPlan(Analysis analysis, Use maxUse) {
-      Key key = textKey.withParameters(
-          mapValues((index, value) -> analysis.uses.get(index).canHide(value, maxUse) ? textKey.parameters().get(index) : value));
+      Key key =
+          textKey.withParameters(
+              mapValues(
+                  (index, value) ->
+                      analysis.uses.get(index).canHide(value, maxUse)
+                          ? textKey.parameters().get(index)
+                          : value));
       Optional<CachedPlan> cached = plans.getIfPresent(key);
-      if (cached == null || (cached.isPresent() && !cached.get().isValidFor(context.snapshot().getCatalog()))) {
+      if (cached == null
+          || (cached.isPresent() && !cached.get().isValidFor(context.snapshot().getCatalog()))) {
         cached = tryPlanning(() -> createPlan(key)).map(CachedPlan::new);
         plans.put(key, cached);
       }
-      return cached.map(found -> found.plan.withEntry(found.plan.entry().withRoot(fillNode(found.plan.entry().executable().root()))));
+      return cached.map(
+          found ->
+              found.plan.withEntry(
+                  found.plan.entry().withRoot(fillNode(found.plan.entry().executable().root()))));
     }
 
     private Catalog getCatalog() {
@@ -198,18 +284,41 @@ public final class PreparedPlans {
     }
 
     private BoundQuery bindQuery(Key key, Set<RemotePlan.RelationRead> reads) {
-      return RemotePlan.bindWithoutSession(statement, key.parameters(), getCatalog(), key.searchPath(), context.evaluation().withoutClock(), reads);
+      return RemotePlan.bindWithoutSession(
+          statement,
+          key.parameters(),
+          getCatalog(),
+          key.searchPath(),
+          context.evaluation().withoutClock(),
+          reads);
     }
 
     private Optional<RemotePlan> createPlan(Key key) {
       Set<RemotePlan.RelationRead> reads = new LinkedHashSet<>();
       BoundQuery query = bindQuery(key, reads);
-      Optimizer optimizer = new Optimizer(query.plan(), query.ids(), getCatalog(), key.environment().settings(), context.evaluation().withoutClock());
-      return optimizer.findFetchPlan().map(found -> RemotePlan.create(query, reads, context.snapshot().getCatalog(),
-          new PlanCache.Entry(found, optimizer.addLimits(found, key.environment().replanRowCount()))));
+      Optimizer optimizer =
+          new Optimizer(
+              query.plan(),
+              query.ids(),
+              getCatalog(),
+              key.environment().settings(),
+              context.evaluation().withoutClock());
+      return optimizer
+          .findFetchPlan()
+          .map(
+              found ->
+                  RemotePlan.create(
+                      query,
+                      reads,
+                      context.snapshot().getCatalog(),
+                      new PlanCache.Entry(
+                          found, optimizer.addLimits(found, key.environment().replanRowCount()))));
     }
 
-    /** Returns nothing if {@code planning} needs a hidden value, the clock or the session. A real error recurs when the caller binds the query. */
+    /**
+     * Returns nothing if {@code planning} needs a hidden value, the clock or the session. A real
+     * error recurs when the caller binds the query.
+     */
     private <T> Optional<T> tryPlanning(Supplier<Optional<T>> planning) {
       try {
         return planning.get();
@@ -221,13 +330,20 @@ public final class PreparedPlans {
 
     private PlanNode fillNode(PlanNode node) {
       return NodeExpressions.mapExpressions(
-          node.withInputs(node.getInputs().stream().map(this::fillNode).toList()), this::fillExpression);
+          node.withInputs(node.getInputs().stream().map(this::fillNode).toList()),
+          this::fillExpression);
     }
 
     private Expression fillExpression(Expression expression) {
-      return !Expressions.containsMatch(expression, Placeholders::isPlaceholder) ? expression
+      return !Expressions.containsMatch(expression, Placeholders::isPlaceholder)
+          ? expression
           : ConstantEvaluator.foldConstants(
-              Expressions.rewrite(expression, part -> Placeholders.isPlaceholder(part) ? values.get(Placeholders.getIndex((Call) part)) : part),
+              Expressions.rewrite(
+                  expression,
+                  part ->
+                      Placeholders.isPlaceholder(part)
+                          ? values.get(Placeholders.getIndex((Call) part))
+                          : part),
               context.evaluation());
     }
   }

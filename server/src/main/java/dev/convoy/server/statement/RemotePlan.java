@@ -1,24 +1,25 @@
 package dev.convoy.server.statement;
 
+import com.google.common.hash.Hashing;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
-import dev.convoy.types.time.EvaluationContext;
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.optimizer.binder.SearchPath;
-import java.util.Set;
-import dev.convoy.parser.syntax.Statement;
-import dev.convoy.server.system.SystemFunctions;
-import com.google.common.hash.Hashing;
 import dev.convoy.optimizer.binder.ReadListener;
+import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A plan that was made outside its session: the reply to a {@link PlanRequest}, or one of the {@link PreparedPlans}.
+ * A plan that was made outside its session: the reply to a {@link PlanRequest}, or one of the
+ * {@link PreparedPlans}.
  *
  * @param schemaDigest the plan is valid only for snapshots with this {@linkplain #computeDigest
  *     digest}
@@ -52,16 +53,39 @@ record RemotePlan(
     return Hashing.sha256().hashBytes(bytes.getBuffer(), 0, bytes.getSize()).toString();
   }
 
-  /** Binds {@code statement} without the functions that read a session, and adds its relations to {@code reads}. */
-static BoundQuery bindWithoutSession(Statement.Select statement, List<? extends Expression> parameters, Catalog catalog, SearchPath searchPath, EvaluationContext evaluation, Set<RelationRead> reads) {
- return (BoundQuery) new Binder(catalog, searchPath, evaluation, SystemFunctions::findSessionlessFunction).bind(statement, parameters, (schema, name, view) -> reads.add(new RelationRead(schema, name, view))); }
+  /**
+   * Binds {@code statement} without the functions that read a session, and adds its relations to
+   * {@code reads}.
+   */
+  static BoundQuery bindWithoutSession(
+      Statement.Select statement,
+      List<? extends Expression> parameters,
+      Catalog catalog,
+      SearchPath searchPath,
+      EvaluationContext evaluation,
+      Set<RelationRead> reads) {
+    return (BoundQuery)
+        new Binder(catalog, searchPath, evaluation, SystemFunctions::findSessionlessFunction)
+            .bind(
+                statement,
+                parameters,
+                (schema, name, view) -> reads.add(new RelationRead(schema, name, view)));
+  }
 
-static RemotePlan create(BoundQuery query, Set<RelationRead> reads, Catalog catalog, PlanCache.Entry entry) {
- return new RemotePlan(computeDigest(List.copyOf(reads), catalog), List.copyOf(reads), ResultColumns.of(query), entry); }
+  static RemotePlan create(
+      BoundQuery query, Set<RelationRead> reads, Catalog catalog, PlanCache.Entry entry) {
+    return new RemotePlan(
+        computeDigest(List.copyOf(reads), catalog),
+        List.copyOf(reads),
+        ResultColumns.of(query),
+        entry);
+  }
 
-RemotePlan withEntry(PlanCache.Entry newEntry) { return new RemotePlan(schemaDigest, reads, columns, newEntry); }
+  RemotePlan withEntry(PlanCache.Entry newEntry) {
+    return new RemotePlan(schemaDigest, reads, columns, newEntry);
+  }
 
-boolean isValidFor(Catalog catalog) {
+  boolean isValidFor(Catalog catalog) {
     return schemaDigest.equals(computeDigest(reads, catalog));
   }
 

@@ -22,7 +22,7 @@ public final class SelectRunner {
   private static final int MAX_VISITED_NODE_COUNT = 200;
 
   private final ParsedStatement parsed;
-private final Statement.Select statement;
+  private final Statement.Select statement;
   private final List<Constant> parameters;
   private final Supplier<Optional<RemotePlanning.PendingPlan>> planRequester;
   private Optional<RemotePlanning.PendingPlan> pendingPlan;
@@ -36,7 +36,7 @@ private final Statement.Select statement;
       List<Constant> parameters,
       Supplier<Optional<RemotePlanning.PendingPlan>> planRequester) {
     this.parsed = parsed;
-statement = (Statement.Select) parsed.statement();
+    statement = (Statement.Select) parsed.statement();
     this.parameters = parameters;
     this.planRequester = planRequester;
     pendingPlan =
@@ -47,9 +47,14 @@ statement = (Statement.Select) parsed.statement();
     Supplier<BoundQuery> query =
         Suppliers.memoize(() -> (BoundQuery) context.bindStatement(statement, parameters));
     QueryRunner runner = new QueryRunner(context);
-    Optional<RemotePlan> prepared = context.node().preparedPlans().findPlan(parsed, parameters, context, runner.getBasis());
-if (prepared.isPresent()) { checkReads(prepared.get(), context); return runner.runSelect(prepared.get(), query); }
-if (pendingPlan.isEmpty() && runner.getBasis().mayPlanRemotely(context.settings())
+    Optional<RemotePlan> prepared =
+        context.node().preparedPlans().findPlan(parsed, parameters, context, runner.getBasis());
+    if (prepared.isPresent()) {
+      checkReads(prepared.get(), context);
+      return runner.runSelect(prepared.get(), query);
+    }
+    if (pendingPlan.isEmpty()
+        && runner.getBasis().mayPlanRemotely(context.settings())
         && hasSeveralScans(query.get().plan())) {
       pendingPlan = planRequester.get();
     }
@@ -63,22 +68,19 @@ if (pendingPlan.isEmpty() && runner.getBasis().mayPlanRemotely(context.settings(
     if (plan.isEmpty()) {
       return runner.runSelect(query.get());
     }
-checkReads(plan.get(), context);
-return runner.runSelect(plan.get(), query);
-}
+    checkReads(plan.get(), context);
+    return runner.runSelect(plan.get(), query);
+  }
 
-/** Does what binding the statement in this session would. */
-private void checkReads(RemotePlan plan, StatementContext context) {
+  /** Does what binding the statement in this session would. */
+  private void checkReads(RemotePlan plan, StatementContext context) {
     context.trace().setParameters(parameters);
-    plan
-        .reportReads(
-            new PrivilegeChecker(
-                context.authorizer(), context.getCatalog(), statement, context.trace()));
-    plan
-        .reportReads(
-            (schema, name, _) -> context.recordRead(new CatalogContents.Name(schema, name), true));
+    plan.reportReads(
+        new PrivilegeChecker(
+            context.authorizer(), context.getCatalog(), statement, context.trace()));
+    plan.reportReads(
+        (schema, name, _) -> context.recordRead(new CatalogContents.Name(schema, name), true));
     plan.reportReads(new DamageChecker(context.snapshot().getContents()));
-
   }
 
   /** Visits few nodes, because a plan with shared inputs has exponentially many paths. */
