@@ -20,7 +20,6 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -131,6 +130,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void deleteRows(TableDescriptor table, Batch keys) {
     reads.checkDelete(table.tableId());
+    reads.checkAddedColumns(table.tableId());
     writes.deleteRows(table, keys);
   }
 
@@ -320,13 +320,12 @@ final class GatewayTransaction implements Transaction {
     }
   }
 
-  /** Lets {@link TransactionReads} detect a migration that leaves a definition unchanged. */
+  /** Lets {@link TransactionReads} detect a migration of rows. */
   private void recordExclusiveWrites() {
     for (long relationId : locks.listExclusiveRelationIds()) {
-      Optional<RelationDescriptor> relation = schema.getSchema().findRelation(relationId);
+
       if (!writes.listChanges().isEmpty()
-          && relation.isPresent()
-          && relation.equals(context.getCommittedSchema().findRelation(relationId))) {
+          && schema.getSchema().findRelation(relationId).isPresent()) {
         schema.changeSchema(
             new SchemaChange.Put(
                 CatalogMap.EXCLUSIVE_WRITERS.createEntry(

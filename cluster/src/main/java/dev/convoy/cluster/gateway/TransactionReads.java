@@ -2,6 +2,7 @@ package dev.convoy.cluster.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -10,7 +11,6 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,29 +96,51 @@ final class TransactionReads {
     }
   }
 
-  /** A migration that keeps all names matters only once a row has changed too. */
+  /**
+   * A client that deletes rows and inserts what it has read would lose the values of a later
+   * column.
+   */
+  void checkAddedColumns(long tableId) {
+    RelationDescriptor target =
+        context.getCommittedSchema().findRelationOfTable(tableId).orElse(null);
+    RelationDescriptor.Table table = target == null ? null : definitions.get(target.relationId());
+    if (target != null
+        && table != null
+        && !table.equals(target)
+        && !table.columnIds().containsAll(target.columnIds())
+        && hasChangedRows(table, context.getMetadata())) {
+      throw createStaleReadFailure(table);
+    }
+  }
+
+  /** Adding or dropping a column is no migration by itself. */
   private boolean isMigrated(RelationDescriptor.Table table, MetadataSnapshot latest) {
     CatalogContents schema = latest.catalog().schema();
     long relationId = table.relationId();
-    if (!(schema.findRelation(relationId).orElse(null)
-        instanceof RelationDescriptor.Table latestTable)) {
-      return true;
-    }
-    if (latestTable.equals(table)) {
-      return !schema
-              .find(CatalogMap.EXCLUSIVE_WRITERS, relationId)
-              .equals(exclusiveWriters.get(relationId))
-          && hasChangedRows(table, latest);
-    }
-    return !extendsTable(latestTable, table) || hasChangedRows(table, latest);
+    return !(schema.findRelation(relationId).orElse(null)
+            instanceof RelationDescriptor.Table latestTable)
+        || latestTable.descriptor().tableId() != table.descriptor().tableId()
+        || isRenamed(table, latestTable)
+        || (!schema
+                .find(CatalogMap.EXCLUSIVE_WRITERS, relationId)
+                .equals(exclusiveWriters.get(relationId))
+            && hasChanged(table, latest));
   }
 
-  private static boolean extendsTable(
-      RelationDescriptor.Table latest, RelationDescriptor.Table table) {
-    return latest.descriptor().tableId() == table.descriptor().tableId()
-        && getName(latest).equals(getName(table))
-        && latest.droppedColumnIds().equals(table.droppedColumnIds())
-        && Collections.indexOfSubList(latest.columnNames(), table.columnNames()) == 0;
+  /** Returns whether a name of {@code table} or of its columns has moved in {@code latest}. */
+  private static boolean isRenamed(
+      RelationDescriptor.Table table, RelationDescriptor.Table latest) {
+    if (table.equals(latest)) {
+      return false;
+    }
+    List<Integer> latestIds = latest.columnIds();
+    List<String> latestNames = latest.columnNames();
+    return !getName(table).equals(getName(latest))
+        || Streams.zip(
+                table.columnIds().stream(),
+                table.columnNames().stream(),
+                (id, name) -> latestIds.indexOf(id) != latestNames.indexOf(name))
+            .anyMatch(hasMoved -> hasMoved);
   }
 
   private boolean hasChanged(RelationDescriptor.Table table, MetadataSnapshot latest) {
