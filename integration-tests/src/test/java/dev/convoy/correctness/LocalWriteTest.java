@@ -2,6 +2,7 @@ package dev.convoy.correctness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.QueryOutcome;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -20,6 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,7 +97,10 @@ final class LocalWriteTest {
           CREATE %1$s TABLE t (id integer PRIMARY KEY, name text NOT NULL DEFAULT 'x', amount numeric(5, 2)) %2$s;
           CREATE %1$s TABLE pairs (name varchar(1), id numeric(4, 1), total bigint, PRIMARY KEY (name, id)) %2$s;
           CREATE TEMPORARY TABLE staged (LIKE t)""";
-      new SqlClient(postgres).execute(definitions.formatted("TEMPORARY", ""));
+      // Of two errors in one statement, PostgreSQL's generic plan may raise another one.
+      new SqlClient(postgres)
+          .execute(
+              "SET plan_cache_mode = force_custom_plan;" + definitions.formatted("TEMPORARY", ""));
       new SqlClient(convoy)
           .execute(
               "DROP TABLE IF EXISTS t, pairs;"
@@ -170,6 +175,33 @@ final class LocalWriteTest {
       return rows.stream().sorted().toList() + " of " + description;
     } catch (SQLException failure) {
       return "error " + failure.getSQLState() + " of " + description;
+    }
+  }
+
+  @Test
+  void bindsAPreparedWriteAgainWhenItsMeaningChanges() throws SQLException {
+    try (SqlClient owner = new SqlClient(cluster.connect(2))) {
+      owner.execute(
+          "CREATE TABLE kept (id integer PRIMARY KEY, fixed timestamptz, updated timestamptz DEFAULT now()); CREATE USER kept_writer; GRANT INSERT ON kept TO kept_writer");
+      try (SqlClient writer = cluster.connectAs(1, "kept_writer")) {
+        writer.execute(
+            "SET TIME ZONE 'UTC'; PREPARE put (integer, date) AS INSERT INTO kept VALUES ($1, $2)");
+        writer.execute("EXECUTE put (1, '2024-01-01')");
+        writer.execute("EXECUTE put (2, '2024-01-01')");
+        writer.execute("SET TIME ZONE 'Asia/Tokyo'; EXECUTE put (3, '2024-01-01')");
+        owner.execute("ALTER TABLE kept ALTER updated DROP DEFAULT");
+        writer.execute("EXECUTE put (4, '2024-01-01')");
+        owner.execute("REVOKE INSERT ON kept FROM kept_writer");
+        assertThat(QueryOutcome.execute(writer.connection(), "EXECUTE put (5, NULL)").getSqlState())
+            .isEqualTo("42501");
+        writer.execute("CREATE TEMPORARY TABLE kept (id integer, day date); EXECUTE put (6, NULL)");
+      }
+      assertThat(
+              QueryOutcome.execute(
+                      owner.connection(),
+                      "SELECT concat_ws(' ', count(*), count(DISTINCT fixed), count(DISTINCT updated)) FROM kept")
+                  .rows())
+          .containsExactly("4 2 3");
     }
   }
 }

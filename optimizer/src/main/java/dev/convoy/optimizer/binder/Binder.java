@@ -83,6 +83,17 @@ public final class Binder {
         declaredTypes, parameters -> describe(statement, parameters));
   }
 
+  /**
+   * Binds a statement in which parameter n is a column with the id -n. A call that reads the clock
+   * stays a call if the evaluation context has none.
+   */
+  public BoundStatement bindGeneric(
+      Statement.Bindable statement, List<SqlType> parameterTypes, ReadListener readListener) {
+    BindingContext context = createContext(Parameters.createColumns(parameterTypes));
+    context.readListener = readListener;
+    return bindStatement(context, statement);
+  }
+
   private StatementDescription describe(Statement.Bindable statement, Parameters parameters) {
     BoundStatement bound = bindStatement(createContext(parameters), statement);
     return switch (bound) {

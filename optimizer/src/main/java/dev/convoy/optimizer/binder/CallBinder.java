@@ -4,6 +4,7 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -143,7 +144,9 @@ final class CallBinder {
       throw SqlException.createUnsupported("the JSON function " + name);
     }
     Expression result =
-        context.factory.createCall(name.equals("position") ? "strpos" : name, arguments);
+        arguments.isEmpty() && context.parameters.areColumns()
+            ? new Call(FunctionRegistry.resolve(name, List.of()), List.of())
+            : context.factory.createCall(name.equals("position") ? "strpos" : name, arguments);
     if (Expressions.isSideEffectCall(result)) {
       context.sideEffectCount++;
     }

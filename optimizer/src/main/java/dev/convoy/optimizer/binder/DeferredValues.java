@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
@@ -126,7 +127,7 @@ final class DeferredValues {
       PlanNode plan, Map<Column, String> tableAliases, boolean isMark, Expression result) {}
 
   boolean containsDeferredValue(Expression expression) {
-    return containsSource(expression, _ -> true);
+    return !(expression instanceof Constant) && containsSource(expression, _ -> true);
   }
 
   boolean containsFailingValue(Expression expression) {

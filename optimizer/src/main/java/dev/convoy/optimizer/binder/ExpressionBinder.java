@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.primitives.Longs;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
@@ -158,14 +159,12 @@ final class ExpressionBinder {
   }
 
   private static Constant parseNumber(String text) {
-    BigDecimal value = Decimals.parseText(text);
-    boolean isInteger =
-        text.chars().allMatch(character -> character == '-' || Character.isDigit(character));
-    int bitCount = value.unscaledValue().bitLength();
-    if (isInteger && bitCount < Long.SIZE) {
+    Long integer = Longs.tryParse(text);
+    if (integer != null) {
       return new Constant(
-          bitCount < Integer.SIZE ? SqlType.INTEGER : SqlType.BIGINT, value.longValue());
+          integer.intValue() == integer.longValue() ? SqlType.INTEGER : SqlType.BIGINT, integer);
     }
+    BigDecimal value = Decimals.parseText(text);
     return new Constant(TypeCoercion.getNumericType(value), value);
   }
 

@@ -17,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,24 @@ final class Parameters {
 
   static Parameters createValues(List<? extends Expression> values) {
     return new Parameters(values, List.of());
+  }
+
+  /** As a value, each reference to an untyped column gets the type that its context implies. */
+  static Parameters createColumns(List<SqlType> types) {
+    return new Parameters(
+        IntStream.range(0, types.size())
+            .mapToObj(index -> createColumn(index + 1, types.get(index)))
+            .toList(),
+        List.of());
+  }
+
+  private static Column createColumn(int number, SqlType type) {
+    return new Column(-number, "$" + number, type);
+  }
+
+  /** Returns whether this is the result of {@link #createColumns}. */
+  boolean areColumns() {
+    return values != null && !values.isEmpty() && values.getFirst() instanceof Column;
   }
 
   /** Starts the next statement of a write set. */
@@ -97,7 +116,7 @@ final class Parameters {
       if (types.get(number - 1).kind() == TypeKind.UNKNOWN) {
         untypedIndexes.add(number - 1);
       }
-      return new Column(-number, "$" + number, types.get(number - 1));
+      return createColumn(number, types.get(number - 1));
     }
     if (number > values.size()) {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);

@@ -21,6 +21,8 @@ public final class LocalPlan {
   /** More rows are found faster by a parallel scan. */
   public static final int MAX_SOURCE_ROW_COUNT = 16_384;
 
+  private static final long MAX_SMALL_BYTES = 16 << 10;
+
   /** Transforms one batch. The result is borrowed until the next call, and may be empty. */
   interface Step {
     Batch apply(Batch rows, LocalRun run);
@@ -28,6 +30,7 @@ public final class LocalPlan {
 
   private final Function<LocalRun, BatchSource> source;
   private final List<Step> steps;
+  private boolean isSmall = true;
 
   LocalPlan(Function<LocalRun, BatchSource> source, List<Step> steps) {
     this.source = source;
@@ -56,12 +59,25 @@ public final class LocalPlan {
    */
   public @Nullable List<Batch> tryRun(
       LocalEnvironment environment, List<FlatVector> parameters, MemoryReservation reservation) {
+    boolean wasSmall = isSmall;
+    isSmall = false;
     try {
-      return collectRows(new LocalRun(environment, parameters, reservation));
+      LocalRun run = new LocalRun(environment, parameters, reservation);
+      List<Batch> batches = collectRows(run);
+      isSmall = wasSmall && run.getByteCount() <= MAX_SMALL_BYTES;
+      return batches;
     } catch (LocalRun.DeclinedException _) {
       reservation.resize(0);
       return null;
     }
+  }
+
+  /**
+   * Returns whether all runs so far have succeeded with few bytes, so that the compiled expressions
+   * retain small buffers.
+   */
+  public boolean isSmall() {
+    return isSmall;
   }
 
   List<Batch> collectRows(LocalRun run) {

@@ -4,6 +4,7 @@ import dev.convoy.types.Cancellation;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.function.BatchTooLargeException;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.ConstantVector;
@@ -50,6 +51,10 @@ final class LocalRun {
     }
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   LocalEnvironment getEnvironment() {
     return environment;
   }
@@ -61,7 +66,7 @@ final class LocalRun {
   <T> T compute(Supplier<T> action) {
     try {
       return environment.callInSlices(action);
-    } catch (SqlException | BatchTooLargeException _) {
+    } catch (SqlException | BatchTooLargeException | EvaluationContext.MissingClockException _) {
       Cancellation.checkCancellation();
       throw new DeclinedException();
     }

@@ -1,9 +1,9 @@
 package dev.convoy.server.protocol;
 
 import dev.convoy.parser.ParsedStatement;
-import dev.convoy.parser.SqlParser;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.runtime.SessionScheduler;
+import dev.convoy.server.session.ParseCache;
 import dev.convoy.server.session.Portal;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.Session;
@@ -167,7 +167,7 @@ final class PipelineLookahead {
   /** Returns null unless {@code sql} is one statement whose names need no truncation. */
   private @Nullable ParsedStatement tryParse(String sql) {
     List<ParsedStatement> statements =
-        scheduler.callInSlices(() -> {}, () -> SqlParser.parseStatements(sql));
+        scheduler.callInSlices(() -> {}, () -> ParseCache.parseStatements(sql));
     return statements.size() == 1 && statements.getFirst().longNames().isEmpty()
         ? statements.getFirst()
         : null;

@@ -37,6 +37,7 @@ final class DataStatementRunner {
   private final StatementContexts contexts;
   private final InsertBatch batch;
   private final WriteRetrier retrier;
+  private final PreparedWrites preparedWrites;
   // The index that the current statement has created.
   private @Nullable IndexDescriptor createdIndex;
 
@@ -47,7 +48,9 @@ final class DataStatementRunner {
       TransactionState transactions,
       StatementContexts contexts,
       InsertBatch batch,
-      WriteRetrier retrier) {
+      WriteRetrier retrier,
+      PreparedWrites preparedWrites) {
+    this.preparedWrites = preparedWrites;
     this.node = node;
     this.activity = activity;
     this.client = client;
@@ -114,7 +117,7 @@ final class DataStatementRunner {
               statement,
               trace,
               successor,
-              context -> runAttempt(statement, parameters, context, reservation, resultCheck));
+              context -> runAttempt(parsed, parameters, context, reservation, resultCheck));
     } catch (SqlException failure) {
       throw trace.hidesKeyValues() ? ErrorRedaction.removeKeyValues(failure) : failure;
     }
@@ -141,30 +144,38 @@ final class DataStatementRunner {
   }
 
   private StatementResult runAttempt(
-      Statement.Bindable statement,
+      ParsedStatement parsed,
       List<Constant> parameters,
       StatementContext context,
       RetryReservation reservation,
       Consumer<ResultColumns> resultCheck) {
     if (!reservation.isNeeded(context.trace().getRowCount())) {
-      return runChange(statement, parameters, context, resultCheck);
+      return runChange(parsed, parameters, context, resultCheck);
     }
-    reservation.reserveRows(statement, parameters, context);
+    reservation.reserveRows((Statement.Bindable) parsed.statement(), parameters, context);
     StatementContext laterContext = contexts.openContext(context.trace());
     try (var _ = laterContext.snapshot()) {
-      return runChange(statement, parameters, laterContext, resultCheck);
+      return runChange(parsed, parameters, laterContext, resultCheck);
     }
   }
 
   private StatementResult runChange(
-      Statement.Bindable statement,
+      ParsedStatement parsed,
       List<Constant> parameters,
       StatementContext firstContext,
       Consumer<ResultColumns> resultCheck) {
+    Statement.Bindable statement = (Statement.Bindable) parsed.statement();
+    Statement.Bindable boundStatement =
+        transactions.getTemporaryTables().removeTemporaryIndexes(statement, firstContext);
     try (LockedStatement locked =
         LockedStatement.bindAndLock(
-            transactions.getTemporaryTables().removeTemporaryIndexes(statement, firstContext),
-            parameters,
+            boundStatement,
+            (context, readNames) -> {
+              BoundStatement.Write write = preparedWrites.selectWrite(parsed, parameters, context);
+              return write != null
+                  ? write
+                  : context.bindStatement(boundStatement, parameters, readNames);
+            },
             firstContext,
             () -> contexts.openContext(firstContext.trace()))) {
       BoundStatement bound = locked.bound();
@@ -172,7 +183,9 @@ final class DataStatementRunner {
       if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
         resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
       }
-      return runBound(bound, context)
+      return (preparedWrites.isSelected(bound)
+              ? preparedWrites.runSelected(statement, parameters, context)
+              : runBound(bound, context))
           .closeOnFailure(
               () -> {
                 transactions.getTemporaryTables().recordChange(statement, bound, context);

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +38,24 @@ record LockedStatement(
       List<Constant> parameters,
       StatementContext firstContext,
       Supplier<StatementContext> contextOpener) {
+    return bindAndLock(
+        statement,
+        (context, readNames) -> context.bindStatement(statement, parameters, readNames),
+        firstContext,
+        contextOpener);
+  }
+
+  /** {@code binder} does the work of {@link StatementContext#bindStatement}. */
+  static LockedStatement bindAndLock(
+      Statement.Bindable statement,
+      BiFunction<StatementContext, Set<CatalogContents.Name>, BoundStatement> binder,
+      StatementContext firstContext,
+      Supplier<StatementContext> contextOpener) {
     Set<RelationLock> acquiredLocks = new HashSet<>();
     for (StatementContext context = firstContext; ; context = contextOpener.get()) {
       LockedStatement locked = null;
       try {
-        locked = tryBind(statement, parameters, context, acquiredLocks);
+        locked = tryBind(statement, binder, context, acquiredLocks);
         if (locked != null) {
           return locked;
         }
@@ -59,14 +73,14 @@ record LockedStatement(
    */
   private static @Nullable LockedStatement tryBind(
       Statement.Bindable statement,
-      List<Constant> parameters,
+      BiFunction<StatementContext, Set<CatalogContents.Name>, BoundStatement> binder,
       StatementContext context,
       Set<RelationLock> acquiredLocks) {
     RequiredLocks required = new RequiredLocks(context, statement);
     Set<CatalogContents.Name> readNames = new LinkedHashSet<>();
     BoundStatement bound;
     try {
-      bound = context.bindStatement(statement, parameters, readNames);
+      bound = binder.apply(context, readNames);
     } catch (SqlException failure) {
       if (failure.getState() == SqlState.INSUFFICIENT_PRIVILEGE
           || acquireLocks(required, required.listLocks(null, readNames), acquiredLocks)) {

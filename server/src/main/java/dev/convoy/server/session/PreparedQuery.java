@@ -26,6 +26,7 @@ public final class PreparedQuery {
   private final @Nullable ParsedStatement parsed;
 
   private final int parameterCount;
+  private final boolean hasRepeatedParameter;
   private List<SqlType> parameterTypes;
   private @Nullable ResultColumns describedColumns;
   private @Nullable EvaluationContext definitionContext;
@@ -37,6 +38,9 @@ public final class PreparedQuery {
    */
   public PreparedQuery(@Nullable ParsedStatement parsed, List<SqlType> parameterTypes) {
     this.parsed = parsed;
+    hasRepeatedParameter =
+        parsed != null
+            && new HashSet<>(parsed.parameterNumbers()).size() < parsed.parameterNumbers().size();
     this.parameterTypes = parameterTypes;
 
     parameterCount =
@@ -53,6 +57,9 @@ public final class PreparedQuery {
 
   /** Returns whether a parameter without a type has several references, which must agree on one. */
   public boolean hasRepeatedUntypedParameter() {
+    if (!hasRepeatedParameter) {
+      return false;
+    }
     Set<Integer> seenNumbers = new HashSet<>();
     return parsed != null
         && parsed.parameterNumbers().stream()
@@ -65,11 +72,13 @@ public final class PreparedQuery {
 
   /** Returns whether the statement is INSERT, UPDATE or DELETE. */
   public boolean isRowWrite() {
-    return parsed != null
-        && switch (parsed.statement()) {
-          case Statement.Insert _, Statement.Update _, Statement.Delete _ -> true;
-          default -> false;
-        };
+    return parsed != null && isRowWrite(parsed.statement());
+  }
+
+  static boolean isRowWrite(Statement statement) {
+    return statement instanceof Statement.Insert
+        || statement instanceof Statement.Update
+        || statement instanceof Statement.Delete;
   }
 
   /** Returns whether PostgreSQL resolves the statement's names when it is prepared. */

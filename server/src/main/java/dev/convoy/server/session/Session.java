@@ -83,7 +83,15 @@ public final class Session implements AutoCloseable {
     batch = new InsertBatch(node, activity, transactions, contexts);
     retrier = new WriteRetrier(activity, transactions, contexts, batch);
     dataRunner =
-        new DataStatementRunner(node, activity, client, transactions, contexts, batch, retrier);
+        new DataStatementRunner(
+            node,
+            activity,
+            client,
+            transactions,
+            contexts,
+            batch,
+            retrier,
+            new PreparedWrites(memory));
     controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
     preparedRunner = new PreparedStatementRunner(this, objects);
     cursorRunner = new CursorRunner(this, objects, transactions);

@@ -33,6 +33,7 @@ final class SessionMemory implements AutoCloseable {
   private final SessionQuota named;
   private final MemoryReservation unnamed;
   private final MemoryReservation unnamedPortal;
+  private final MemoryReservation plans;
   private final SessionQuota pausedRows;
   private final TreeMultiset<Long> portalSizes = TreeMultiset.create();
   private long namedBytes;
@@ -43,15 +44,18 @@ final class SessionMemory implements AutoCloseable {
     named = new SessionQuota(pool, nodePool.namedBytes());
     unnamed = pool.createReservation();
     unnamedPortal = pool.createReservation();
+    plans = pool.createReservation();
     pausedRows = new SessionQuota(pool, nodePool.pausedRowBytes());
   }
 
   static long estimateBytes(PreparedQuery query) {
     ParsedStatement parsed = query.getParsed();
     return (long) BOXED_VALUE_BYTES * query.getParameterCount()
-        + (parsed == null
-            ? 0
-            : 2L * parsed.sql().length() + (long) TREE_BYTES_PER_TOKEN * parsed.tokenCount());
+        + (parsed == null ? 0 : estimateBytes(parsed));
+  }
+
+  static long estimateBytes(ParsedStatement parsed) {
+    return 2L * parsed.sql().length() + (long) TREE_BYTES_PER_TOKEN * parsed.tokenCount();
   }
 
   /** Excludes the rows: see {@link #resizePausedRows}. */
@@ -119,12 +123,17 @@ final class SessionMemory implements AutoCloseable {
     unnamedPortal.resize(getExcess(estimateParameterBytes(parameters)));
   }
 
+  /** Accounts for {@link PreparedWrites}. */
+  boolean tryResizePlans(long byteCount) {
+    return plans.tryResize(getExcess(byteCount));
+  }
+
   /** Parses {@code sql}, or raises 53200 if the parser would need too much memory. */
   List<ParsedStatement> parseStatements(String sql) {
     try (MemoryReservation reservation = pool.createReservation()) {
       reservation.resize(
           getExcess(4L * sql.length() + PARSER_BYTES_PER_TOKEN * estimateTokenCount(sql)));
-      return SqlParser.parseStatements(sql);
+      return ParseCache.parseStatements(sql);
     }
   }
 
@@ -133,6 +142,7 @@ final class SessionMemory implements AutoCloseable {
     named.close();
     unnamed.close();
     unnamedPortal.close();
+    plans.close();
     pausedRows.close();
   }
 

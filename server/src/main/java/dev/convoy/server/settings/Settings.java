@@ -179,8 +179,6 @@ public final class Settings {
 
   private long parseValue(Setting setting, Units units) {
     String value = getValue(setting);
-    return value.equals("0") || units.equals(Units.COUNT)
-        ? Long.parseLong(value)
-        : units.parse(value);
+    return units.parseNormalized(value);
   }
 }

@@ -52,6 +52,15 @@ record Units(List<Unit> units, long defaultMultiplier) {
     return quantity.longValue();
   }
 
+  /** As {@link #parse}, for a result of {@link #normalize}. Sessions call this for each message. */
+  long parseNormalized(String text) {
+    int length = text.length();
+    while (Character.isLetter(text.charAt(length - 1))) {
+      length--;
+    }
+    return Long.parseLong(text, 0, length, 10) * getMultiplier(text.substring(length));
+  }
+
   /** Returns {@code text} in the largest unit that expresses it exactly. */
   String normalize(String text) {
     long quantity = parse(text);
@@ -70,13 +79,12 @@ record Units(List<Unit> units, long defaultMultiplier) {
     if (suffix.isEmpty()) {
       return defaultMultiplier;
     }
-    return units.stream()
-        .filter(unit -> unit.suffix().equalsIgnoreCase(suffix))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "valid units are " + units.stream().map(Unit::suffix).toList()))
-        .multiplier();
+    for (Unit unit : units) {
+      if (unit.suffix().equalsIgnoreCase(suffix)) {
+        return unit.multiplier();
+      }
+    }
+    throw new IllegalArgumentException(
+        "valid units are " + units.stream().map(Unit::suffix).toList());
   }
 }

@@ -34,13 +34,20 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs INSERT, UPDATE, DELETE and COPY FROM. */
-public record RowWriter(StatementContext context) {
+/**
+ * Runs INSERT, UPDATE, DELETE and COPY FROM. {@code computedRows} are those of the write's query,
+ * if that has run.
+ */
+public record RowWriter(StatementContext context, @Nullable BatchSource computedRows) {
 
   private static final Set<SqlState> NODE_LOSS_STATES =
       Set.of(SqlState.CONNECTION_FAILURE, SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN);
 
   private static final long MAX_RETURNING_BYTES = 64 << 20;
+
+  public RowWriter(StatementContext context) {
+    this(context, null);
+  }
 
   public StatementResult runWrite(BoundStatement.Write write) {
     QueryResources resources = context.node().resources().openQuery(0);
@@ -200,6 +207,9 @@ public record RowWriter(StatementContext context) {
   }
 
   private BatchSource openQuery(BoundQuery query) {
+    if (computedRows != null) {
+      return computedRows;
+    }
     LocalPlan plan =
         LiteralPlans.isLiteral(query.plan())
             ? null

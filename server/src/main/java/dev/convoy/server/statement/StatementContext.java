@@ -50,7 +50,7 @@ public record StatementContext(
     return getSystemFunctions().getObjectNames();
   }
 
-  private SystemFunctions getSystemFunctions() {
+  SystemFunctions getSystemFunctions() {
     return new SystemFunctions(session, settings, snapshot);
   }
 
@@ -96,10 +96,16 @@ public record StatementContext(
           readNames.add(new CatalogContents.Name(schema, name));
         };
     BoundStatement bound = callBinding(() -> createBinder().bind(statement, parameters, listener));
-    checker.checkChanges(bound);
-    damageChecker.checkChanges(bound);
-    trace.setParameters(parameters);
+    checkChanges(statement, parameters, bound);
     return bound;
+  }
+
+  /** Raises an error unless the session may make the changes of {@code bound}. */
+  public void checkChanges(
+      Statement.Bindable statement, List<Constant> parameters, BoundStatement bound) {
+    new PrivilegeChecker(authorizer, getCatalog(), statement, trace).checkChanges(bound);
+    new DamageChecker(snapshot.getContents()).checkChanges(bound);
+    trace.setParameters(parameters);
   }
 
   public Binder createBinder() {

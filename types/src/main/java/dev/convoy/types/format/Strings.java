@@ -26,7 +26,11 @@ public final class Strings {
   /** Decodes UTF-8. Raises 22021 for a malformed sequence or a zero byte. */
   public static String decode(byte[] bytes, int offset, int length) {
     try {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString();
+      String text = new String(bytes, offset, length, UTF_8);
+      if (text.indexOf('\uFFFD') >= 0) {
+        // The constructor replaces malformed input, which the slower decoder reports.
+        UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
+      }
       if (text.indexOf(0) < 0) {
         return text;
       }
