@@ -6,12 +6,12 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,10 +118,11 @@ public interface Transaction extends AutoCloseable {
 
   void dropIndex(IndexDescriptor index);
 
-  /** Returns the relation id. Throws 42P07 if the name is in use. */
-  long createView(ViewDescriptor view, List<RelationDescriptor.Dependency> dependencies);
-
-  void dropView(ViewDescriptor view);
+  /**
+   * Creates the object without rows that {@code factory} returns for a new relation id, and returns
+   * the id. Throws 42P07 if the name is in use.
+   */
+  long createObject(LongFunction<RelationDescriptor> factory);
 
   /** Adds a step that needs no id, and no other step. */
   void changeSchema(SchemaChange change);

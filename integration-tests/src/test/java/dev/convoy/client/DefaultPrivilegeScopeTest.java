@@ -2,23 +2,16 @@ package dev.convoy.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.cluster.access.AccessControlList;
-import dev.convoy.cluster.access.Privilege;
-import dev.convoy.server.security.Securable;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Default privileges with and without IN SCHEMA change independently. */
 @Timeout(300)
@@ -80,19 +73,6 @@ final class DefaultPrivilegeScopeTest {
       client.execute(IN_SCHEMA + "REVOKE SELECT ON TABLES FROM scoped_reader");
       assertThat(readNewPrivileges(client)).doesNotContain("scoped_reader");
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void revokesAGrantOfAnEarlierReleaseInEitherScope(boolean isInSchema) {
-    AccessControlList stored =
-        new AccessControlList(
-            "loader", Map.of("reader", Set.of(Privilege.SELECT, Privilege.DELETE)), null, null);
-    AccessControlList changed =
-        stored.withDefaultChange("reader", Set.of(Privilege.DELETE), true, isInSchema);
-    assertThat(changed.getScopedPrivileges("reader").global()).containsExactly(Privilege.SELECT);
-    assertThat(changed.withDefaultChange("reader", Set.of(Privilege.SELECT), true, isInSchema))
-        .isEqualTo(Securable.ofFutureRelations("loader").createDefaultList());
   }
 
   private static String chooseText(Random random, String... texts) {

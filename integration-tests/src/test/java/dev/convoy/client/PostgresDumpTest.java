@@ -26,6 +26,7 @@ class PostgresDumpTest {
   @BeforeEach
   void createSchema() throws Exception {
     convoy = new SqlClient(cluster.connect(1));
+    convoy.execute("CREATE SCHEMA dump_source; SET search_path = dump_source");
     postgres = new SqlClient(ReferenceServer.getShared().connect());
     postgres.execute("CREATE SCHEMA dump_source; SET search_path = dump_source");
   }
@@ -34,7 +35,7 @@ class PostgresDumpTest {
   void dropSchema() throws Exception {
     postgres.execute("DROP SCHEMA dump_source CASCADE");
     postgres.close();
-    convoy.execute("DROP TABLE IF EXISTS dumped_loads CASCADE");
+    convoy.execute("DROP SCHEMA dump_source CASCADE");
     convoy.close();
   }
 
@@ -78,13 +79,13 @@ class PostgresDumpTest {
     assertThat(refusal.exitStatus()).isEqualTo(1);
     assertThat(refusal.output())
         .contains(
-            "--text dumped_loads.status",
-            "--text dumped_loads.cutoff",
-            "--text dumped_loads.payload",
-            "--text dumped_loads.city",
+            "--text dump_source.dumped_loads.status",
+            "--text dump_source.dumped_loads.cutoff",
+            "--text dump_source.dumped_loads.payload",
+            "--text dump_source.dumped_loads.city",
             "dumped_loads.twice",
             "--omit-row-security")
-        .doesNotContain("--text dumped_loads.raw");
+        .doesNotContain("--text dump_source.dumped_loads.raw");
     convoy.assertFails("42P01", "TABLE dumped_loads");
 
     importSchema(
@@ -146,7 +147,7 @@ class PostgresDumpTest {
     convoy.execute("CREATE TABLE dumped_other (id integer CONSTRAINT dumped_key PRIMARY KEY)");
     try {
       assertThat(importSchema("--format=plain").getCheckedOutput())
-          .contains("left out: dumped_loads: the name dumped_key");
+          .contains("left out: dump_source.dumped_loads: the name dumped_key");
       convoy.assertFails("23505", "INSERT INTO dumped_loads VALUES (1), (1)");
     } finally {
       convoy.execute("DROP TABLE dumped_other");

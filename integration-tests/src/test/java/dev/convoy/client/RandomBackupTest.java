@@ -129,7 +129,8 @@ class RandomBackupTest {
     }
     for (String name :
         client.queryRows("SELECT name FROM convoy.definitions WHERE kind IN ('table', 'view')")) {
-      String query = "SELECT * FROM " + SchemaFormatter.qualifyName(name) + " ORDER BY id";
+      String query =
+          "SELECT * FROM " + SchemaFormatter.qualifyName("public", name) + " ORDER BY id";
       ByteArrayOutputStream rows = new ByteArrayOutputStream();
       CopyManager copier = client.connection().unwrap(PGConnection.class).getCopyAPI();
       try {

@@ -161,7 +161,7 @@ final class RandomDatabase {
   }
 
   private void createTable() throws SQLException {
-    String table = qualifyName(createName());
+    String table = qualifyName("public", createName());
     List<Column> columns = new ArrayList<>();
     for (int count = 2 + random.nextInt(5); columns.size() < count; ) {
       columns.add(new Column(createName(), chooseElement(TYPES), random.nextInt(4) == 0));
@@ -213,7 +213,7 @@ final class RandomDatabase {
             default -> alter + "ALTER " + name + " SET DEFAULT " + createValue(column);
           });
     }
-    String newName = qualifyName(createName());
+    String newName = qualifyName("public", createName());
     boolean isRenamed =
         random.nextInt(4) == 0
             && tryStatement(
@@ -222,7 +222,7 @@ final class RandomDatabase {
   }
 
   private void createView() throws SQLException {
-    String view = qualifyName(createName());
+    String view = qualifyName("public", createName());
     String query =
         "SELECT *, %s AS %s, timestamptz '2026-07-01 10:00' AS %s /* ; */ FROM %s WHERE id <> 3 -- ;"
             .formatted(

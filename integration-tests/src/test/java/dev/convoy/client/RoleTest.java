@@ -73,9 +73,13 @@ class RoleTest {
   }
 
   @Test
-  void storesNoViewWhoseLiteralNeedsTheSearchPath() throws SQLException {
-    administrator.execute("SET search_path = public, information_schema");
-    administrator.assertFails("0A000", "CREATE VIEW " + role + " AS SELECT 'tables'::regclass");
+  void resolvesTheLiteralOfAViewByTheSearchPathOfItsCreation() throws SQLException {
+    administrator.execute(
+        "BEGIN; SET search_path = public, information_schema; CREATE VIEW "
+            + role
+            + " AS SELECT 'tables'::regclass; RESET search_path");
+    assertThat(administrator.queryValue("TABLE " + role)).isEqualTo("information_schema.tables");
+    administrator.execute("ROLLBACK");
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.types.ObjectKind;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.sql.SQLException;
@@ -28,14 +29,17 @@ final class TransferCommands {
         ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM PUBLIC;
         ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO convoy;
         REVOKE ALL ON SCHEMA public FROM convoy; GRANT CONNECT, TEMPORARY ON DATABASE convoy TO PUBLIC""");
-    for (String kind : List.of("view", "table", "role")) {
+    for (String kind : List.of("schema", "materialized view", "view", "table", "role")) {
       for (String name :
           client.queryRows("SELECT name FROM convoy.definitions WHERE kind = '" + kind + "'")) {
         client.execute(
             kind.equals("role")
                 ? "DROP OWNED BY %1$s; DROP ROLE %1$s".formatted(SchemaFormatter.quoteName(name))
-                : "DROP %s IF EXISTS public.%s CASCADE"
-                    .formatted(kind, SchemaFormatter.quoteName(name)));
+                : "DROP %s IF EXISTS %s CASCADE"
+                    .formatted(
+                        kind,
+                        SchemaFormatter.qualifyName(
+                            kind.equals("schema") ? ObjectKind.NO_SCHEMA : "public", name)));
       }
     }
   }

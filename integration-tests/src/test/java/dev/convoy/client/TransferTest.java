@@ -258,14 +258,15 @@ class TransferTest {
             .getCheckedOutput(3);
     assertThat(output)
         .contains(
-            "table import_orders: shard key order_id, sort key placed_on",
+            "table sales.import_orders: shard key order_id, sort key placed_on",
             "All rows are loaded.",
-            "left out: import_orders.updated_at: the precision",
+            "left out: sales.import_orders.updated_at: the precision",
             "left out: CREATE SEQUENCE",
             "left out: CREATE INDEX",
             "FOREIGN KEY",
             "CHECK",
             "import_orders.details: the type jsonb; the column is text");
+    client.execute("SET search_path = public, sales");
     assertThat(client.queryValue("SELECT pg_typeof(updated_at)::text FROM import_orders LIMIT 1"))
         .isEqualTo("timestamp with time zone");
     assertThat(client.queryRows("SELECT * FROM import_totals")).containsExactly("2|12.50");

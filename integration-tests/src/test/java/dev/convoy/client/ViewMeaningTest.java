@@ -31,7 +31,7 @@ class ViewMeaningTest {
   }
 
   @Test
-  void refusesAColumnThatWouldChangeAView() throws SQLException {
+  void hidesAnAddedColumnFromAView() throws SQLException {
     for (String query :
         List.of(
             "SELECT c FROM (meaning_lanes JOIN meaning_rates USING (id)) AS j (a, b, c)",
@@ -41,7 +41,12 @@ class ViewMeaningTest {
             "SELECT distance FROM meaning_lanes NATURAL JOIN meaning_rates",
             "SELECT * FROM meaning_lanes")) {
       client.execute("CREATE VIEW meaning_view AS " + query);
-      client.assertFails("0A000", "ALTER TABLE meaning_lanes ADD price integer DEFAULT 99");
+      List<String> expected = client.queryRows("TABLE meaning_view");
+      client.execute("ALTER TABLE meaning_lanes ADD price integer DEFAULT 99");
+      assertThat(client.queryRows("TABLE meaning_view")).as(query).isEqualTo(expected);
+      assertThat(client.queryRows(client.queryValue("SELECT pg_get_viewdef('meaning_view')")))
+          .as(query)
+          .isEqualTo(expected);
       client.execute("ROLLBACK TO tables");
     }
   }

@@ -55,6 +55,9 @@ final class MigrationGenerator {
   private static final Step RENAME_COLUMN =
       createRemoval("ALTER TABLE $t RENAME added$n TO amount");
 
+  private static final Step CREATE_SCHEMA = createStep("CREATE SCHEMA $t_schema$n");
+  private static final Step MOVE_TO_SCHEMA = createRemoval("ALTER TABLE $t SET SCHEMA $t_schema$n");
+
   private static final List<Step> WRITES =
       List.of(
           createStep("INSERT INTO $t (id, amount) VALUES ($n, $n)", Effect.CHANGE),
@@ -81,19 +84,44 @@ final class MigrationGenerator {
           List.of(ADD_COLUMN, createStep("ALTER TABLE $t ALTER added$n SET NOT NULL")),
           List.of(ADD_COLUMN, FILL_COLUMN),
           List.of(
-              ADD_COLUMN, FILL_COLUMN, createRemoval("ALTER TABLE $t DROP amount"), RENAME_COLUMN),
+              ADD_COLUMN,
+              FILL_COLUMN,
+              createRemoval("ALTER TABLE $t DROP amount CASCADE"),
+              RENAME_COLUMN),
           List.of(
               ADD_COLUMN,
               FILL_COLUMN,
               createRemoval("ALTER TABLE $t RENAME amount TO old$n"),
               RENAME_COLUMN),
-          List.of(CREATE_COPY, FILL_COPY, createRemoval("DROP TABLE $t"), RENAME_COPY),
+          List.of(CREATE_COPY, FILL_COPY, createRemoval("DROP TABLE $t CASCADE"), RENAME_COPY),
           List.of(
               CREATE_COPY,
               FILL_COPY,
               createRemoval("ALTER TABLE $t RENAME TO $t_old$n"),
               RENAME_COPY),
-          List.of(CREATE_COPY, FILL_COPY, TRUNCATE, RELOAD));
+          List.of(CREATE_COPY, FILL_COPY, TRUNCATE, RELOAD),
+          List.of(
+              CREATE_SCHEMA,
+              CREATE_COPY,
+              FILL_COPY,
+              MOVE_TO_SCHEMA,
+              RENAME_COPY,
+              createStep("DROP SCHEMA $t_schema$n CASCADE")),
+          List.of(
+              CREATE_SCHEMA,
+              MOVE_TO_SCHEMA,
+              createStep("ALTER SCHEMA $t_schema$n RENAME TO $t_renamed$n"),
+              createStep("ALTER TABLE $t_renamed$n.$t SET SCHEMA public")),
+          List.of(
+              createStep("CREATE VIEW $t_view$n AS TABLE $t"),
+              ADD_COLUMN,
+              createStep("COMMENT ON COLUMN $t.added$n IS 'comment $n'")),
+          List.of(
+              createStep("LOCK $t"),
+              createStep("CREATE MATERIALIZED VIEW $t_stored$n AS TABLE $t WITH NO DATA"),
+              createStep("REFRESH MATERIALIZED VIEW $t_stored$n", Effect.READ),
+              TRUNCATE,
+              createStep("INSERT INTO $t TABLE $t_stored$n", Effect.CHANGE)));
 
   private final SplittableRandom random;
   private int lastNumber = 10;

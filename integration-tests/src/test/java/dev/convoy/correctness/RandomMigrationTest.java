@@ -120,6 +120,7 @@ final class RandomMigrationTest {
               .toList();
       if (ready.isEmpty()) {
         assertThat(listPendingSessions()).isEmpty();
+        compareCatalogs();
         compareTables();
         return;
       }
@@ -260,6 +261,21 @@ final class RandomMigrationTest {
     }
   }
 
+  /** Compares the names, kinds and column comments of all relations, and the rows of the views. */
+  private void compareCatalogs() throws SQLException {
+    List<String> queries =
+        new ArrayList<>(
+            observer.postgres.queryRows(
+                "SELECT 'TABLE ' || relname FROM pg_class WHERE relname ~ '^migrated_' AND relkind IN ('v', 'm')"));
+    queries.add(
+        "SELECT relnamespace::regnamespace, relname, relkind, attname, col_description(attrelid, attnum) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relname ~ '^migrated_' AND relkind <> 'i' AND attnum > 0 AND NOT attisdropped");
+    for (String sql : queries) {
+      assertThat(observer.convoy.queryRows(sql))
+          .as(sql)
+          .containsExactlyInAnyOrderElementsOf(observer.postgres.queryRows(sql));
+    }
+  }
+
   private List<Session> listPendingSessions() {
     return sessions.stream()
         .filter(session -> session.pending != null)
@@ -293,7 +309,11 @@ final class RandomMigrationTest {
     List<String> tables =
         client.queryRows("SELECT tablename FROM pg_tables WHERE tablename ~ '^migrated_[ab]'");
     if (!tables.isEmpty()) {
-      client.execute("DROP TABLE " + String.join(", ", tables));
+      client.execute("DROP TABLE " + String.join(", ", tables) + " CASCADE");
+    }
+    for (String schema :
+        client.queryRows("SELECT nspname FROM pg_namespace WHERE nspname ~ '^migrated_'")) {
+      client.execute("DROP SCHEMA " + schema);
     }
   }
 }

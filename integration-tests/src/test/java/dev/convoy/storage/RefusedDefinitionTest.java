@@ -15,6 +15,7 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlType;
@@ -54,9 +55,14 @@ final class RefusedDefinitionTest {
         "RENAME TO tasks"
       })
   void altersATableWithAnInvalidDefault(String action) {
-    BoundStatement.AlterTable alter =
-        (BoundStatement.AlterTable) bindStatement("ALTER TABLE jobs " + action);
-    assertThat(alter.newTable().columns().getFirst()).isEqualTo(JOBS.columns().getFirst());
+    BoundStatement bound = bindStatement("ALTER TABLE jobs " + action);
+    TableDescriptor altered =
+        bound
+                instanceof
+                BoundStatement.Rename(RelationDescriptor.Table table, String schema, String name, _)
+            ? table.withName(schema, name).descriptor()
+            : ((BoundStatement.AlterTable) bound).newTable();
+    assertThat(altered.columns().getFirst()).isEqualTo(JOBS.columns().getFirst());
   }
 
   @Test

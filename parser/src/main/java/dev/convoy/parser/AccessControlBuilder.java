@@ -84,7 +84,8 @@ final class AccessControlBuilder extends PostgresBaseVisitor<Statement> {
   @Override
   public Statement visitAlterOwner(PostgresParser.AlterOwnerContext context) {
     return new Statement.AlterOwner(
-        Lexemes.getQualifiedName(context.qualifiedName()),
+        Lexemes.getObjectKind(context.objectKind()),
+        Lexemes.getObjectName(Lexemes.getObjectKind(context.objectKind()), context.qualifiedName()),
         context.ifExists() != null,
         getRoleName(context.roleName()));
   }
@@ -124,7 +125,7 @@ final class AccessControlBuilder extends PostgresBaseVisitor<Statement> {
     return context.roleName().stream().map(AccessControlBuilder::getRoleName).toList();
   }
 
-  private static String getRoleName(PostgresParser.RoleNameContext context) {
+  static String getRoleName(PostgresParser.RoleNameContext context) {
     return context.identifier() == null
         ? Statement.AccessControl.CURRENT_USER
         : Lexemes.getName(context);

@@ -6,6 +6,7 @@ import dev.convoy.parser.grammar.PostgresLexer;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.nio.ByteBuffer;
@@ -72,6 +73,21 @@ final class Lexemes {
       case 1 -> new QualifiedName(getName(context.identifier()), getName(labels.getFirst()));
       default -> new QualifiedName(getName(labels.getFirst()), getName(labels.getLast()));
     };
+  }
+
+  /** Returns INDEX for a null {@code context}. */
+  static ObjectKind getObjectKind(PostgresParser.@Nullable ObjectKindContext context) {
+    return context == null ? ObjectKind.INDEX : ObjectKind.valueOf(getKeywords(context));
+  }
+
+  static QualifiedName getObjectName(ObjectKind kind, PostgresParser.QualifiedNameContext context) {
+    if (kind != ObjectKind.SCHEMA) {
+      return getQualifiedName(context);
+    }
+    if (!context.label().isEmpty()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "syntax error at or near \".\"");
+    }
+    return new QualifiedName(ObjectKind.NO_SCHEMA, getName(context));
   }
 
   /** Returns the key words of {@code context} in upper case, joined by underscores. */

@@ -19,10 +19,10 @@ final class RelationReferences {
         .toList();
   }
 
-  /** Returns the names that have no schema and denote no WITH query. */
-  static List<PostgresParser.QualifiedNameContext> listUnqualifiedNames(ParserRuleContext tree) {
+  /** Returns the names that denote no WITH query. */
+  static List<PostgresParser.QualifiedNameContext> listRelationNames(ParserRuleContext tree) {
     return listNames(tree).stream()
-        .filter(name -> name.label().isEmpty() && !isCommonTable(name))
+        .filter(name -> !name.label().isEmpty() || !isCommonTable(name))
         .toList();
   }
 

@@ -8,12 +8,10 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.Strings;
-import dev.convoy.types.function.StringFunctions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -168,23 +166,6 @@ public final class SqlParser {
   }
 
   /**
-   * Returns the query {@code sql} with the schema from {@code schemaFinder} before each unqualified
-   * name of a table or view for which it finds one.
-   */
-  public static String qualifyRelationNames(
-      String sql, Function<QualifiedName, Optional<String>> schemaFinder) {
-    return replaceNodes(
-        sql,
-        RelationReferences::listUnqualifiedNames,
-        name ->
-            schemaFinder
-                    .apply(Lexemes.getQualifiedName(name))
-                    .map(schema -> StringFunctions.quoteIdentifier(schema) + ".")
-                    .orElse("")
-                + Lexemes.getSourceText(name));
-  }
-
-  /**
    * Returns the stored statement {@code sql} with a valid name for each schema and database that
    * {@link #parseStatements} refuses.
    */
@@ -211,7 +192,7 @@ public final class SqlParser {
    * {@code locator} returns the code points of each of {@code nodes}, which are in the order of the
    * text.
    */
-  private static <T> String replaceRanges(
+  static <T> String replaceRanges(
       String sql, List<T> nodes, Function<T, Interval> locator, Function<T, String> replacer) {
     StringBuilder text = new StringBuilder();
     int copiedEnd = 0;

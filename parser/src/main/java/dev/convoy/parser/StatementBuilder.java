@@ -197,11 +197,49 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
 
   @Override
   public Statement visitDrop(PostgresParser.DropContext context) {
-    return new Statement.Drop(
-        context.VIEW() != null,
-        getQualifiedNames(context.qualifiedNames().qualifiedName()),
-        context.ifExists() != null,
-        context.CASCADE() != null);
+    return ObjectStatementBuilder.buildDrop(context);
+  }
+
+  @Override
+  public Statement visitRename(PostgresParser.RenameContext context) {
+    return ObjectStatementBuilder.buildRename(context);
+  }
+
+  @Override
+  public Statement visitComment(PostgresParser.CommentContext context) {
+    return ObjectStatementBuilder.buildComment(context);
+  }
+
+  @Override
+  public Statement visitCreateSchema(PostgresParser.CreateSchemaContext context) {
+    return new Statement.CreateSchema(
+        Lexemes.findName(context.identifier()),
+        context.roleName() == null
+            ? Statement.AccessControl.CURRENT_USER
+            : AccessControlBuilder.getRoleName(context.roleName()),
+        context.ifNotExists() != null);
+  }
+
+  @Override
+  public Statement visitCreateMaterializedView(
+      PostgresParser.CreateMaterializedViewContext context) {
+    return new Statement.CreateMaterializedView(
+        new Statement.CreateTableAs(
+            Lexemes.getQualifiedName(context.qualifiedName()),
+            context.ifNotExists() != null,
+            Lexemes.getNames(context.identifierList()),
+            OptionBuilder.buildOptions(context.optionList()),
+            queries.buildQuery(context.query()),
+            context.NO() == null),
+        Lexemes.getSourceText(context.query()));
+  }
+
+  @Override
+  public Statement visitRefresh(PostgresParser.RefreshContext context) {
+    return new Statement.Refresh(
+        Lexemes.getQualifiedName(context.qualifiedName()),
+        context.CONCURRENTLY() != null,
+        context.NO() == null);
   }
 
   @Override

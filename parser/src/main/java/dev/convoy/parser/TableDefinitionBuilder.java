@@ -8,6 +8,7 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.parser.syntax.TableElement;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
@@ -48,7 +49,8 @@ final class TableDefinitionBuilder {
             new TableElement.Like(
                 Lexemes.getQualifiedName(element.qualifiedName()),
                 isIncluded("defaults", element.likeOption()),
-                isIncluded("indexes", element.likeOption())));
+                isIncluded("indexes", element.likeOption()),
+                isIncluded("comments", element.likeOption())));
         continue;
       }
       ColumnDefinition column = buildColumn(element.columnDefinition());
@@ -106,16 +108,19 @@ final class TableDefinitionBuilder {
     List<TableChange> changes =
         context.tableChange().stream().map(TableDefinitionBuilder::buildChange).toList();
     if (changes.size() > 1
-        && changes.stream()
-            .anyMatch(
-                change ->
-                    change instanceof TableChange.RenameTable
-                        || change instanceof TableChange.RenameColumn)) {
+        && changes.stream().anyMatch(TableChange.RenameColumn.class::isInstance)) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "RENAME must be the only action of an ALTER TABLE statement");
     }
+    ObjectKind kind = Lexemes.getObjectKind(context.objectKind());
+    if (kind == ObjectKind.SCHEMA) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "ALTER SCHEMA requires RENAME TO or OWNER TO");
+    }
     return new Statement.AlterTable(
-        Lexemes.getQualifiedName(context.qualifiedName()), context.ifExists() != null, changes);
+        kind,
+        Lexemes.getQualifiedName(context.qualifiedName()),
+        context.ifExists() != null,
+        changes);
   }
 
   private static TableChange buildChange(PostgresParser.TableChangeContext context) {
@@ -128,9 +133,9 @@ final class TableDefinitionBuilder {
               add.ifNotExists() != null,
               findPrimaryKey(add.columnDefinition()).orElse(PrimaryKey.NONE));
       case PostgresParser.DropColumnContext drop ->
-          new TableChange.DropColumn(Lexemes.getName(drop.identifier()), drop.ifExists() != null);
-      case PostgresParser.RenameTableContext rename ->
-          new TableChange.RenameTable(Lexemes.getName(rename.identifier()));
+          new TableChange.DropColumn(
+              Lexemes.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);
+
       case PostgresParser.RenameColumnContext rename ->
           new TableChange.RenameColumn(
               Lexemes.getName(rename.identifier(0)), Lexemes.getName(rename.identifier(1)));

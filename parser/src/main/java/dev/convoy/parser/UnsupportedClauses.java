@@ -33,6 +33,9 @@ final class UnsupportedClauses {
               "ALTER TABLE .* @(SET|RESET|OWNER|TYPE|DATA|CONSTRAINT|INHERIT|ENABLE|DISABLE|ATTACH|DETACH|CLUSTER|RESTART|OPTIONS|OF|NOT OF"
                   + "|REPLICA|VALIDATE|CASCADE|FORCE|NO \\w+|STATISTICS|STORAGE|COMPRESSION|ADD GENERATED|IDENTITY|EXPRESSION|USING INDEX|INCLUDE) ",
               "ALTER TABLE ... $1"),
+          new Rule(
+              "ALTER TABLE .* SET @(WITHOUT|(?:UN)?LOGGED|TABLESPACE|ACCESS METHOD) ",
+              "ALTER TABLE ... SET $1"),
           new Rule("ALTER TABLE @ALL IN ", "ALTER TABLE ALL IN TABLESPACE"),
           new Rule(
               "ALTER TABLE .* SET @(?:\\(|INCREMENT|START|MINVALUE|MAXVALUE|CACHE|CYCLE) ",
@@ -52,7 +55,7 @@ final class UnsupportedClauses {
           new Rule(
               "CREATE .* @(TABLESPACE|USING|WITHOUT OIDS|COMPRESSION|INCLUDE|INITIALLY|PARTITION OF|OF|NULLS (?:NOT )?DISTINCT) ",
               "CREATE ... $1"),
-          new Rule("EXPLAIN .*@(?:REFRESH )?MATERIALIZED VIEW ", "a materialized view"),
+          new Rule("CREATE SCHEMA .*@(CREATE|GRANT) ", "$1 inside CREATE SCHEMA"),
           new Rule("VIEW .*@WITH (?:\\(|(?:LOCAL |CASCADED )?CHECK) ", "a view option"),
           new Rule(" (BIT|NATIONAL|NCHAR) @?(VARYING|CHARACTER|CHAR) ", "the type $1 $2"),
           new Rule(

@@ -2,8 +2,10 @@ package dev.convoy.cli.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import dev.convoy.plan.catalog.SchemaNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -35,7 +37,7 @@ public final class BackupMigration {
       properties.load(reader);
     }
     String format = String.valueOf(properties.getProperty("format"));
-    if (!Set.of("1", "2", BackupManifest.FORMAT_VERSION).contains(format)) {
+    if (!Set.of("1", "2", "3", BackupManifest.FORMAT_VERSION).contains(format)) {
       throw new IOException(
           "the backup has format %s, but this version reads the formats 1 to %s"
               .formatted(format, BackupManifest.FORMAT_VERSION));
@@ -43,9 +45,17 @@ public final class BackupMigration {
     if (format.equals("1")) {
       upgradeFirstFormat(properties);
     }
+    if (!format.equals(BackupManifest.FORMAT_VERSION)) {
+      // Before format 4, every table was in the schema public, and its name was never quoted.
+      properties.replaceAll(
+          (key, value) ->
+              key.toString().matches("part\\.\\d+\\.name|statement\\.\\d+\\.table")
+                  ? new TableLabel(SchemaNames.PUBLIC, value.toString()).toString()
+                  : value);
+    }
     BackupManifest manifest = BackupManifest.parse(properties);
     List<Definition> definitions = manifest.definitions();
-    if (!format.equals(BackupManifest.FORMAT_VERSION)) {
+    if (Set.of("1", "2").contains(format)) {
       // Build 8e48acdc was the first to write checksums, and the key about settings.
       if (!properties.containsKey("part.0.sha256")) {
         definitions = definitions.stream().map(BackupMigration::upgradeSyntax).toList();

@@ -4,6 +4,7 @@ import static dev.convoy.cli.transfer.client.SqlText.QUOTED_NAME;
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
 import dev.convoy.cli.transfer.client.SqlText;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.parser.NameLists;
 import dev.convoy.parser.NumberSuffixes;
 import dev.convoy.parser.SqlParser;
@@ -20,7 +21,8 @@ import java.util.stream.Collectors;
 final class DefinitionUpgrade {
 
   private static final Pattern CREATE_TABLE =
-      Pattern.compile("(?s)(CREATE TABLE %s \\()(.*)(\\) WITH \\(.*\\))".formatted(QUOTED_NAME));
+      Pattern.compile(
+          "(?s)(CREATE TABLE (?:%1$s\\.)?%1$s \\()(.*)(\\) WITH \\(.*\\))".formatted(QUOTED_NAME));
   private static final Pattern COLUMN =
       Pattern.compile("(?s)(%s)(.*?)(?: DEFAULT (.*))?".formatted(QUOTED_NAME));
 
@@ -34,8 +36,8 @@ final class DefinitionUpgrade {
 
   /** Adds the schema, without which a system table of the same name would be meant. */
   static String upgradePrivileges(String sql, String relation) {
-    String name = quoteName(relation);
-    String qualifiedName = SchemaFormatter.qualifyName(relation);
+    String name = quoteName(TableLabel.parse(relation).name());
+    String qualifiedName = TableLabel.qualifyName(relation);
     return sql.replace("ALTER TABLE " + name + " OWNER", "ALTER TABLE " + qualifiedName + " OWNER")
         .replace(" ON " + name + " TO ", " ON " + qualifiedName + " TO ");
   }
@@ -80,8 +82,7 @@ final class DefinitionUpgrade {
         if (hasDefault) {
           statements.add(
               "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
-                  .formatted(
-                      SchemaFormatter.qualifyName(tableName), column.group(1), column.group(3)));
+                  .formatted(TableLabel.qualifyName(tableName), column.group(1), column.group(3)));
         }
       }
       statements.set(0, table.group(1) + String.join(", ", elements) + table.group(3));

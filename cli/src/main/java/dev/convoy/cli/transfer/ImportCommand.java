@@ -3,6 +3,7 @@ package dev.convoy.cli.transfer;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.csv.CsvFile;
 import dev.convoy.cli.transfer.csv.CsvOptions;
 import dev.convoy.cli.transfer.dump.DumpImporter;
@@ -15,6 +16,7 @@ import dev.convoy.cli.transfer.table.TableColumn;
 import dev.convoy.cli.transfer.table.TableFile;
 import dev.convoy.cli.transfer.table.UpsertTarget;
 import dev.convoy.cli.transfer.table.ValueOptions;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.format.Strings;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
@@ -138,13 +141,7 @@ public final class ImportCommand implements Callable<Integer> {
       String baseName =
           tableName != null ? tableName : path.getFileName().toString().replaceFirst("\\..*", "");
       filesByTable
-          .computeIfAbsent(
-              Stream.of(
-                      baseName, TableColumn.normalizeName(baseName), Strings.truncateName(baseName))
-                  .filter(tables::containsKey)
-                  .findFirst()
-                  .orElse(TableColumn.createName(baseName)),
-              _ -> new ArrayList<>())
+          .computeIfAbsent(chooseTable(baseName, tables.keySet()), _ -> new ArrayList<>())
           .add(
               getFormat(path) == Format.PARQUET
                   ? new ParquetFile(path, valueOptions)
@@ -182,6 +179,24 @@ public final class ImportCommand implements Callable<Integer> {
             .map(table -> keys.planTable(table.getKey(), table.getValue(), List.of(), null))
             .collect(Collectors.joining(";\n")));
     return loads;
+  }
+
+  /**
+   * Returns the label of the existing table that {@code text} names, or else that of a new table.
+   */
+  private static String chooseTable(String text, Set<String> existingLabels) {
+    TableLabel label = TableLabel.parse(text);
+    return Stream.of(label, new TableLabel(SchemaNames.PUBLIC, text))
+        .flatMap(
+            base ->
+                Stream.of(
+                        base.name(),
+                        TableColumn.normalizeName(base.name()),
+                        Strings.truncateName(base.name()))
+                    .map(name -> new TableLabel(base.schema(), name).toString()))
+        .filter(existingLabels::contains)
+        .findFirst()
+        .orElse(new TableLabel(label.schema(), TableColumn.createName(label.name())).toString());
   }
 
   private List<TableColumn> planColumns(
@@ -235,7 +250,7 @@ public final class ImportCommand implements Callable<Integer> {
           return client.copyIn(
               "COPY %s (%s) FROM STDIN (FORMAT csv)"
                   .formatted(
-                      SchemaFormatter.qualifyName(table),
+                      TableLabel.qualifyName(table),
                       names.stream()
                           .map(SchemaFormatter::quoteName)
                           .collect(Collectors.joining(", "))),

@@ -13,20 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner of an object, and the privileges that have been granted on it, by role name. Stored.
  *
- * <p>In a role's default privileges, the owner's entry in {@code grants} is that of IN SCHEMA, and
- * {@code revokedOwnerPrivileges} are the global ones. As in PostgreSQL, they change independently.
- * The entry of another grantee is the union of both scopes.
+ * <p>In default privileges, a list for one schema has only grants, and the list for all schemas has
+ * no grant to the owner.
  *
  * @param revokedOwnerPrivileges the only privileges that the owner lacks; null if there are none
- * @param scopedGrants the scopes of the default privileges of other grantees; null if there are
- *     none. A REVOKE in either scope removes a privilege that it lacks.
  */
 @Tag("AccessControlList")
 public record AccessControlList(
     String ownerName,
     Map<String, Set<Privilege>> grants,
-    @Appended @Nullable Set<Privilege> revokedOwnerPrivileges,
-    @Appended @Nullable Map<String, ScopedPrivileges> scopedGrants) {
+    @Appended @Nullable Set<Privilege> revokedOwnerPrivileges) {
   /** The owner of an object whose role no longer exists. No role has this name. */
   public static final String DROPPED_OWNER_NAME = "";
 
@@ -35,13 +31,10 @@ public record AccessControlList(
       revokedOwnerPrivileges =
           revokedOwnerPrivileges.isEmpty() ? null : EnumSet.copyOf(revokedOwnerPrivileges);
     }
-    if (scopedGrants != null && scopedGrants.isEmpty()) {
-      scopedGrants = null;
-    }
   }
 
   public static AccessControlList create(String ownerName, Map<String, Set<Privilege>> grants) {
-    return new AccessControlList(ownerName, grants, null, null);
+    return new AccessControlList(ownerName, grants, null);
   }
 
   /** Returns the privileges that have been revoked from the owner. */
@@ -56,8 +49,7 @@ public record AccessControlList(
         : new AccessControlList(
             newOwnerName,
             withoutGrantee(ownerName).grants,
-            Sets.difference(getRevokedPrivileges(), grants.getOrDefault(newOwnerName, Set.of())),
-            null);
+            Sets.difference(getRevokedPrivileges(), grants.getOrDefault(newOwnerName, Set.of())));
   }
 
   /** Applies a GRANT or REVOKE, also to the privileges that the owner has without a grant. */
@@ -75,66 +67,31 @@ public record AccessControlList(
     return new AccessControlList(
         ownerName,
         grants,
-        isRevoke ? Sets.union(revoked, privileges) : Sets.difference(revoked, privileges),
-        scopedGrants);
+        isRevoke ? Sets.union(revoked, privileges) : Sets.difference(revoked, privileges));
   }
 
   /**
-   * Returns the equivalent list in which no privilege is both granted to and revoked from the
-   * owner.
+   * Returns the list that these default privileges for all schemas give a new relation, together
+   * with those for its schema. As in PostgreSQL, one without any privilege stands for the initial
+   * list.
    */
-  public AccessControlList withMergedScopes() {
-    return withChangedRevocation(grants.getOrDefault(ownerName, Set.of()), false);
-  }
-
-  /**
-   * Returns the list that these default privileges give a new relation. As in PostgreSQL, one
-   * without any privilege stands for the initial list.
-   */
-  public AccessControlList createRelationList() {
-    Set<Privilege> revoked = withMergedScopes().getRevokedPrivileges();
-    return grants.isEmpty() && revoked.containsAll(Privilege.listRelationPrivileges())
-        ? create(ownerName, grants)
-        : new AccessControlList(ownerName, grants, revoked, null);
-  }
-
-  /**
-   * Returns the default privileges of a grantee. Those without a recorded scope count as global.
-   */
-  public ScopedPrivileges getScopedPrivileges(String granteeName) {
-    Set<Privilege> granted = grants.getOrDefault(granteeName, Set.of());
-    if (granteeName.equals(ownerName)) {
-      return new ScopedPrivileges(Set.of(), granted);
+  public AccessControlList createRelationList(AccessControlList schemaDefaults) {
+    AccessControlList list = this;
+    for (Map.Entry<String, Set<Privilege>> grant : schemaDefaults.grants.entrySet()) {
+      list = list.withChange(grant.getKey(), grant.getValue(), false);
     }
-    ScopedPrivileges recorded = getScopedGrants().getOrDefault(granteeName, ScopedPrivileges.NONE);
-    return recorded.withChange(Sets.difference(granted, recorded.inSchema()), false, false);
+    return list.grants.isEmpty()
+            && list.getRevokedPrivileges().containsAll(Privilege.listRelationPrivileges())
+        ? create(ownerName, Map.of())
+        : list;
   }
 
-  /** Applies ALTER DEFAULT PRIVILEGES, which leaves the other scope as it is. */
+  /** Applies ALTER DEFAULT PRIVILEGES. */
   public AccessControlList withDefaultChange(
       String granteeName, Set<Privilege> privileges, boolean isRevoke, boolean isInSchema) {
-    if (granteeName.equals(ownerName)) {
-      return isInSchema
-          ? withChangedGrant(granteeName, privileges, isRevoke)
-          : withChangedRevocation(privileges, isRevoke);
-    }
-    ScopedPrivileges scoped =
-        getScopedGrants()
-            .getOrDefault(granteeName, ScopedPrivileges.NONE)
-            .withChange(privileges, isRevoke, isInSchema);
-    return withChangedGrant(granteeName, privileges, true)
-        .withChangedGrant(granteeName, Sets.union(scoped.global(), scoped.inSchema()), false)
-        .withScopes(granteeName, scoped);
-  }
-
-  private Map<String, ScopedPrivileges> getScopedGrants() {
-    return Objects.requireNonNullElse(scopedGrants, Map.of());
-  }
-
-  private AccessControlList withScopes(String granteeName, ScopedPrivileges scoped) {
-    Map<String, ScopedPrivileges> changed = new TreeMap<>(getScopedGrants());
-    changed.compute(granteeName, (_, _) -> scoped.equals(ScopedPrivileges.NONE) ? null : scoped);
-    return new AccessControlList(ownerName, grants, revokedOwnerPrivileges, changed);
+    return granteeName.equals(ownerName) && !isInSchema
+        ? withChangedRevocation(privileges, isRevoke)
+        : withChangedGrant(granteeName, privileges, isRevoke);
   }
 
   /** As {@link #withChange}, but leaves {@code revokedOwnerPrivileges} as they are. */
@@ -149,12 +106,11 @@ public record AccessControlList(
     }
     Map<String, Set<Privilege>> changed = new TreeMap<>(grants);
     changed.compute(granteeName, (_, _) -> granted.isEmpty() ? null : granted);
-    return new AccessControlList(ownerName, changed, revokedOwnerPrivileges, scopedGrants);
+    return new AccessControlList(ownerName, changed, revokedOwnerPrivileges);
   }
 
   public AccessControlList withoutGrantee(String granteeName) {
-    return withChangedGrant(granteeName, EnumSet.allOf(Privilege.class), true)
-        .withScopes(granteeName, ScopedPrivileges.NONE);
+    return withChangedGrant(granteeName, EnumSet.allOf(Privilege.class), true);
   }
 
   /** Returns whether one of {@code roleNames} has {@code privilege}. */

@@ -13,7 +13,6 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * A transaction, which delegates to one class for each of its jobs. It gets an id, and becomes
@@ -230,14 +230,8 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public long createView(
-      ViewDescriptor descriptor, List<RelationDescriptor.Dependency> dependencies) {
-    return schema.createView(descriptor, dependencies);
-  }
-
-  @Override
-  public void dropView(ViewDescriptor descriptor) {
-    schema.dropView(descriptor);
+  public long createObject(LongFunction<RelationDescriptor> factory) {
+    return schema.createObject(factory);
   }
 
   @Override

@@ -8,10 +8,10 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -117,22 +117,10 @@ final class TransactionSchema {
     changeSchema(new SchemaChange.AlterTable(previous, table));
   }
 
-  long createView(ViewDescriptor descriptor, List<RelationDescriptor.Dependency> dependencies) {
+  long createObject(LongFunction<RelationDescriptor> factory) {
     long relationId = gateway.allocateTableId();
-    changeSchema(
-        new SchemaChange.CreateView(
-            new RelationDescriptor.View(relationId, descriptor, dependencies)));
+    changeSchema(new SchemaChange.CreateObject(factory.apply(relationId)));
     return relationId;
-  }
-
-  void dropView(ViewDescriptor descriptor) {
-    changeSchema(
-        new SchemaChange.DropView(
-            getSchema()
-                .findRelation(CatalogContents.Name.of(descriptor))
-                .orElseThrow()
-                .relationId(),
-            descriptor.name()));
   }
 
   void requireUnchangedEntry(CatalogKey<?, ?> key) {

@@ -3,6 +3,7 @@ package dev.convoy.cluster.loss;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.RecoveredRows;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.vector.Batch;
 import java.util.Collection;
@@ -14,7 +15,6 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /** Copies rows to a new recovered table, which only superusers can read until they grant more. */
 final class RecoveredTableWriter {
-  private static final String SCHEMA = "public";
 
   private final Transaction transaction;
   private final ShardScanner source;
@@ -60,7 +60,7 @@ final class RecoveredTableWriter {
           transaction.createTable(
               new TableDescriptor(
                   0,
-                  SCHEMA,
+                  SchemaNames.isUserSchema(table.schema()) ? table.schema() : SchemaNames.PUBLIC,
                   name,
                   table.columns(),
                   table.distribution(),

@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
@@ -24,6 +25,10 @@ import org.pcollections.TreePMap;
 public final class CatalogContents {
   public static final CatalogContents EMPTY =
       new CatalogContents(HashTreePMap.empty(), SecondaryIndex.Entries.EMPTY, 0);
+
+  /** The entry of the initial schema once it is dropped. Without an entry, that schema exists. */
+  static final RelationDescriptor INITIAL_SCHEMA_TOMBSTONE =
+      RelationDescriptor.Schema.INITIAL.withName(ObjectKind.NO_SCHEMA, "");
 
   private final PMap<CatalogMap<?, ?>, PSortedMap<?, ?>> maps;
   private final SecondaryIndex.Entries indexEntries;
@@ -95,11 +100,33 @@ public final class CatalogContents {
   }
 
   public Optional<RelationDescriptor> findRelation(long relationId) {
-    return find(CatalogMap.RELATIONS, relationId);
+    Optional<RelationDescriptor> stored = find(CatalogMap.RELATIONS, relationId);
+    return relationId != RelationDescriptor.Schema.INITIAL.relationId()
+        ? stored
+        : Optional.of(stored.orElse(RelationDescriptor.Schema.INITIAL))
+            .filter(schema -> !schema.equals(INITIAL_SCHEMA_TOMBSTONE));
   }
 
   public Optional<RelationDescriptor> findRelation(Name name) {
-    return searchIndex(SecondaryIndex.RELATIONS_BY_NAME, name).findFirst();
+    return searchIndex(SecondaryIndex.RELATIONS_BY_NAME, name)
+        .findFirst()
+        .filter(relation -> !relation.equals(INITIAL_SCHEMA_TOMBSTONE))
+        .or(() -> findInitialSchema().filter(schema -> Name.of(schema).equals(name)));
+  }
+
+  /** See {@link dev.convoy.plan.catalog.Catalog#listMembers}. */
+  public List<RelationDescriptor> listMembers(String schema) {
+    return Stream.concat(
+            findInitialSchema().filter(initial -> initial.schema().equals(schema)).stream(),
+            searchIndex(SecondaryIndex.RELATIONS_BY_SCHEMA, schema)
+                .filter(
+                    member ->
+                        member.relationId() != RelationDescriptor.Schema.INITIAL.relationId()))
+        .toList();
+  }
+
+  private Optional<RelationDescriptor> findInitialSchema() {
+    return findRelation(RelationDescriptor.Schema.INITIAL.relationId());
   }
 
   /** Returns the relation whose rows are stored under {@code tableId}. */
@@ -151,10 +178,29 @@ public final class CatalogContents {
     return find(CatalogMap.INDEXES, indexId);
   }
 
-  Optional<IndexDescriptor> findIndex(String name) {
+  Optional<IndexDescriptor> findIndex(Name name) {
+    return searchIndex(SecondaryIndex.INDEXES_BY_NAME, name.name())
+        .map(IndexState::descriptor)
+        .filter(
+            index ->
+                findRelationOfTable(index.tableId())
+                    .filter(table -> table.schema().equals(name.schema()))
+                    .isPresent())
+        .findFirst();
+  }
+
+  /** {@code name} is SCHEMA.INDEX, or only INDEX for the oldest index of that name. */
+  Optional<IndexDescriptor> findIndexByStorageName(String name) {
+    int periodIndex = name.indexOf('.');
     return searchIndex(SecondaryIndex.INDEXES_BY_NAME, name)
         .findFirst()
-        .map(IndexState::descriptor);
+        .map(IndexState::descriptor)
+        .or(
+            () ->
+                periodIndex < 0
+                    ? Optional.empty()
+                    : findIndex(
+                        new Name(name.substring(0, periodIndex), name.substring(periodIndex + 1))));
   }
 
   /** Returns the indexes of a table, ordered by id. */

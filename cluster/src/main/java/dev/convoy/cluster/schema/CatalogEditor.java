@@ -78,14 +78,20 @@ public final class CatalogEditor {
         createdTableIds.add(table.tableId());
       }
       case SchemaChange.AlterTable(var previous, var table) -> alterTable(previous, table);
-      case SchemaChange.CreateView(RelationDescriptor.View view) -> putRelation(view);
-      case SchemaChange.ReplaceView(RelationDescriptor.View view) -> {
-        requireUnchanged(contents.findRelation(view.relationId()).isPresent(), view.name());
-        putRelation(view);
+      case SchemaChange.CreateObject(RelationDescriptor object) -> putRelation(object);
+      case SchemaChange.ReplaceObject(RelationDescriptor object) -> {
+        SchemaChange.RequireName.of(object).checkContents(contents);
+        putRelation(object);
       }
-      case SchemaChange.DropView(long relationId, String name) -> {
-        requireUnchanged(contents.findRelation(relationId).isPresent(), name);
-        removeRelation(relationId);
+      case SchemaChange.DropObject(long relationId, String name) -> dropObject(relationId, name);
+      case SchemaChange.RenameObject rename -> renameObject(rename);
+      case SchemaChange.RenameIndex(long indexId, String newName) ->
+          renameIndex(getIndex(indexId), newName);
+      case SchemaChange.Materialize(var table, var materialization) -> {
+        RelationDescriptor.Table stored = getUnchangedTable(table);
+        putRelation(
+            new RelationDescriptor.Table(
+                stored.relationId(), table, stored.droppedColumnIds(), materialization));
       }
       case SchemaChange.CreateIndex(TableDescriptor table, IndexDescriptor index) -> {
         requireUnused(
@@ -116,6 +122,56 @@ public final class CatalogEditor {
           requireUnchanged(
               getIndex(indexId).isCopying(), getIndex(indexId).descriptor().storage().name());
     }
+  }
+
+  private void dropObject(long relationId, String name) {
+    RelationDescriptor object =
+        contents
+            .findRelation(relationId)
+            .orElseThrow(() -> CatalogContents.createConcurrentChangeFailure(name));
+    if (object instanceof RelationDescriptor.Schema) {
+      requireUnchanged(contents.listMembers(object.name()).isEmpty(), name);
+      contents.getMap(CatalogMap.DEFAULT_PRIVILEGES).keySet().stream()
+          .filter(scope -> scope.schemaId() == relationId)
+          .forEach(scope -> putValue(CatalogMap.DEFAULT_PRIVILEGES, scope, null));
+    }
+    removeRelation(relationId);
+  }
+
+  private void renameObject(SchemaChange.RenameObject rename) {
+    new SchemaChange.RequireName(rename.name(), rename.relationId()).checkContents(contents);
+    RelationDescriptor object = contents.findRelation(rename.relationId()).orElseThrow();
+    CatalogContents.Name newName = rename.newName();
+    moveRelation(object, newName.schema(), newName.name());
+    if (object instanceof RelationDescriptor.Schema) {
+      contents
+          .listMembers(object.name())
+          .forEach(member -> moveRelation(member, newName.name(), member.name()));
+    }
+  }
+
+  private void moveRelation(RelationDescriptor relation, String schema, String name) {
+    if (!(relation instanceof RelationDescriptor.Table table)) {
+      putRelation(relation.withName(schema, name));
+      return;
+    }
+    if (!schema.equals(table.schema())) {
+      for (IndexState index : contents.listIndexes(table.descriptor().tableId())) {
+        requireUnused(
+            new CatalogContents.Name(schema, index.descriptor().storage().name()),
+            index.descriptor().getIndexId());
+      }
+    }
+    alterTable(table.descriptor(), table.descriptor().withName(schema, name));
+  }
+
+  private void renameIndex(IndexState state, String newName) {
+    IndexDescriptor index = state.descriptor();
+    requireUnused(
+        new CatalogContents.Name(
+            contents.findTable(index.tableId()).orElseThrow().schema(), newName),
+        index.getIndexId());
+    putIndex(state.withDescriptor(index.withName(newName)));
   }
 
   private IndexState getIndex(long indexId) {
@@ -182,7 +238,12 @@ public final class CatalogEditor {
   }
 
   private void removeRelation(long relationId) {
-    putValue(CatalogMap.RELATIONS, relationId, null);
+    putValue(
+        CatalogMap.RELATIONS,
+        relationId,
+        relationId == RelationDescriptor.Schema.INITIAL.relationId()
+            ? CatalogContents.INITIAL_SCHEMA_TOMBSTONE
+            : null);
     CatalogMap.RELATION_ATTRIBUTES.forEach(map -> putValue(map, relationId, null));
   }
 
@@ -199,7 +260,7 @@ public final class CatalogEditor {
   /** Only the relation {@code ownId} may have {@code name}. */
   private void requireUnused(CatalogContents.Name name, long ownId) {
     if (contents.findRelation(name).filter(other -> other.relationId() != ownId).isPresent()
-        || contents.findIndex(name.name()).isPresent()) {
+        || contents.findIndex(name).isPresent()) {
       throw new SqlException(
           SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
     }

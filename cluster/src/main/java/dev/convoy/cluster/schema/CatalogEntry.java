@@ -3,6 +3,7 @@ package dev.convoy.cluster.schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.DefaultPrivilegeScope;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
@@ -57,10 +58,11 @@ public sealed interface CatalogEntry {
   record RelationPrivileges(Long key, @Nullable AccessControlList value) implements CatalogEntry {}
 
   @Tag("DefaultPrivileges")
-  record DefaultPrivileges(String key, @Nullable AccessControlList value) implements CatalogEntry {}
+  record DefaultPrivileges(DefaultPrivilegeScope key, @Nullable AccessControlList value)
+      implements CatalogEntry {}
 
-  @Tag("SchemaPrivileges")
-  record SchemaPrivileges(String key, @Nullable AccessControlList value) implements CatalogEntry {}
+  @Tag("ObjectComments")
+  record ObjectComments(Long key, @Nullable Map<String, String> value) implements CatalogEntry {}
 
   @Tag("DatabasePrivileges")
   record DatabasePrivileges(String key, @Nullable AccessControlList value)

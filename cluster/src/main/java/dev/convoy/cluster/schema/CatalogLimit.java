@@ -106,8 +106,9 @@ public final class CatalogLimit {
       case SchemaChange.CreateTable(var table) -> measureTable(table);
       case SchemaChange.AlterTable(_, var table) -> measureTable(table);
       case SchemaChange.ReplaceStorage replacement -> measureTable(replacement.table());
-      case SchemaChange.CreateView(var view) -> measureRelation(view);
-      case SchemaChange.ReplaceView(var view) -> measureRelation(view);
+      case SchemaChange.CreateObject(var object) -> measureRelation(object);
+      case SchemaChange.Materialize(_, var materialization) -> measureView(materialization.query());
+      case SchemaChange.ReplaceObject(var object) -> measureRelation(object);
       case SchemaChange.CreateIndex(_, var index) -> measureIndex(index);
       case SchemaChange.Put(var entry) -> measureEntry(entry);
       default -> 0;
@@ -120,7 +121,10 @@ public final class CatalogLimit {
 
   static long measureRelation(RelationDescriptor relation) {
     return switch (relation) {
-      case RelationDescriptor.Table table -> measureTable(table.descriptor());
+      case RelationDescriptor.Schema schema -> measureText(schema.name());
+      case RelationDescriptor.Table table ->
+          measureTable(table.descriptor())
+              + table.findQuery().map(CatalogLimit::measureView).orElse(0L);
       case RelationDescriptor.View view -> measureView(view.descriptor());
     };
   }
@@ -135,6 +139,10 @@ public final class CatalogLimit {
   private static long measureView(ViewDescriptor view) {
     return measureText(view.name())
         + measureText(view.querySql())
+        + view.references().stream()
+            .flatMap(reference -> reference.columnNames().stream())
+            .mapToLong(CatalogLimit::measureText)
+            .sum()
         + view.columnNames().stream().mapToLong(CatalogLimit::measureText).sum();
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.cluster.schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.DefaultPrivilegeScope;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogMap<K extends Comparable<K>, V> {
   private static final Map<Class<?>, CatalogMap<?, ?>> MAPS_BY_ENTRY_TYPE = new LinkedHashMap<>();
 
-  /** Tables and views, by relation id. */
+  /** Schemas and their members, by relation id. */
   public static final CatalogMap<Long, RelationDescriptor> RELATIONS =
       new CatalogMap<>(CatalogEntry.Relation.class, CatalogEntry.Relation::new);
 
@@ -44,13 +45,13 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   public static final CatalogMap<Long, AccessControlList> RELATION_PRIVILEGES =
       new CatalogMap<>(CatalogEntry.RelationPrivileges.class, CatalogEntry.RelationPrivileges::new);
 
-  /** For the relations that a role creates, by its name. */
-  public static final CatalogMap<String, AccessControlList> DEFAULT_PRIVILEGES =
+  /** For the relations that a role creates. */
+  public static final CatalogMap<DefaultPrivilegeScope, AccessControlList> DEFAULT_PRIVILEGES =
       new CatalogMap<>(CatalogEntry.DefaultPrivileges.class, CatalogEntry.DefaultPrivileges::new);
 
-  /** By schema name. */
-  public static final CatalogMap<String, AccessControlList> SCHEMA_PRIVILEGES =
-      new CatalogMap<>(CatalogEntry.SchemaPrivileges.class, CatalogEntry.SchemaPrivileges::new);
+  /** By relation id, and then by one of the {@link dev.convoy.plan.catalog.CommentKeys}. */
+  public static final CatalogMap<Long, Map<String, String>> COMMENTS =
+      new CatalogMap<>(CatalogEntry.ObjectComments.class, CatalogEntry.ObjectComments::new);
 
   /** By database name. */
   public static final CatalogMap<String, AccessControlList> DATABASE_PRIVILEGES =
@@ -94,7 +95,7 @@ public final class CatalogMap<K extends Comparable<K>, V> {
 
   /** The maps by relation id whose entries are dropped with their relation. */
   static final List<CatalogMap<Long, ?>> RELATION_ATTRIBUTES =
-      List.of(FIXED_OIDS, RECOVERED_TABLES, RELATION_PRIVILEGES, EXCLUSIVE_WRITERS);
+      List.of(FIXED_OIDS, RECOVERED_TABLES, RELATION_PRIVILEGES, EXCLUSIVE_WRITERS, COMMENTS);
 
   private final EntryFactory<K, V> entryFactory;
 

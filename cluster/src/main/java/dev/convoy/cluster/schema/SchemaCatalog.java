@@ -19,7 +19,7 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
   @Override
   public Optional<TableDescriptor> findTable(String schemaName, String name) {
     if (schemaName.equals(IndexDescriptor.STORAGE_SCHEMA)) {
-      return schema.findIndex(name).map(SchemaCatalog::describeContents);
+      return schema.findIndexByStorageName(name).map(SchemaCatalog::describeContents);
     }
     TableDescriptor table =
         schema.findTable(new CatalogContents.Name(schemaName, name)).orElse(null);
@@ -59,7 +59,7 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
 
   @Override
   public List<TableDescriptor> listTables(String schemaName) {
-    return schema.listTables(SecondaryIndex.TABLES_BY_SCHEMA, schemaName);
+    return schema.listTables(SecondaryIndex.RELATIONS_BY_SCHEMA, schemaName);
   }
 
   @Override
@@ -79,8 +79,13 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
   }
 
   @Override
-  public Optional<IndexDescriptor> findIndex(String name) {
-    return schema.findIndex(name);
+  public Optional<IndexDescriptor> findIndex(String schemaName, String name) {
+    return schema.findIndex(new CatalogContents.Name(schemaName, name));
+  }
+
+  @Override
+  public List<RelationDescriptor> listMembers(String schemaName) {
+    return schema.listMembers(schemaName);
   }
 
   @Override

@@ -54,14 +54,30 @@ public sealed interface SchemaChange {
   @Tag("AlterTable")
   record AlterTable(TableDescriptor previous, TableDescriptor table) implements SchemaChange {}
 
-  @Tag("CreateView")
-  record CreateView(RelationDescriptor.View view) implements SchemaChange {}
+  /** For an object without rows. */
+  @Tag("CreateObject")
+  record CreateObject(RelationDescriptor object) implements SchemaChange {}
 
-  @Tag("ReplaceView")
-  record ReplaceView(RelationDescriptor.View view) implements SchemaChange {}
+  /** For an object without rows. It must still have the schema and name of {@code object}. */
+  @Tag("ReplaceObject")
+  record ReplaceObject(RelationDescriptor object) implements SchemaChange {}
 
-  @Tag("DropView")
-  record DropView(long relationId, String name) implements SchemaChange {}
+  /** For an object without rows. A schema must be empty. */
+  @Tag("DropObject")
+  record DropObject(long relationId, String name) implements SchemaChange {}
+
+  /** Gives any object another name or schema. The members of a schema follow it. */
+  @Tag("RenameObject")
+  record RenameObject(long relationId, CatalogContents.Name name, CatalogContents.Name newName)
+      implements SchemaChange {}
+
+  @Tag("RenameIndex")
+  record RenameIndex(long indexId, String newName) implements SchemaChange {}
+
+  /** Makes {@code table} a materialized view, or changes whether it is populated. */
+  @Tag("Materialize")
+  record Materialize(TableDescriptor table, RelationDescriptor.Materialization materialization)
+      implements SchemaChange {}
 
   /**
    * {@code table} detects a concurrent change. An index that is not ready is built after the
@@ -170,23 +186,18 @@ public sealed interface SchemaChange {
   @Tag("RequireDefinition")
   record RequireDefinition(long relationId, String name, String digest) implements Precondition {
     private record TableSignature(
-        CatalogContents.Name name,
-        List<String> columnNames,
-        List<Integer> columnIds,
-        List<SqlType> columnTypes,
-        List<Integer> primaryKey) {}
+        List<Integer> columnIds, List<SqlType> columnTypes, List<Integer> primaryKey) {}
 
     public static RequireDefinition of(RelationDescriptor relation) {
       Record definition =
           switch (relation) {
             case RelationDescriptor.Table table ->
                 new TableSignature(
-                    CatalogContents.Name.of(table),
-                    table.columnNames(),
                     table.columnIds(),
                     table.descriptor().getColumnTypes(),
                     table.descriptor().primaryKey());
-            case RelationDescriptor.View view -> view;
+            case RelationDescriptor.View _, RelationDescriptor.Schema _ ->
+                (Record) relation.withName("", "");
           };
       return new RequireDefinition(
           relation.relationId(),

@@ -23,8 +23,8 @@ final class SecondaryIndex<K, V> {
           CatalogMap.RELATIONS, relation -> List.of(CatalogContents.Name.of(relation)));
   static final SecondaryIndex<Long, RelationDescriptor> TABLES_BY_TABLE_ID =
       indexTables(table -> List.of(table.tableId()));
-  static final SecondaryIndex<String, RelationDescriptor> TABLES_BY_SCHEMA =
-      indexTables(table -> List.of(table.schema()));
+  static final SecondaryIndex<String, RelationDescriptor> RELATIONS_BY_SCHEMA =
+      new SecondaryIndex<>(CatalogMap.RELATIONS, relation -> List.of(relation.schema()));
   static final SecondaryIndex<CatalogContents.Name, RelationDescriptor> TABLES_BY_PRIMARY_KEY_NAME =
       indexTables(
           table ->

@@ -39,7 +39,7 @@ public record TableDamage(Cause cause, boolean isCopied) {
     if (isPossibleIn(contents)) {
       Optional<Long> tableId =
           name.schema().equals(IndexDescriptor.STORAGE_SCHEMA)
-              ? contents.findIndex(name.name()).map(IndexDescriptor::tableId)
+              ? contents.findIndexByStorageName(name.name()).map(IndexDescriptor::tableId)
               : contents.findTable(name).map(TableDescriptor::tableId);
       tableId.ifPresent(id -> requireIntactTable(contents, id));
     }

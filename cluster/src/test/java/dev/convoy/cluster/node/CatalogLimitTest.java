@@ -30,8 +30,9 @@ final class CatalogLimitTest {
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction first = accounts.begin(1);
           Transaction second = accounts.begin(1)) {
-        first.createView(describeView("first"), List.of());
-        second.createView(describeView("second"), List.of());
+        first.createObject(id -> new RelationDescriptor.View(id, describeView("first"), List.of()));
+        second.createObject(
+            id -> new RelationDescriptor.View(id, describeView("second"), List.of()));
         first.commit();
         assertFailsWith(SqlState.PROGRAM_LIMIT_EXCEEDED, second::commit);
       }
@@ -41,8 +42,16 @@ final class CatalogLimitTest {
             () ->
                 transaction.putEntry(
                     CatalogMap.DATABASE_SETTINGS, "convoy", Map.of("note", LONG_TEXT)));
-        transaction.dropView(describeView("first"));
-        transaction.createView(describeView("third"), List.of());
+        transaction.changeSchema(
+            new SchemaChange.DropObject(
+                transaction
+                    .readLatestSchema()
+                    .findRelation(new CatalogContents.Name("public", "first"))
+                    .orElseThrow()
+                    .relationId(),
+                "first"));
+        transaction.createObject(
+            id -> new RelationDescriptor.View(id, describeView("third"), List.of()));
         transaction.commit();
       }
       try (Transaction transaction = accounts.begin(1)) {
@@ -67,7 +76,8 @@ final class CatalogLimitTest {
     try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction transaction = accounts.begin(1)) {
-        transaction.createView(describeView("first"), List.of());
+        transaction.createObject(
+            id -> new RelationDescriptor.View(id, describeView("first"), List.of()));
         transaction.commit();
       }
       RetainedSnapshots snapshots = cluster.getNode(1).getRetainedSnapshots();
@@ -91,7 +101,7 @@ final class CatalogLimitTest {
             .orElseThrow()
             .relationId();
     transaction.changeSchema(
-        new SchemaChange.ReplaceView(new RelationDescriptor.View(relationId, view, List.of())));
+        new SchemaChange.ReplaceObject(new RelationDescriptor.View(relationId, view, List.of())));
   }
 
   private static ViewDescriptor describeView(String name) {

@@ -24,10 +24,11 @@ final class CommitSizeTest {
       Accounts accounts = Accounts.create(cluster, "accounts");
       try (Transaction transaction = accounts.begin(1)) {
         accounts.insert(transaction, 0, 10, _ -> 1);
-        long relationId = transaction.createView(view, List.of());
+        long relationId =
+            transaction.createObject(id -> new RelationDescriptor.View(id, view, List.of()));
         for (int count = 1; count < 6; count++) {
           transaction.changeSchema(
-              new SchemaChange.ReplaceView(
+              new SchemaChange.ReplaceObject(
                   new RelationDescriptor.View(relationId, view, List.of())));
         }
         assertFailsWith(SqlState.PROGRAM_LIMIT_EXCEEDED, transaction::commit);

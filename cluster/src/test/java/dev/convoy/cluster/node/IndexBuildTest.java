@@ -42,7 +42,8 @@ final class IndexBuildTest {
       cluster.waitUntilUp();
       waitUntilReady(cluster);
       try (Snapshot snapshot = cluster.getNode(3).acquireSnapshot()) {
-        assertThat(snapshot.getCatalog().findIndex("by_balance").orElseThrow().spreadKeys())
+        assertThat(
+                snapshot.getCatalog().findIndex("public", "by_balance").orElseThrow().spreadKeys())
             .containsExactly(0L);
         assertThat(
                 cluster.scanTable(snapshot, index.storage(), List.of(1)).stream()
@@ -67,7 +68,7 @@ final class IndexBuildTest {
       waitUntilReady(cluster);
       try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
         TableDescriptor storage =
-            snapshot.getCatalog().findIndex("by_balance").orElseThrow().storage();
+            snapshot.getCatalog().findIndex("public", "by_balance").orElseThrow().storage();
         assertThat(cluster.scanTable(snapshot, storage, List.of(1, 0)))
             .hasSizeBetween(1, 299)
             .containsExactlyInAnyOrderElementsOf(
@@ -100,7 +101,7 @@ final class IndexBuildTest {
           .isInstanceOfSatisfying(
               SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.DATA_CORRUPTED));
       try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
-        assertThat(snapshot.getCatalog().findIndex("by_balance")).isEmpty();
+        assertThat(snapshot.getCatalog().findIndex("public", "by_balance")).isEmpty();
       }
     }
   }
@@ -162,7 +163,7 @@ final class IndexBuildTest {
         "the index is ready",
         () -> {
           try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
-            return snapshot.getCatalog().findIndex("by_balance").orElseThrow().isReady();
+            return snapshot.getCatalog().findIndex("public", "by_balance").orElseThrow().isReady();
           }
         });
   }

@@ -139,14 +139,14 @@ final class ShardMapTest {
       assertThat(accounts.read(snapshot)).hasSize(ROW_COUNT);
       assertThat(snapshot.getCatalog().getStatistics(accounts.table().tableId()).rowCount())
           .isEqualTo(ROW_COUNT);
-      assertThat(snapshot.getCatalog().findIndex("by_balance").orElseThrow().spreadKeys())
+      assertThat(snapshot.getCatalog().findIndex("public", "by_balance").orElseThrow().spreadKeys())
           .containsExactly(0L);
       assertIndexMatchesTable(accounts, snapshot);
     }
   }
 
   private static void assertIndexMatchesTable(Accounts accounts, Snapshot snapshot) {
-    IndexDescriptor index = snapshot.getCatalog().findIndex("by_balance").orElseThrow();
+    IndexDescriptor index = snapshot.getCatalog().findIndex("public", "by_balance").orElseThrow();
     assertThat(
             accounts.cluster().scanTable(snapshot, index.storage(), List.of(1, 0)).stream()
                 .collect(Collectors.toMap(List::getFirst, List::getLast)))

@@ -99,7 +99,7 @@ final class StoredFormatTest {
   private static TableDescriptor checkShipments(TestCluster cluster, long endId) {
     try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
       TableDescriptor table = snapshot.getCatalog().findTable("public", "shipments").orElseThrow();
-      IndexDescriptor index = snapshot.getCatalog().findIndex("by_lane").orElseThrow();
+      IndexDescriptor index = snapshot.getCatalog().findIndex("public", "by_lane").orElseThrow();
       assertThat(index.isReady()).isTrue();
       assertThat(index.spreadKeys()).containsExactly(0L);
       Multiset<List<Object>> expected = HashMultiset.create(createShipments(0, endId));
@@ -203,10 +203,14 @@ final class StoredFormatTest {
       transaction.flush();
       transaction.rollbackToSavepoint(savepoint);
       accounts.addToBalance(transaction, 1, 7);
-      transaction.createView(
-          new ViewDescriptor(
-              "public", "balances", List.of("balance"), "SELECT balance FROM accounts"),
-          List.of(new RelationDescriptor.Dependency(accounts.table().tableId(), List.of(2))));
+      transaction.createObject(
+          id ->
+              new RelationDescriptor.View(
+                  id,
+                  new ViewDescriptor(
+                      "public", "balances", List.of("balance"), "SELECT balance FROM accounts"),
+                  List.of(
+                      new RelationDescriptor.Dependency(accounts.table().tableId(), List.of(2)))));
       transaction.putEntry(CatalogMap.ROLES, "ann", Role.create("ann", 1));
       transaction.dropTable(
           transaction.createTable(Accounts.describeTable("dropped", TableDistribution.REPLICATED)));

@@ -3,13 +3,12 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.PrimaryKey;
-import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.ColumnHistory;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Scan;
@@ -18,9 +17,9 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,7 +51,8 @@ final class AlterTableBinder {
   private final List<Expression> sources;
 
   private ColumnHistory history;
-  private String name;
+  private final Set<RelationDescriptor> dependents = new LinkedHashSet<>();
+  private final String name;
   private List<String> primaryKey;
   private @Nullable PrimaryKey addedPrimaryKey;
   private boolean rewritesRows;
@@ -93,6 +93,9 @@ final class AlterTableBinder {
     TableDescriptor draft =
         assignKeyName(
             definitions.createTable(name, columns, primaryKey, options).withSchema(table.schema()));
+    BoundStatement.Drop drop =
+        new DropBinder(storedViews, context.catalog)
+            .bindCascade(List.of(), List.copyOf(dependents), "ALTER TABLE");
     if (!rewritesRows) {
       return new BoundStatement.AlterTable(
           table,
@@ -108,7 +111,8 @@ final class AlterTableBinder {
               history.equals(table.getHistory()) ? table.history() : history,
               draft.primaryKeyName()),
           droppedOrdinals,
-          null);
+          null,
+          drop);
     }
     return new BoundStatement.AlterTable(
         table,
@@ -116,7 +120,8 @@ final class AlterTableBinder {
         droppedOrdinals,
         Binder.createQuery(
             context,
-            new Relation(scan, FromBinder.getColumnNames(draft), List.copyOf(sources), List.of())));
+            new Relation(scan, FromBinder.getColumnNames(draft), List.copyOf(sources), List.of())),
+        drop);
   }
 
   private TableDescriptor assignKeyName(TableDescriptor draft) {
@@ -152,34 +157,25 @@ final class AlterTableBinder {
       case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists, PrimaryKey key) -> {
         if (!ifNotExists || findIndex(column.name()) < 0) {
           addColumn(DefinitionBinder.bindColumn(column));
-          TableDescriptor draft = createDraftWithAddedColumns();
-          rejectDependentViews(
-              "adding a column", view -> storedViews.isAffectedByLastColumn(view, draft));
+
           if (!key.equals(PrimaryKey.NONE)) {
             addPrimaryKey(key);
           }
         }
       }
-      case TableChange.DropColumn(String columnName, boolean ifExists) -> {
+      case TableChange.DropColumn(String columnName, boolean ifExists, boolean isCascade) -> {
         if (!ifExists || findIndex(columnName) >= 0) {
           int index = getIndex(columnName);
-          rejectDependentViews("dropping a column", _ -> true);
+          addDependents(columnName, isCascade);
           dropColumn(index);
         }
       }
       case TableChange.AddPrimaryKey(PrimaryKey key) -> addPrimaryKey(key);
-      case TableChange.RenameTable(String newName) -> {
-        rejectDependentViews("renaming the table", _ -> true);
-        QualifiedName qualifiedName = new QualifiedName(BindingContext.USER_SCHEMA, newName);
-        if (context.findTable(qualifiedName).isPresent()
-            || context.findView(qualifiedName).isPresent()) {
-          throw new SqlException(
-              SqlState.DUPLICATE_TABLE, "relation \"" + newName + "\" already exists");
-        }
-        name = newName;
-      }
+
       case TableChange.RenameColumn(String columnName, String newName) -> {
-        rejectDependentViews("renaming a column", _ -> true);
+        DefinitionBinder.rejectDuplicateNames(
+            List.of(columns.get(getIndex(columnName)).name(), newName));
+
         replaceColumn(
             columnName,
             column ->
@@ -212,6 +208,24 @@ final class AlterTableBinder {
                 new ColumnDescriptor(columnName, column.type(), isNullable, column.defaultSql()));
       }
     }
+  }
+
+  private void addDependents(String columnName, boolean isCascade) {
+    List<RelationDescriptor> users =
+        context
+            .catalog
+            .findRelation(table.schema(), name)
+            .map(
+                relation ->
+                    storedViews.listColumnDependents(
+                        relation, relation.columnNames().indexOf(columnName)))
+            .orElse(List.of());
+    if (!isCascade) {
+      DropBinder.rejectDependents(
+          "column " + columnName + " of table " + name,
+          users.stream().filter(user -> !dependents.contains(user)).toList());
+    }
+    dependents.addAll(users);
   }
 
   private void addPrimaryKey(PrimaryKey key) {
@@ -257,38 +271,6 @@ final class AlterTableBinder {
     history = history.dropColumn(index);
     columns.remove(index);
     sources.remove(index);
-  }
-
-  /** Only for binding views, which allow no other change of the columns. */
-  private TableDescriptor createDraftWithAddedColumns() {
-    return new TableDescriptor(
-        table.tableId(),
-        table.schema(),
-        table.name(),
-        List.copyOf(columns),
-        table.distribution(),
-        table.shardKey(),
-        table.primaryKey(),
-        table.sortKey());
-  }
-
-  /**
-   * A view is stored as text, so a change to a table could change what its names and {@code *}
-   * mean.
-   */
-  private void rejectDependentViews(String action, Predicate<ViewDescriptor> isAffected) {
-    for (ViewDescriptor view : storedViews.findDependentViews(Set.of(table.name()))) {
-      if (view.schema().equals(table.schema()) && isAffected.test(view)) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            action
-                + " is not supported while view \""
-                + view.name()
-                + "\" reads table \""
-                + table.name()
-                + "\"; drop the view and create it again");
-      }
-    }
   }
 
   private void replaceColumn(String columnName, UnaryOperator<ColumnDescriptor> change) {

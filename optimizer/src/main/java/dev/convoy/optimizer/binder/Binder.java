@@ -190,7 +190,15 @@ public final class Binder {
       case Statement.CreateView create -> new ViewBinder(context).bindCreateView(create);
       case Statement.CreateIndex create -> new IndexBinder(context).bindCreateIndex(create);
       case Statement.DropIndex drop -> new IndexBinder(context).bindDropIndex(drop);
-      case Statement.Drop drop -> new DefinitionBinder(context).bindDrop(drop);
+      case Statement.Drop drop ->
+          new DropBinder(new StoredViews(context), context.catalog)
+              .bindDrop(drop, new ObjectBinder(context));
+      case Statement.CreateSchema create -> new BoundStatement.CreateSchema(create);
+      case Statement.CreateMaterializedView create ->
+          new MaterializedViewBinder(context).bindCreation(create);
+      case Statement.Refresh refresh -> new MaterializedViewBinder(context).bindRefresh(refresh);
+      case Statement.Rename rename -> new ObjectBinder(context).bindRename(rename);
+      case Statement.Comment comment -> new ObjectBinder(context).bindComment(comment);
       case Statement.LockTable lock -> {
         lock.names()
             .forEach(
@@ -208,18 +216,9 @@ public final class Binder {
                   ? context.catalog.getTables().stream()
                       .filter(table -> table.distribution() != TableDistribution.VIRTUAL)
                       .toList()
-                  : analyze.names().stream().map(context::getUserTable).toList(),
+                  : analyze.names().stream().map(context::getStoredTable).toList(),
               analyze.commandTag());
-      case Statement.AlterTable alter
-          when context.findTable(alter.name()).isEmpty()
-              && context.findView(alter.name()).isPresent() ->
-          throw SqlException.createUnsupported("ALTER TABLE on the view \"" + alter.name() + "\"");
-      case Statement.AlterTable alter ->
-          alter.ifExists() && context.findTable(alter.name()).isEmpty()
-              ? new BoundStatement.Skipped(
-                  "ALTER TABLE", "relation \"" + alter.name() + "\" does not exist, skipping")
-              : new AlterTableBinder(context, context.getUserTable(alter.name()))
-                  .bindChanges(alter.changes());
+      case Statement.AlterTable alter -> new ObjectBinder(context).bindAlter(alter);
     };
   }
 

@@ -1,10 +1,11 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -12,7 +13,6 @@ import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IdAllocator;
-import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that all blocks of one statement share. */
 final class BindingContext {
-  static final String USER_SCHEMA = "public";
 
   /** The parser's limits do not cover views and SQL functions, which are expanded here. */
   private static final int MAX_QUERY_DEPTH = 100;
@@ -63,13 +62,10 @@ final class BindingContext {
   final List<Block> referencedBlocks = new ArrayList<>();
 
   /** The user tables and views that the statement reads, directly or through views. */
-  final Set<String> dependencies = new LinkedHashSet<>();
+  final Set<QualifiedName> dependencies = new LinkedHashSet<>();
 
   /** Null unless the edges of a view are being collected. */
   @Nullable ViewDependencies viewDependencies;
-
-  /** The scans of the tables that FROM clauses name. */
-  final List<Scan> scans = new ArrayList<>();
 
   /** The columns that a name, a {@code *}, a join's USING list or a join's column alias denotes. */
   final Set<Column> usedColumns = new HashSet<>();
@@ -77,10 +73,9 @@ final class BindingContext {
   /** The fields of the system relations that FROM clauses name, by identity. */
   final Set<Namespace.Field> systemFields = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** The schema of each table or view without an alias, by the identity of its list of fields. */
-  final IdentityHashMap<List<Namespace.Field>, String> tableSchemas = new IdentityHashMap<>();
-
-  /** The name of each table or view in a FROM clause, by the identity of its list of fields. */
+  /**
+   * The current name of each table or view in a FROM clause, by the identity of its list of fields.
+   */
   final IdentityHashMap<List<Namespace.Field>, QualifiedName> relationNames =
       new IdentityHashMap<>();
 
@@ -114,9 +109,6 @@ final class BindingContext {
   ReadListener readListener = (_, _, _) -> {};
 
   SearchPath searchPath = SearchPath.DEFAULT;
-
-  /** A regclass literal of the statement that a stored view would resolve differently. */
-  @Nullable String pathDependentLiteral;
 
   /** The innermost view that is being expanded. */
   @Nullable ViewDescriptor enclosingView;
@@ -162,29 +154,30 @@ final class BindingContext {
   }
 
   Optional<TableDescriptor> findTable(QualifiedName name) {
-    return findSchema(name).flatMap(schema -> catalog.findTable(schema, name.name()));
+    return resolveName(name).flatMap(found -> catalog.findTable(found.getSchema(), found.name()));
   }
 
   Optional<ViewDescriptor> findView(QualifiedName name) {
-    return findSchema(name).flatMap(schema -> catalog.findView(schema, name.name()));
+    return resolveName(name).flatMap(found -> catalog.findView(found.getSchema(), found.name()));
   }
 
   /** Returns whether {@code name} denotes a table or view that each release defines. */
   boolean isSystemRelation(QualifiedName name) {
     return findTable(name)
         .map(table -> table.distribution() == TableDistribution.VIRTUAL)
-        .or(() -> findView(name).map(view -> !view.schema().equals(USER_SCHEMA)))
+        .or(() -> findView(name).map(view -> SchemaNames.isSystemSchema(view.schema())))
         .orElse(false);
   }
 
-  Optional<String> findSchema(QualifiedName name) {
+  /** Returns the current schema and name of the table or view that {@code name} denotes. */
+  Optional<QualifiedName> resolveName(QualifiedName name) {
     return enclosingView == null
-        ? searchPath.findSchema(catalog, name)
-        : SearchPath.findStoredSchema(catalog, name);
+        ? searchPath.findSchema(catalog, name).map(schema -> new QualifiedName(schema, name.name()))
+        : new ViewNames(catalog, enclosingView).resolveName(name);
   }
 
   /** A table, view or primary key hides the indexes of its name in the later schemas. */
-  private Optional<String> findIndexSchema(QualifiedName name) {
+  Optional<String> findIndexSchema(QualifiedName name) {
     return searchPath.findSchema(
         name,
         schema ->
@@ -201,34 +194,24 @@ final class BindingContext {
   }
 
   Optional<IndexDescriptor> findIndex(QualifiedName name) {
-    return findIndexSchema(name)
-        .filter(USER_SCHEMA::equals)
-        .flatMap(_ -> catalog.findIndex(name.name()));
+    return findIndexSchema(name).flatMap(schema -> catalog.findIndex(schema, name.name()));
   }
 
-  /**
-   * Adds its schema to each name in {@code querySql} that a stored view would resolve differently.
-   */
-  String qualifyRelationNames(String querySql) {
-    if (pathDependentLiteral != null) {
-      throw SqlException.createUnsupported(
-          "a view with the literal '" + pathDependentLiteral + "' without its schema");
-    }
-    return searchPath.equals(SearchPath.DEFAULT)
-        ? querySql
-        : SqlParser.qualifyRelationNames(
-            querySql,
-            name ->
-                searchPath
-                    .findSchema(catalog, name)
-                    .filter(
-                        schema ->
-                            !SearchPath.findStoredSchema(catalog, name)
-                                .equals(Optional.of(schema))));
-  }
-
-  /** Returns the stored table that a write or schema change names. */
+  /** Returns the table that a write names. */
   TableDescriptor getUserTable(QualifiedName name) {
+    TableDescriptor table = getStoredTable(name);
+    if (catalog
+        .findRelation(table.schema(), table.name())
+        .flatMap(RelationDescriptor::findQuery)
+        .isPresent()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + table.name() + "\"");
+    }
+    return table;
+  }
+
+  /** Returns a user's table or materialized view. */
+  TableDescriptor getStoredTable(QualifiedName name) {
     TableDescriptor table =
         findTable(name)
             .orElseThrow(

@@ -21,7 +21,7 @@ final class Block {
    * For each FROM item that is not a join, by its name, a value that is NULL only where an outer
    * join supplies no row.
    */
-  final Map<String, Expression> rowPresence = new HashMap<>();
+  final Map<List<Expression>, Expression> rowPresence = new HashMap<>();
 
   Clause clause = Clause.FROM;
 

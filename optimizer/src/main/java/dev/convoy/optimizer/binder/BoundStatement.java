@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -30,6 +31,8 @@ public sealed interface BoundStatement
         BoundStatement.LockTable,
         BoundStatement.Analyze,
         BoundStatement.AlterTable,
+        BoundStatement.CreateSchema,
+        BoundStatement.ObjectChange,
         BoundStatement.Skipped {
   /** The command of a Write. */
   enum WriteKind {
@@ -101,10 +104,50 @@ public sealed interface BoundStatement
   record CopyTo(BoundQuery query, List<Option> options) implements BoundStatement {}
 
   /**
-   * CREATE TABLE. For CREATE TABLE AS, {@code rows} yields the rows in the table's column types.
+   * CREATE TABLE or MATERIALIZED VIEW. With AS, {@code rows} yields the rows in the table's column
+   * types.
    */
-  record CreateTable(TableDescriptor table, boolean ifNotExists, @Nullable BoundQuery rows)
+  record CreateTable(
+      TableDescriptor table,
+      boolean ifNotExists,
+      @Nullable BoundQuery rows,
+      RelationDescriptor.@Nullable Materialization materialization,
+      List<CopiedComment> comments)
       implements BoundStatement {}
+
+  /** A column of a new table takes the comment of a column of {@code source}. */
+  record CopiedComment(RelationDescriptor source, int sourceColumnId, int columnId) {}
+
+  /** CREATE SCHEMA, whose names depend on the session's role. */
+  record CreateSchema(Statement.CreateSchema statement) implements BoundStatement {}
+
+  /** A change of one existing object, which only its owner may make. */
+  sealed interface ObjectChange extends BoundStatement {
+    RelationDescriptor object();
+  }
+
+  /** RENAME TO or SET SCHEMA. */
+  record Rename(RelationDescriptor object, String newSchema, String newName, String commandTag)
+      implements ObjectChange {}
+
+  /** ALTER INDEX with RENAME TO. {@code index} is null for that of the primary key. */
+  record RenameIndex(
+      RelationDescriptor.Table object,
+      @Nullable IndexDescriptor index,
+      String newName,
+      String commandTag)
+      implements ObjectChange {}
+
+  /** Stores a new definition of an object without rows. */
+  record Replace(RelationDescriptor object, String commandTag) implements ObjectChange {}
+
+  /** COMMENT. {@code key} is one of the {@link dev.convoy.plan.catalog.CommentKeys}. */
+  record Comment(RelationDescriptor object, String key, @Nullable String text)
+      implements ObjectChange {}
+
+  /** REFRESH MATERIALIZED VIEW. {@code rows} is null for WITH NO DATA. */
+  record Refresh(RelationDescriptor.Table object, @Nullable BoundQuery rows)
+      implements ObjectChange {}
 
   /** CREATE VIEW. */
   record CreateView(
@@ -117,10 +160,13 @@ public sealed interface BoundStatement
   /** DROP INDEX. */
   record DropIndex(List<IndexDescriptor> indexes, List<String> notices) implements BoundStatement {}
 
-  /** DROP. {@code views} includes those that CASCADE reaches. */
+  /**
+   * DROP. {@code objects} are {@code namedObjects} and those that CASCADE reaches, with the schemas
+   * last.
+   */
   record Drop(
-      List<TableDescriptor> tables,
-      List<ViewDescriptor> views,
+      List<RelationDescriptor> namedObjects,
+      List<RelationDescriptor> objects,
       String commandTag,
       List<String> notices)
       implements BoundStatement {}
@@ -140,12 +186,14 @@ public sealed interface BoundStatement
    * and yields the rows of {@code newTable}.
    *
    * @param droppedOrdinals the dropped columns of {@code oldTable}, whose names may be in use again
+   * @param dependents the objects that are dropped with those columns
    */
   record AlterTable(
       TableDescriptor oldTable,
       TableDescriptor newTable,
       Set<Integer> droppedOrdinals,
-      @Nullable BoundQuery rows)
+      @Nullable BoundQuery rows,
+      Drop dependents)
       implements BoundStatement {}
 
   /** A statement that IF EXISTS or IF NOT EXISTS leaves without effect. */

@@ -16,6 +16,7 @@ import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.format.RecordFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -88,9 +89,7 @@ final class CompositeValues {
       return Constant.TRUE;
     }
     Expression presence =
-        requireNonNull(context.owners.get(fields.getFirst()))
-            .rowPresence
-            .get(star.qualifier().getLast());
+        requireNonNull(context.owners.get(fields.getFirst())).rowPresence.get(fields);
     if (presence == null) {
       throw SqlException.createUnsupported("a whole-row reference to a join above an outer join");
     }
@@ -114,9 +113,7 @@ final class CompositeValues {
       return SqlType.RECORD;
     }
     ObjectDirectory types = context.functions.getObjectNames().getDirectory(TypeKind.REGTYPE);
-    return context
-        .findSchema(name)
-        .map(schema -> types.findOid(ObjectKeys.formatName(schema, name.name())))
+    return Optional.ofNullable(types.findOid(ObjectKeys.formatName(name.getSchema(), name.name())))
         .map(oid -> SqlType.createRowType(oid.intValue()))
         .orElse(SqlType.RECORD);
   }

@@ -5,27 +5,24 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.Strings;
 import dev.convoy.types.function.TypeCoercion;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Binds CREATE TABLE and DROP. */
+/** Binds CREATE TABLE. */
 final class DefinitionBinder {
   private static final int MAX_COLUMN_COUNT = 1600;
 
@@ -86,10 +83,12 @@ final class DefinitionBinder {
                 elements.getOptions()),
             create.primaryKey().name()),
         create.ifNotExists(),
-        null);
+        null,
+        null,
+        elements.getComments());
   }
 
-  BoundStatement bindCreateTableAs(Statement.CreateTableAs create) {
+  BoundStatement.CreateTable bindCreateTableAs(Statement.CreateTableAs create) {
     Relation relation =
         QueryBinder.bindQuery(Scope.createRoot(context), create.query())
             .renameColumns(create.name().name(), create.columnNames())
@@ -107,7 +106,9 @@ final class DefinitionBinder {
     return new BoundStatement.CreateTable(
         createNamedTable(create.name(), columns, List.of(), create.options()),
         create.ifNotExists(),
-        create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null);
+        create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null,
+        null,
+        List.of());
   }
 
   /** Returns the columns of a projected relation without the modifiers that the binder derived. */
@@ -127,8 +128,9 @@ final class DefinitionBinder {
       List<ColumnDescriptor> columns,
       List<String> primaryKeyNames,
       List<Option> options) {
-    if (!context.searchPath.getCreationSchema(name).equals(QualifiedName.TEMPORARY_SCHEMA)) {
-      return createTable(name.name(), columns, primaryKeyNames, options);
+    String schema = context.searchPath.getCreationSchema(context.catalog, name);
+    if (!schema.equals(QualifiedName.TEMPORARY_SCHEMA)) {
+      return createTable(name.name(), columns, primaryKeyNames, options).withSchema(schema);
     }
     List<Option> storageOptions =
         options.stream().filter(option -> !option.equals(Option.ON_COMMIT_DROP)).toList();
@@ -211,7 +213,7 @@ final class DefinitionBinder {
             .toList();
     return new TableDescriptor(
         0,
-        BindingContext.USER_SCHEMA,
+        SchemaNames.PUBLIC,
         name,
         constrainedColumns,
         isReplicated ? TableDistribution.REPLICATED : TableDistribution.SHARDED,
@@ -257,60 +259,5 @@ final class DefinitionBinder {
       }
     }
     return keyNames.stream().map(columnNames::indexOf).toList();
-  }
-
-  BoundStatement bindDrop(Statement.Drop drop) {
-    String kind = drop.isView() ? "view" : "table";
-    Set<TableDescriptor> tables = new LinkedHashSet<>();
-    Set<ViewDescriptor> views = new LinkedHashSet<>();
-    Set<String> names = new LinkedHashSet<>();
-    List<String> notices = new ArrayList<>();
-    for (QualifiedName name : drop.names()) {
-      Optional<ViewDescriptor> view = context.findView(name);
-      if (view.isEmpty() && context.findTable(name).isEmpty()) {
-        if (context.findIndex(name).isPresent() || context.isPrimaryKey(name)) {
-          throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a " + kind);
-        }
-        String message = kind + " \"" + name + "\" does not exist";
-        if (!drop.ifExists()) {
-          throw new SqlException(SqlState.UNDEFINED_TABLE, message);
-        }
-        notices.add(message + ", skipping");
-        continue;
-      }
-      if (drop.isView()) {
-        views.add(
-            view.filter(found -> found.schema().equals(BindingContext.USER_SCHEMA))
-                .orElseThrow(
-                    () ->
-                        new SqlException(
-                            SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a user view")));
-      } else {
-        tables.add(context.getUserTable(name));
-      }
-      if (drop.isView() || context.getUserTable(name).schema().equals(BindingContext.USER_SCHEMA)) {
-        names.add(name.name());
-      }
-    }
-    for (ViewDescriptor view : new StoredViews(context).findDependentViews(names)) {
-      if (!drop.isCascade()) {
-        throw new SqlException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop "
-                + kind
-                + " "
-                + String.join(", ", names)
-                + " because view "
-                + view.name()
-                + " depends on it; use CASCADE to drop both");
-      }
-      notices.add("drop cascades to view " + view.name());
-      views.add(view);
-    }
-    return new BoundStatement.Drop(
-        List.copyOf(tables),
-        List.copyOf(views),
-        "DROP " + kind.toUpperCase(Locale.ROOT),
-        List.copyOf(notices));
   }
 }

@@ -4,6 +4,7 @@ import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.RelationReference;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
@@ -114,20 +115,26 @@ final class FromBinder {
   private Source bindNamedRelation(FromItem.Table table) {
     QualifiedName name = table.name();
     Source source = createSource(bindTable(name), name.name(), table.alias());
-    if (findCommonTable(name) == null && context.isSystemRelation(name)) {
+    if (findCommonTable(name) != null) {
+      return source;
+    }
+    if (context.isSystemRelation(name)) {
       context.systemFields.addAll(source.namespace().fields());
     }
-    if (findCommonTable(name) == null) {
-      context.relationNames.put(source.namespace().fields(), name);
+    QualifiedName currentName = context.resolveName(name).orElseThrow();
+    context.relationNames.put(source.namespace().fields(), currentName);
+    if (table.alias() != null) {
+      return source;
     }
-    if (findCommonTable(name) == null && table.alias() == null) {
-      context
-          .findTable(name)
-          .map(TableDescriptor::schema)
-          .or(() -> context.findView(name).map(ViewDescriptor::schema))
-          .ifPresent(schema -> context.tableSchemas.put(source.namespace().fields(), schema));
-    }
-    return source;
+    String schema =
+        Optional.ofNullable(context.enclosingView)
+            .flatMap(view -> new ViewNames(context.catalog, view).findReference(name))
+            .map(RelationReference::schema)
+            .orElseGet(() -> context.catalog.resolveSchema(currentName.getSchema()));
+    return new Source(
+        source.plan(),
+        source.namespace().withQualifiedName(new QualifiedName(schema, name.name())),
+        source.order());
   }
 
   private CommonTables.@Nullable Entry findCommonTable(QualifiedName name) {
@@ -177,7 +184,10 @@ final class FromBinder {
     if (alias != null) {
       context.deferredValues.recordAlias(projected.getColumns(), alias.name());
     }
-    PlanNode plan = name == null ? projected.plan() : registerPresence(name, projected);
+    PlanNode plan =
+        name == null || projected.values().isEmpty()
+            ? projected.plan()
+            : registerPresence(projected);
     return new Source(
         plan,
         Namespace.createTable(name, projected.names(), projected.getColumns()),
@@ -188,10 +198,10 @@ final class FromBinder {
    * Returns the plan of {@code source}, with a constant column if an outer join may extend it and
    * all its columns are nullable.
    */
-  private PlanNode registerPresence(String name, Relation source) {
+  private PlanNode registerPresence(Relation source) {
     Block block = scope.block();
     if (!block.hasOuterJoin) {
-      block.rowPresence.put(name, Constant.TRUE);
+      block.rowPresence.put(source.values(), Constant.TRUE);
       return source.plan();
     }
     Expression presence =
@@ -200,7 +210,7 @@ final class FromBinder {
             .findFirst()
             .orElse(Constant.TRUE);
     PlanBuilder builder = new PlanBuilder(context, source.plan());
-    block.rowPresence.put(name, builder.computeColumns(List.of(presence)).getFirst());
+    block.rowPresence.put(source.values(), builder.computeColumns(List.of(presence)).getFirst());
     return builder.getPlan();
   }
 
@@ -212,11 +222,13 @@ final class FromBinder {
     Optional<TableDescriptor> table = context.findTable(name);
     if (table.isEmpty()) {
       return expandView(
+          name,
           context.findView(name).orElseThrow(() -> BindingContext.createUndefinedRelation(name)));
     }
-    addDependency(table.get().schema(), name.name());
+    addDependency(
+        table.get().schema(), table.get().isIndexStorage() ? name.name() : table.get().name());
     Scan scan = createScan(context, table.get(), false);
-    context.scans.add(scan);
+
     scope
         .block()
         .grouping
@@ -234,14 +246,12 @@ final class FromBinder {
                       new SortKey(scan.columns().get(columnNames.indexOf(column)), false, false))
               .toList();
     }
-    return recordReference(table.get().schema(), name.name(), Relation.create(scan, columnNames));
+    return recordReference(name, Relation.create(scan, columnNames));
   }
 
   private void addDependency(String schema, String name) {
     context.readListener.handleRead(schema, name, context.enclosingView);
-    if (schema.equals(BindingContext.USER_SCHEMA)) {
-      context.dependencies.add(name);
-    }
+    context.dependencies.add(new QualifiedName(schema, name));
   }
 
   static List<String> getColumnNames(TableDescriptor table) {
@@ -263,15 +273,20 @@ final class FromBinder {
     return new Scan(table, List.copyOf(columns), List.copyOf(ordinals));
   }
 
-  private Relation expandView(ViewDescriptor view) {
+  private Relation expandView(QualifiedName name, ViewDescriptor view) {
     addDependency(view.schema(), view.name());
-    return recordReference(view.schema(), view.name(), ViewBinder.bindStoredView(context, view));
+    return recordReference(name, ViewBinder.bindStoredView(context, view));
   }
 
-  private Relation recordReference(String schema, String name, Relation relation) {
-    return context.viewDependencies == null
-        ? relation
-        : context.viewDependencies.addReference(schema, name, relation);
+  private Relation recordReference(QualifiedName name, Relation relation) {
+    Relation recorded =
+        context.viewDependencies == null
+            ? relation
+            : context.viewDependencies.addReference(
+                context.resolveName(name).orElseThrow(), relation);
+    return context.enclosingView == null
+        ? recorded
+        : new ViewNames(context.catalog, context.enclosingView).restoreColumns(name, recorded);
   }
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {
@@ -414,7 +429,9 @@ final class FromBinder {
     List<Namespace.Field> fields = new ArrayList<>(merged.fields());
     both.fields().stream().filter(field -> !names.contains(field.name())).forEach(fields::add);
     return new Source(
-        builder.getPlan(), new Namespace(List.copyOf(fields), both.tables()), List.of());
+        builder.getPlan(),
+        new Namespace(List.copyOf(fields), both.tables(), both.qualifiedTables()),
+        List.of());
   }
 
   private static Column getUsingColumn(Namespace namespace, String name, String side) {

@@ -9,6 +9,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
@@ -193,7 +194,7 @@ public final class IndexBinder {
   }
 
   BoundStatement bindCreateIndex(Statement.CreateIndex create) {
-    TableDescriptor table = context.getUserTable(create.table());
+    TableDescriptor table = context.getStoredTable(create.table());
     List<String> keyNames = new ArrayList<>();
     for (Term key : create.keys()) {
       if (!(key.removeCollation() instanceof Term.Name(List<String> parts))) {
@@ -205,15 +206,17 @@ public final class IndexBinder {
       return skipCreation(
           "no index was created: there is no access method \"" + create.method() + "\"");
     }
-    if (!table.schema().equals(BindingContext.USER_SCHEMA)) {
+    if (!SchemaNames.isUserSchema(table.schema())) {
       return skipCreation("no index was created: \"" + table.name() + "\" is a temporary table");
     }
     if (table.distribution() == TableDistribution.REPLICATED) {
       return skipCreation(
           "no index was created: every shard has all rows of \"" + table.name() + "\"");
     }
-    String name = chooseName(create, this::isNameInUse);
-    if (isNameInUse(name) && create.ifNotExists()) {
+    Predicate<String> isNameInUse =
+        candidate -> SearchPath.containsName(context.catalog, table.schema(), candidate);
+    String name = chooseName(create, isNameInUse);
+    if (isNameInUse.test(name) && create.ifNotExists()) {
       return skipCreation("relation \"" + name + "\" already exists, skipping");
     }
     return new BoundStatement.CreateIndex(
@@ -239,6 +242,7 @@ public final class IndexBinder {
       } else if (drop.ifExists()) {
         notices.add(message + ", skipping");
       } else {
+        SearchPath.checkSchemaExists(context.catalog, name.schema());
         throw new SqlException(SqlState.UNDEFINED_OBJECT, message);
       }
     }
@@ -283,13 +287,6 @@ public final class IndexBinder {
         + "_"
         + Strings.truncateToBytes(columnNames, columnBytes)
         + suffix;
-  }
-
-  private boolean isNameInUse(String name) {
-    QualifiedName qualifiedName = new QualifiedName(BindingContext.USER_SCHEMA, name);
-    return context.catalog.findIndex(name).isPresent()
-        || context.findTable(qualifiedName).isPresent()
-        || context.findView(qualifiedName).isPresent();
   }
 
   /**

@@ -45,10 +45,6 @@ final class PrimaryKeyNames {
         || catalog.findView(table.schema(), name).isPresent()
         || catalog.listTablesWithPrimaryKey(table.schema(), name).stream()
             .anyMatch(other -> !other.name().equals(table.name()))
-        || catalog
-            .findIndex(name)
-            .flatMap(index -> catalog.findTableById(index.tableId()))
-            .filter(other -> other.schema().equals(table.schema()))
-            .isPresent();
+        || catalog.findIndex(table.schema(), name).isPresent();
   }
 }

@@ -1,12 +1,12 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ObjectDirectory;
 import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.format.ObjectNames;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Treats a regclass literal, or the regtype literal of a row type, as any other name of a relation:
@@ -51,23 +51,24 @@ record RelationLiterals(BindingContext context) implements ObjectNames {
       return text;
     }
     List<String> parts = ObjectKeys.splitName(text);
-    String qualifier = parts.size() > 1 ? parts.getFirst() : null;
-    String name = (String) truncateNames(parts.getLast());
-    String schema = context.findSchema(new QualifiedName(qualifier, name)).orElse(null);
-    if (schema == null) {
+    QualifiedName name =
+        context
+            .resolveName(
+                new QualifiedName(
+                    parts.size() > 1 ? parts.get(parts.size() - 2) : null,
+                    (String) truncateNames(parts.getLast())))
+            .orElse(null);
+    if (name == null) {
       return text;
     }
-    if (parts.size() == 1
-        && !SearchPath.findStoredSchema(context.catalog, new QualifiedName(null, name))
-            .equals(Optional.of(schema))) {
-      context.pathDependentLiteral = text;
+    if (SchemaNames.isUserSchema(name.getSchema())) {
+      if (context.enclosingView == null) {
+        context.relationLiteralCount++;
+      }
+      if (context.viewDependencies != null) {
+        context.viewDependencies.addLiteral(name);
+      }
     }
-    if (schema.equals(BindingContext.USER_SCHEMA) && context.enclosingView == null) {
-      context.relationLiteralCount++;
-    }
-    if (schema.equals(BindingContext.USER_SCHEMA) && context.viewDependencies != null) {
-      context.viewDependencies.addLiteral(schema, name);
-    }
-    return ObjectKeys.formatName(schema, name);
+    return ObjectKeys.formatName(name.getSchema(), name.name());
   }
 }

@@ -1,8 +1,10 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.ErrorDetail;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashMap;
@@ -120,21 +122,38 @@ record Scope(
 
   /** A name with a schema passes over inner aliases, WITH queries and tables of other schemas. */
   private @Nullable List<Namespace.Field> findQualifiedTable(List<String> qualifier) {
-    for (Scope scope = this; scope != null && qualifier.size() > 1; scope = scope.parent) {
-      List<Namespace.Field> fields = scope.namespace.tables().get(qualifier.getLast());
-      if (fields != null
-          && context
-              .catalog
-              .resolveSchema(qualifier.get(qualifier.size() - 2))
-              .equals(context.tableSchemas.get(fields))) {
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      List<Namespace.Field> fields = scope.findOwnTable(qualifier);
+      if (fields != null) {
         return scope.recordOwner(fields);
       }
     }
-    return findTable(qualifier.getLast());
+    // Stored text may have any schema here.
+    boolean isExact =
+        qualifier.size() > 1
+            && context.enclosingView == null
+            && !namespace.qualifiedTables().isEmpty()
+            && context
+                .catalog
+                .findRelation(ObjectKind.NO_SCHEMA, qualifier.get(qualifier.size() - 2))
+                .isPresent();
+    return isExact ? null : findTable(qualifier.getLast());
+  }
+
+  /** Searches only the namespace of this scope. */
+  @Nullable List<Namespace.Field> findOwnTable(List<String> qualifier) {
+    return qualifier.size() == 1
+        ? namespace.findTable(qualifier.getFirst())
+        : namespace
+            .qualifiedTables()
+            .get(
+                new QualifiedName(
+                    context.catalog.resolveSchema(qualifier.get(qualifier.size() - 2)),
+                    qualifier.getLast()));
   }
 
   @Nullable List<Namespace.Field> findTable(String name) {
-    List<Namespace.Field> fields = namespace.tables().get(name);
+    List<Namespace.Field> fields = namespace.findTable(name);
     if (fields != null) {
       return recordOwner(fields);
     }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -184,7 +185,8 @@ final class SelectList {
     return Namespace.findColumn(
         parts.size() == 1
             ? namespace.fields()
-            : namespace.tables().getOrDefault(parts.get(parts.size() - 2), List.of()),
+            : Objects.requireNonNullElse(
+                scope.findOwnTable(parts.subList(0, parts.size() - 1)), List.of()),
         parts.getLast());
   }
 

@@ -3,7 +3,6 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.DependencyGraph;
 import dev.convoy.plan.catalog.RelationDescriptor;
-import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
@@ -72,33 +71,57 @@ public final class StoredViews {
     return tryBinding(() -> bindView(context, view)).map(_ -> dependencies.listDependencies());
   }
 
-  /** Returns the other views that read one of the named relations, directly or through views. */
-  public List<ViewDescriptor> findDependentViews(Set<String> relationNames) {
-    List<RelationDescriptor> roots =
-        relationNames.stream()
-            .flatMap(name -> catalog.findRelation(BindingContext.USER_SCHEMA, name).stream())
-            .toList();
+  /** Returns the other objects that depend on one of the distinct {@code roots}, at any depth. */
+  public List<RelationDescriptor> listDependents(List<RelationDescriptor> roots) {
     return new DependencyGraph(catalog)
             .addDependents(
                 roots,
-                (view, relation) ->
-                    listDependencyIds(getDescriptor(view)).contains(relation.relationId()))
+                (dependent, relation) ->
+                    listDependencyIds(dependent).contains(relation.relationId()))
             .stream()
             .skip(roots.size())
-            .map(StoredViews::getDescriptor)
             .toList();
   }
 
-  private static ViewDescriptor getDescriptor(RelationDescriptor view) {
-    return ((RelationDescriptor.View) view).descriptor();
+  /**
+   * Returns the objects whose own definitions use the column of {@code relation} at {@code
+   * ordinal}.
+   */
+  List<RelationDescriptor> listColumnDependents(RelationDescriptor relation, int ordinal) {
+    int columnId = relation.columnIds().get(ordinal);
+    return new DependencyGraph(catalog)
+        .findRelations(catalog.listDependentIds(relation.relationId())).stream()
+            .filter(
+                dependent ->
+                    dependent
+                        .findQuery()
+                        .flatMap(this::findDependencies)
+                        .orElse(dependent.dependencies())
+                        .stream()
+                        .anyMatch(
+                            edge ->
+                                edge.relationId() == relation.relationId()
+                                    && edge.columnIds().contains(columnId)))
+            .toList();
   }
 
-  /** Returns all views, each after those that it reads, unless it is part of a cycle. */
-  public List<ViewDescriptor> listInCreationOrder() {
-    Set<String> visitedNames = new HashSet<>();
-    List<ViewDescriptor> views = new ArrayList<>();
-    catalog.getViews().forEach(view -> addAfterDependencies(view, visitedNames, views));
-    return views;
+  /**
+   * Returns a query with the current names that has the meaning of {@code view} under {@code
+   * searchPath}.
+   */
+  public String formatQuery(ViewDescriptor view, SearchPath searchPath) {
+    return new ViewFormatter(new ViewNames(catalog, view), searchPath).formatQuery();
+  }
+
+  /**
+   * Returns {@code objects} and their dependencies, each after those that it depends on, unless it
+   * is part of a cycle.
+   */
+  public List<RelationDescriptor> sortForCreation(List<RelationDescriptor> objects) {
+    Set<Long> visitedIds = new HashSet<>();
+    List<RelationDescriptor> sorted = new ArrayList<>();
+    objects.forEach(object -> addAfterDependencies(object, visitedIds, sorted));
+    return sorted;
   }
 
   /** As {@link #bindDeclaredTypes}, but returns nothing if {@code view} is invalid. */
@@ -115,7 +138,7 @@ public final class StoredViews {
   /** Raises the error of {@code view} if it is valid, and would not be with {@code replacement}. */
   void checkReplacement(ViewDescriptor view, ViewDescriptor replacement) {
     try {
-      var _ = bindView(createContext(new DraftCatalog(catalog, null, replacement)), view);
+      var _ = bindView(createContext(new DraftCatalog(catalog, replacement)), view);
     } catch (SqlException failure) {
       if (findColumnTypes(view).isPresent()) {
         throw new SqlException(
@@ -128,51 +151,30 @@ public final class StoredViews {
   }
 
   /**
-   * Returns whether the last column of {@code draft}, which the catalog's table lacks, would change
-   * what a name or a {@code *} of {@code view} denotes.
-   */
-  boolean isAffectedByLastColumn(ViewDescriptor view, TableDescriptor draft) {
-    BindingContext context = createContext(new DraftCatalog(catalog, draft, null));
-    if (tryBinding(() -> bindView(context, view)).isEmpty()) {
-      return findColumnTypes(view).isPresent();
-    }
-    return context.scans.stream()
-        .filter(scan -> scan.table().tableId() == draft.tableId())
-        .anyMatch(scan -> context.usedColumns.contains(scan.columns().getLast()));
-  }
-
-  /**
    * Returns the relations that {@code view} names. A converted catalog also has edges to what its
    * views read when it was created, which may have changed since.
    */
-  private List<Long> listDependencyIds(ViewDescriptor view) {
-    List<Long> storedIds =
-        catalog
-            .findRelation(view.schema(), view.name())
-            .map(RelationDescriptor::listDependencyIds)
-            .orElse(List.of());
-    if (storedIds.size() < 2 || selectViews(storedIds).isEmpty()) {
+  private List<Long> listDependencyIds(RelationDescriptor view) {
+    List<Long> storedIds = view.listDependencyIds();
+    if (storedIds.size() < 2
+        || new DependencyGraph(catalog)
+            .findRelations(storedIds).stream()
+                .noneMatch(RelationDescriptor.View.class::isInstance)) {
       return storedIds;
     }
-    return findDependencies(view)
+    return view.findQuery()
+        .flatMap(this::findDependencies)
         .map(edges -> edges.stream().map(RelationDescriptor.Dependency::relationId).toList())
         .orElse(storedIds);
   }
 
-  private List<ViewDescriptor> selectViews(List<Long> relationIds) {
-    return new DependencyGraph(catalog)
-        .findRelations(relationIds).stream()
-            .filter(RelationDescriptor.View.class::isInstance)
-            .map(StoredViews::getDescriptor)
-            .toList();
-  }
-
   private void addAfterDependencies(
-      ViewDescriptor view, Set<String> visitedNames, List<ViewDescriptor> views) {
-    if (visitedNames.add(view.name())) {
-      selectViews(listDependencyIds(view))
-          .forEach(dependency -> addAfterDependencies(dependency, visitedNames, views));
-      views.add(view);
+      RelationDescriptor object, Set<Long> visitedIds, List<RelationDescriptor> sorted) {
+    if (visitedIds.add(object.relationId())) {
+      new DependencyGraph(catalog)
+          .findRelations(listDependencyIds(object))
+          .forEach(dependency -> addAfterDependencies(dependency, visitedIds, sorted));
+      sorted.add(object);
     }
   }
 
@@ -195,10 +197,14 @@ public final class StoredViews {
     try {
       return Optional.of(binding.get());
     } catch (SqlException failure) {
-      if (TRANSIENT_ERROR_CLASSES.contains(failure.getState().getCode().substring(0, 2))) {
+      if (isTransient(failure)) {
         throw failure;
       }
       return Optional.empty();
     }
+  }
+
+  static boolean isTransient(SqlException failure) {
+    return TRANSIENT_ERROR_CLASSES.contains(failure.getState().getCode().substring(0, 2));
   }
 }

@@ -6,6 +6,7 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableElement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -15,6 +16,7 @@ import java.util.List;
 /** The columns, primary key and options of CREATE TABLE, with each LIKE clause expanded. */
 final class TableElements {
   private final List<ColumnDescriptor> columns = new ArrayList<>();
+  private final List<BoundStatement.CopiedComment> comments = new ArrayList<>();
   private List<String> primaryKey;
   private List<Option> options;
 
@@ -37,6 +39,10 @@ final class TableElements {
     return primaryKey;
   }
 
+  List<BoundStatement.CopiedComment> getComments() {
+    return List.copyOf(comments);
+  }
+
   List<Option> getOptions() {
     return options;
   }
@@ -50,6 +56,14 @@ final class TableElements {
             .findTable(like.source())
             .orElseThrow(
                 () -> SqlException.createUnsupported("LIKE the view \"" + like.source() + "\""));
+    RelationDescriptor relation =
+        context.catalog.findRelation(source.schema(), source.name()).orElse(null);
+    if (like.includesComments() && relation != null) {
+      int columnId = columns.size();
+      for (int sourceColumnId : relation.columnIds()) {
+        comments.add(new BoundStatement.CopiedComment(relation, sourceColumnId, ++columnId));
+      }
+    }
     for (ColumnDescriptor column : source.columns()) {
       columns.add(
           new ColumnDescriptor(

@@ -2,8 +2,10 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -11,7 +13,6 @@ import dev.convoy.types.function.TypeCoercion;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Binds CREATE VIEW, and the text of a stored view. */
 final class ViewBinder {
@@ -37,8 +38,7 @@ final class ViewBinder {
   static Relation bindStoredView(BindingContext context, ViewDescriptor view) {
     Relation relation = bindStoredText(context, view);
     List<String> names = view.columnNames();
-    if (!view.schema().equals(BindingContext.USER_SCHEMA)
-        || names.size() == relation.names().size()) {
+    if (SchemaNames.isSystemSchema(view.schema()) || names.size() == relation.names().size()) {
       return applyColumnNames(context, relation, view.name(), names);
     }
     // The columns below a * have changed since the view was stored.
@@ -94,11 +94,9 @@ final class ViewBinder {
     return Optional.of(new Relation(relation.plan(), names, values, relation.order()));
   }
 
-  BoundStatement bindCreateView(Statement.CreateView create) {
-    if (context
-        .searchPath
-        .getCreationSchema(create.name())
-        .equals(QualifiedName.TEMPORARY_SCHEMA)) {
+  BoundStatement.CreateView bindCreateView(Statement.CreateView create) {
+    String schema = context.searchPath.getCreationSchema(context.catalog, create.name());
+    if (schema.equals(QualifiedName.TEMPORARY_SCHEMA)) {
       throw SqlException.createUnsupported("a temporary view");
     }
     String name = create.name().name();
@@ -114,14 +112,19 @@ final class ViewBinder {
     context.resetQueryCount();
     ViewDescriptor view =
         new ViewDescriptor(
-            BindingContext.USER_SCHEMA,
+            schema,
             name,
             relation.names(),
-            context.qualifyRelationNames(
-                context.timeLiterals.makeAbsolute(
-                    create.querySql(), () -> QueryBinder.bindText(context, create.querySql()))));
+            context.timeLiterals.makeAbsolute(
+                create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
+            context.searchPath.schemas(),
+            dependencies.listReferences());
     if (create.orReplace()) {
-      context.catalog.findView(view.schema(), name).ifPresent(old -> checkReplacement(old, view));
+      context
+          .catalog
+          .findRelation(schema, name)
+          .ifPresent(old -> ObjectBinder.checkKind(old, ObjectKind.VIEW));
+      context.catalog.findView(schema, name).ifPresent(old -> checkReplacement(old, view));
     }
     return new BoundStatement.CreateView(view, dependencies.listDependencies(), create.orReplace());
   }
@@ -132,16 +135,15 @@ final class ViewBinder {
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot drop or rename columns of view \"" + view.name() + "\"");
     }
-    if (context.dependencies.contains(view.name())) {
+    if (context.dependencies.contains(new QualifiedName(view.schema(), view.name()))) {
       throw SqlException.createUnsupported("a view that reads itself");
     }
     storedViews.findDeclaredTypes(oldView).ifPresent(oldTypes -> checkTypes(oldTypes, view));
-    List<ViewDescriptor> dependents = storedViews.findDependentViews(Set.of(view.name()));
-    if (view.columnNames().size() > oldView.columnNames().size() && !dependents.isEmpty()) {
-      throw SqlException.createUnsupported(
-          "adding columns to view \"" + view.name() + "\" while other views read it");
-    }
-    dependents.forEach(dependent -> storedViews.checkReplacement(dependent, view));
+    storedViews
+        .listDependents(context.catalog.findRelation(view.schema(), view.name()).stream().toList())
+        .stream()
+        .flatMap(dependent -> dependent.findQuery().stream())
+        .forEach(dependent -> storedViews.checkReplacement(dependent, view));
   }
 
   private void checkTypes(List<SqlType> oldTypes, ViewDescriptor view) {

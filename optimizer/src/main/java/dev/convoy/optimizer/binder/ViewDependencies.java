@@ -1,6 +1,8 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RelationReference;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
 import java.util.ArrayList;
@@ -41,28 +43,28 @@ final class ViewDependencies {
   }
 
   /** For a regclass literal. */
-  void addLiteral(String schema, String name) {
+  void addLiteral(QualifiedName name) {
     if (Objects.equals(context.enclosingView, view)) {
-      addValues(schema, name, List.of());
+      addValues(name, List.of());
     }
   }
 
   /** Returns what the query must read in place of {@code bound}, the table or view {@code name}. */
-  Relation addReference(String schema, String name, Relation bound) {
+  Relation addReference(QualifiedName name, Relation bound) {
     if (!Objects.equals(context.enclosingView, view)) {
       return bound;
     }
     Relation projected = bound.projectValues(context);
     // The query of a view that is read has used the columns that it passes on.
     projected.getColumns().forEach(context.usedColumns::remove);
-    addValues(schema, name, projected.values());
+    addValues(name, projected.values());
     return projected;
   }
 
-  private void addValues(String schema, String name, List<Expression> values) {
+  private void addValues(QualifiedName name, List<Expression> values) {
     context
         .catalog
-        .findRelation(schema, name)
+        .findRelation(name.getSchema(), name.name())
         .ifPresent(relation -> references.add(new Reference(relation, values)));
   }
 
@@ -81,6 +83,14 @@ final class ViewDependencies {
         .map(
             entry ->
                 new RelationDescriptor.Dependency(entry.getKey(), List.copyOf(entry.getValue())))
+        .toList();
+  }
+
+  List<RelationReference> listReferences() {
+    return references.stream()
+        .map(Reference::relation)
+        .map(RelationReference::of)
+        .distinct()
         .toList();
   }
 }

@@ -8,6 +8,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Case;
@@ -511,14 +512,13 @@ final class WriteBinder {
     context.relationNames.put(
         namespace.fields(),
         new QualifiedName(
-            table.schema().equals(BindingContext.USER_SCHEMA)
+            SchemaNames.isUserSchema(table.schema())
                 ? table.schema()
                 : QualifiedName.TEMPORARY_SCHEMA,
             table.name()));
-    if (name.equals(table.name())) {
-      context.tableSchemas.put(namespace.fields(), table.schema());
-    }
-    return namespace;
+    return name.equals(table.name())
+        ? namespace.withQualifiedName(new QualifiedName(table.schema(), name))
+        : namespace;
   }
 
   /** Returns columns of exactly the table's types that hold {@code values}. */

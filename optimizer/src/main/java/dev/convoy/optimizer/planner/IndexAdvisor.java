@@ -226,7 +226,7 @@ public final class IndexAdvisor {
   private String createName(Key key) {
     String prefix = key.table.name() + "_by_" + key.table.columns().get(key.ordinal).name();
     String name = prefix;
-    for (int number = 2; catalog.findIndex(name).isPresent(); number++) {
+    for (int number = 2; catalog.findIndex(key.table.schema(), name).isPresent(); number++) {
       name = prefix + "_" + number;
     }
     return name;

@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,7 +74,9 @@ class StoredViewsTest {
 
     @Override
     public Optional<RelationDescriptor> findRelation(String schema, String name) {
-      return findRelationId(name).flatMap(this::findRelation);
+      return findRelationId(name)
+          .flatMap(this::findRelation)
+          .or(() -> Catalog.super.findRelation(schema, name));
     }
 
     @Override
@@ -135,7 +136,7 @@ class StoredViewsTest {
     ViewDescriptor first = createView("first", "second");
     ViewDescriptor second = createView("second", "first");
     StoredViews views = createViews(renamed, orphan, first, second);
-    assertThat(views.listInCreationOrder())
+    assertThat(sortViews(views, renamed, orphan, first, second))
         .hasSize(4)
         .allMatch(view -> views.findColumnTypes(view).isEmpty());
   }
@@ -146,9 +147,13 @@ class StoredViewsTest {
     ViewDescriptor middle = createView("middle", "staff");
     ViewDescriptor bottom = createView("bottom", "top", "middle", "staff");
     StoredViews views = createViews(bottom, middle, top);
-    assertThat(views.listInCreationOrder()).containsExactly(middle, top, bottom);
-    assertThat(views.findDependentViews(Set.of("bottom"))).isEmpty();
-    assertThat(views.findDependentViews(Set.of("staff"))).containsExactly(middle, top, bottom);
+    assertThat(sortViews(views, bottom, middle, top)).containsExactly(middle, top, bottom);
+    Catalog catalog = new FixedCatalog(List.of(bottom, middle, top), dependencyNames);
+    assertThat(views.listDependents(catalog.findRelation("public", "bottom").stream().toList()))
+        .isEmpty();
+    assertThat(views.listDependents(catalog.findRelation("public", "staff").stream().toList()))
+        .map(view -> view.findQuery().orElseThrow())
+        .containsExactly(middle, top, bottom);
     assertThat(views.findDependencies(middle))
         .contains(List.of(new RelationDescriptor.Dependency(0, List.of(1))));
   }
@@ -194,5 +199,17 @@ class StoredViewsTest {
   private StoredViews createViews(ViewDescriptor... views) {
     return new StoredViews(
         new FixedCatalog(List.of(views), dependencyNames), SqlFunctionProvider.NONE);
+  }
+
+  private List<ViewDescriptor> sortViews(StoredViews views, ViewDescriptor... descriptors) {
+    Catalog catalog = new FixedCatalog(List.of(descriptors), dependencyNames);
+    return views
+        .sortForCreation(
+            Stream.of(descriptors)
+                .flatMap(view -> catalog.findRelation(view.schema(), view.name()).stream())
+                .toList())
+        .stream()
+        .flatMap(relation -> relation.findQuery().stream())
+        .toList();
   }
 }

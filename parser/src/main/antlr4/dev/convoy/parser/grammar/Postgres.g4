@@ -22,10 +22,17 @@ statement
       open indexKey (COMMA indexKey)* CLOSE_PAREN (INCLUDE identifierList)? (WITH optionList)?
       (WHERE expression)? # createIndex
     | DROP INDEX CONCURRENTLY? ifExists? qualifiedNames (CASCADE | RESTRICT)? # dropIndex
-    | DROP (TABLE | VIEW) ifExists? qualifiedNames (CASCADE | RESTRICT)? # drop
+    | CREATE MATERIALIZED VIEW ifNotExists? qualifiedName identifierList? (WITH optionList)?
+      AS query (WITH NO? DATA)? # createMaterializedView
+    | REFRESH MATERIALIZED VIEW CONCURRENTLY? qualifiedName (WITH NO? DATA)? # refresh
+    | CREATE SCHEMA ifNotExists? (identifier (AUTHORIZATION roleName)? | AUTHORIZATION roleName) # createSchema
+    | DROP objectKind ifExists? qualifiedNames (CASCADE | RESTRICT)? # drop
+    | ALTER (objectKind | INDEX) ifExists? ONLY? qualifiedName (RENAME TO | SET SCHEMA) identifier # rename
+    | COMMENT ON ((objectKind | INDEX | CONSTRAINT identifier ON) qualifiedName | COLUMN identifier (DOT label)+)
+      IS (string | NULL) # comment
     | TRUNCATE TABLE? ONLY? qualifiedNames ((RESTART | CONTINUE) IDENTITY)? (CASCADE | RESTRICT)? # truncate
     | LOCK TABLE? lockTarget (COMMA lockTarget)* (IN lockMode MODE)? NOWAIT? # lockTable
-    | ALTER TABLE ifExists? ONLY? qualifiedName tableChange (COMMA tableChange)* # alterTable
+    | ALTER objectKind ifExists? ONLY? qualifiedName tableChange (COMMA tableChange)* # alterTable
     | (ANALYZE | VACUUM) (optionList | (FULL | FREEZE | VERBOSE | ANALYZE)*)
       (qualifiedName identifierList? (COMMA qualifiedName identifierList?)*)? # analyze
     | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionMode* # begin
@@ -59,11 +66,12 @@ accessControlStatement
     | (GRANT privileges ON grantTarget TO | REVOKE privileges ON grantTarget FROM) roleNames (CASCADE | RESTRICT)? # grant
     | ALTER DEFAULT PRIVILEGES (FOR (ROLE | USER) owners=roleNames)? (IN SCHEMA identifiers)?
       (GRANT privileges ON TABLES TO | REVOKE privileges ON TABLES FROM) grantees=roleNames # alterDefaultPrivileges
-    | ALTER (TABLE | VIEW) ifExists? ONLY? qualifiedName OWNER TO roleName # alterOwner
+    | ALTER objectKind ifExists? ONLY? qualifiedName OWNER TO roleName # alterOwner
     | REASSIGN OWNED BY roleNames TO roleName # reassignOwned
     | DROP OWNED BY roleNames (CASCADE | RESTRICT)? # dropOwned
     ;
 
+objectKind: TABLE | MATERIALIZED? VIEW | SCHEMA;
 privileges: ALL PRIVILEGES? | privilege (COMMA privilege)*;
 privilege: SELECT | CREATE | REFERENCES | identifier;
 grantTarget: ALL TABLES IN SCHEMA identifiers | (SCHEMA | DATABASE) identifiers | TABLE? qualifiedNames;
@@ -120,8 +128,7 @@ columnConstraint
 tableChange
     : ADD primaryKey # addPrimaryKey
     | ADD COLUMN? ifNotExists? columnDefinition # addColumn
-    | DROP COLUMN? ifExists? identifier RESTRICT? # dropColumn
-    | RENAME TO identifier # renameTable
+    | DROP COLUMN? ifExists? identifier (CASCADE | RESTRICT)? # dropColumn
     | RENAME COLUMN? identifier TO identifier # renameColumn
     | ALTER COLUMN? identifier (SET DEFAULT expression | DROP DEFAULT) # setDefault
     | ALTER COLUMN? identifier (SET | DROP) NOT NULL # setNullable
@@ -347,7 +354,7 @@ unreservedWord
     | SHOW | START | STDIN | STDOUT | TIES | TIME | TIMESTAMP | TRANSACTION | TRUNCATE | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UNLOGGED | UPDATE | VACUUM | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
     | CONNECTION | DATABASE | GLOBAL | OWNED | OWNER | PRESERVE | PRIVILEGES | REASSIGN | SCHEMA | SYSTEM | TABLES
-    | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID
+    | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID | COMMENT | REFRESH
     | ACCESS | EXCLUSIVE | LOCK | MODE | NOWAIT | SHARE | EXCLUDING | INCLUDING | MATCHED | MERGE
     ;
 
@@ -397,6 +404,7 @@ PRESERVE: 'PRESERVE'; PRIVILEGES: 'PRIVILEGES'; REASSIGN: 'REASSIGN'; SCHEMA: 'S
 TABLES: 'TABLES'; TEMP: 'TEMP'; TEMPORARY: 'TEMPORARY'; UNLISTEN: 'UNLISTEN'; UNTIL: 'UNTIL'; VALID: 'VALID';
 ACCESS: 'ACCESS'; EXCLUSIVE: 'EXCLUSIVE'; LOCK: 'LOCK'; MODE: 'MODE'; NOWAIT: 'NOWAIT'; SHARE: 'SHARE';
 EXCLUDING: 'EXCLUDING'; INCLUDING: 'INCLUDING'; MATCHED: 'MATCHED'; MERGE: 'MERGE';
+COMMENT: 'COMMENT'; REFRESH: 'REFRESH';
 
 OPEN: '(';
 CLOSE_PAREN: ')';

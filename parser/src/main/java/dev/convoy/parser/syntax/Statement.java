@@ -1,5 +1,6 @@
 package dev.convoy.parser.syntax;
 
+import dev.convoy.types.ObjectKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -113,8 +114,37 @@ public sealed interface Statement {
   /** DROP INDEX. */
   record DropIndex(List<QualifiedName> names, boolean ifExists) implements Bindable {}
 
-  /** DROP TABLE or DROP VIEW. */
-  record Drop(boolean isView, List<QualifiedName> names, boolean ifExists, boolean isCascade)
+  /** DROP of any kind of object but an index. */
+  record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade)
+      implements Bindable {}
+
+  /** CREATE MATERIALIZED VIEW. */
+  record CreateMaterializedView(CreateTableAs table, String querySql) implements Bindable {}
+
+  /** REFRESH MATERIALIZED VIEW. */
+  record Refresh(QualifiedName name, boolean isConcurrent, boolean withData) implements Bindable {}
+
+  /**
+   * CREATE SCHEMA. Without a {@code name}, it has that of {@code owner}, which may be {@link
+   * AccessControl#CURRENT_USER}.
+   */
+  record CreateSchema(@Nullable String name, String owner, boolean ifNotExists)
+      implements Bindable {}
+
+  /** ALTER with RENAME TO, or with SET SCHEMA if {@code changesSchema}. */
+  record Rename(
+      ObjectKind kind, QualifiedName name, boolean ifExists, boolean changesSchema, String newName)
+      implements Bindable {}
+
+  /**
+   * COMMENT on an object, or on its column or constraint. A null {@code text} removes the comment.
+   */
+  record Comment(
+      ObjectKind kind,
+      QualifiedName name,
+      @Nullable String columnName,
+      @Nullable String constraintName,
+      @Nullable String text)
       implements Bindable {}
 
   /** LOCK TABLE. {@code mode} has its words in upper case, such as {@code ROW SHARE}. */
@@ -127,7 +157,8 @@ public sealed interface Statement {
   record Analyze(List<QualifiedName> names, String commandTag) implements Bindable {}
 
   /** ALTER TABLE. */
-  record AlterTable(QualifiedName name, boolean ifExists, List<TableChange> changes)
+  record AlterTable(
+      ObjectKind kind, QualifiedName name, boolean ifExists, List<TableChange> changes)
       implements Bindable {}
 
   /** BEGIN or START TRANSACTION. */
@@ -239,8 +270,8 @@ public sealed interface Statement {
   record Grant(List<String> privileges, GrantTarget target, List<String> grantees, boolean isRevoke)
       implements AccessControl {}
 
-  /** ALTER TABLE or VIEW with OWNER TO. */
-  record AlterOwner(QualifiedName relation, boolean ifExists, String owner)
+  /** ALTER with OWNER TO. */
+  record AlterOwner(ObjectKind kind, QualifiedName relation, boolean ifExists, String owner)
       implements AccessControl {}
 
   /** REASSIGN OWNED. */

@@ -9,13 +9,10 @@ public sealed interface TableChange {
       implements TableChange {}
 
   /** DROP COLUMN. */
-  record DropColumn(String name, boolean ifExists) implements TableChange {}
+  record DropColumn(String name, boolean ifExists, boolean isCascade) implements TableChange {}
 
   /** ADD PRIMARY KEY. */
   record AddPrimaryKey(PrimaryKey primaryKey) implements TableChange {}
-
-  /** RENAME TO. */
-  record RenameTable(String newName) implements TableChange {}
 
   /** RENAME COLUMN. */
   record RenameColumn(String name, String newName) implements TableChange {}

@@ -1,9 +1,10 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.ObjectKind;
 import java.util.List;
 import java.util.Optional;
 
-/** The schema and statistics of one snapshot. User objects are in the schema {@code public}. */
+/** The schema and statistics of one snapshot. */
 public interface Catalog {
   /** Returns the schema that {@code name} stands for, which differs if it is an alias. */
   default String resolveSchema(String name) {
@@ -19,7 +20,7 @@ public interface Catalog {
    * id.
    */
   default Optional<RelationDescriptor> findRelation(String schema, String name) {
-    return Optional.empty();
+    return listMembers(schema).stream().filter(member -> member.name().equals(name)).findFirst();
   }
 
   default Optional<RelationDescriptor> findRelation(long relationId) {
@@ -57,11 +58,22 @@ public interface Catalog {
     return List.of();
   }
 
-  default Optional<IndexDescriptor> findIndex(String name) {
-    return getTables().stream()
+  /** An index is in the schema of its table. */
+  default Optional<IndexDescriptor> findIndex(String schema, String name) {
+    return listTables(schema).stream()
         .flatMap(table -> getIndexes(table.tableId()).stream())
         .filter(index -> index.storage().name().equals(name))
         .findFirst();
+  }
+
+  /**
+   * Returns the objects in {@code schema}, or the user's schemas for {@link ObjectKind#NO_SCHEMA},
+   * ordered by id.
+   */
+  default List<RelationDescriptor> listMembers(String schema) {
+    return schema.equals(ObjectKind.NO_SCHEMA)
+        ? List.of(RelationDescriptor.Schema.INITIAL)
+        : List.of();
   }
 
   /** Returns estimates for the whole table. They may be stale, so no answer may depend on them. */

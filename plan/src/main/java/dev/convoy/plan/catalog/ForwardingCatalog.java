@@ -51,4 +51,9 @@ public interface ForwardingCatalog extends Catalog {
   default TableStatistics getStatistics(long tableId) {
     return catalog().getStatistics(tableId);
   }
+
+  @Override
+  default List<RelationDescriptor> listMembers(String schema) {
+    return catalog().listMembers(schema);
+  }
 }

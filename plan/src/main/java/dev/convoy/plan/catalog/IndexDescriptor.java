@@ -82,6 +82,10 @@ public record IndexDescriptor(
         nonce);
   }
 
+  public IndexDescriptor withName(String name) {
+    return withStorage(tableId, storage.withName(STORAGE_SCHEMA, name));
+  }
+
   public IndexDescriptor withSpreadKeys(List<@Nullable Object> newSpreadKeys) {
     return new IndexDescriptor(
         tableId,

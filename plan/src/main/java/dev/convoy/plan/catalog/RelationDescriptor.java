@@ -1,15 +1,19 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.Tag;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A table or view with its identity. A relation id is never reused, and survives a rename, a
- * rewrite, TRUNCATE and CREATE OR REPLACE VIEW. So does a column id, which counts the columns of
- * one relation from 1 in the order of their creation.
+ * A named object with its identity. Its owner, privileges, comments, locks and dependencies are
+ * keyed by its relation id. A relation id is never reused, and survives a rename, a rewrite,
+ * TRUNCATE and CREATE OR REPLACE VIEW. So does a column id, which counts the columns of one
+ * relation from 1 in the order of their creation.
  */
 @Tag("RelationDescriptor")
 public sealed interface RelationDescriptor {
@@ -24,15 +28,97 @@ public sealed interface RelationDescriptor {
 
   List<String> columnNames();
 
-  /** Returns the ids of the relations that the definition of this one names. */
-  default List<Long> listDependencyIds() {
+  /** Returns the edges to the objects that the definition of this one names. */
+  default List<Dependency> dependencies() {
     return List.of();
   }
 
+  default List<Long> listDependencyIds() {
+    return dependencies().stream().map(Dependency::relationId).toList();
+  }
+
+  ObjectKind getKind();
+
+  RelationDescriptor withName(String newSchema, String newName);
+
+  /** Returns the query of a view or materialized view. */
+  default Optional<ViewDescriptor> findQuery() {
+    return Optional.empty();
+  }
+
+  /** A schema. Its members name it, so renaming it changes each of them. */
+  @Tag("UserSchema")
+  record Schema(long relationId, String name) implements RelationDescriptor {
+    /** The schema that a catalog has until it is renamed or dropped. */
+    public static final Schema INITIAL = new Schema(0, SchemaNames.PUBLIC);
+
+    @Override
+    public String schema() {
+      return ObjectKind.NO_SCHEMA;
+    }
+
+    @Override
+    public List<Integer> columnIds() {
+      return List.of();
+    }
+
+    @Override
+    public List<String> columnNames() {
+      return List.of();
+    }
+
+    @Override
+    public ObjectKind getKind() {
+      return ObjectKind.SCHEMA;
+    }
+
+    @Override
+    public Schema withName(String newSchema, String newName) {
+      return new Schema(relationId, newName);
+    }
+  }
+
+  /** What makes a table a materialized view. {@code query} has the names of the table. */
+  @Tag("Materialization")
+  record Materialization(
+      ViewDescriptor query, List<Dependency> dependencies, boolean isPopulated) {}
+
   /** {@code droppedColumnIds} ascends. The current columns have the other ids. */
   @Tag("Table")
-  record Table(long relationId, TableDescriptor descriptor, List<Integer> droppedColumnIds)
+  record Table(
+      long relationId,
+      TableDescriptor descriptor,
+      List<Integer> droppedColumnIds,
+      @Nullable Materialization materialization)
       implements RelationDescriptor {
+    public Table(long relationId, TableDescriptor descriptor, List<Integer> droppedColumnIds) {
+      this(relationId, descriptor, droppedColumnIds, null);
+    }
+
+    @Override
+    public ObjectKind getKind() {
+      return materialization == null ? ObjectKind.TABLE : ObjectKind.MATERIALIZED_VIEW;
+    }
+
+    @Override
+    public List<Dependency> dependencies() {
+      return materialization == null ? List.of() : materialization.dependencies();
+    }
+
+    @Override
+    public Optional<ViewDescriptor> findQuery() {
+      return Optional.ofNullable(materialization).map(Materialization::query);
+    }
+
+    public boolean isPopulated() {
+      return materialization == null || materialization.isPopulated();
+    }
+
+    @Override
+    public Table withName(String newSchema, String newName) {
+      return withDescriptor(descriptor.withName(newSchema, newName), List.of());
+    }
+
     @Override
     public String schema() {
       return descriptor.schema();
@@ -66,7 +152,18 @@ public sealed interface RelationDescriptor {
           newDescriptor,
           Stream.concat(droppedColumnIds.stream(), droppedOrdinals.stream().map(columnIds()::get))
               .sorted()
-              .toList());
+              .toList(),
+          materialization == null
+              ? null
+              : new Materialization(
+                  materialization
+                      .query()
+                      .withNames(
+                          newDescriptor.schema(),
+                          newDescriptor.name(),
+                          newDescriptor.columns().stream().map(ColumnDescriptor::name).toList()),
+                  materialization.dependencies(),
+                  materialization.isPopulated()));
     }
   }
 
@@ -95,8 +192,19 @@ public sealed interface RelationDescriptor {
     }
 
     @Override
-    public List<Long> listDependencyIds() {
-      return dependencies.stream().map(Dependency::relationId).toList();
+    public ObjectKind getKind() {
+      return ObjectKind.VIEW;
+    }
+
+    @Override
+    public Optional<ViewDescriptor> findQuery() {
+      return Optional.of(descriptor);
+    }
+
+    @Override
+    public View withName(String newSchema, String newName) {
+      return new View(
+          relationId, descriptor.withNames(newSchema, newName, columnNames()), dependencies);
     }
   }
 

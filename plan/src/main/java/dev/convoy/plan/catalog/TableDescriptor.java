@@ -116,9 +116,22 @@ public record TableDescriptor(
     return schema.equals(IndexDescriptor.STORAGE_SCHEMA);
   }
 
-  public TableDescriptor withSchema(String newSchema) {
+  public TableDescriptor withName(String newSchema, String newName) {
     return new TableDescriptor(
-        tableId, newSchema, name, columns, distribution, shardKey, primaryKey, sortKey);
+            tableId,
+            newSchema,
+            newName,
+            columns,
+            distribution,
+            shardKey,
+            primaryKey,
+            sortKey,
+            history)
+        .withPrimaryKeyName(getPrimaryKeyName());
+  }
+
+  public TableDescriptor withSchema(String newSchema) {
+    return withName(newSchema, name);
   }
 
   /** A negative {@code storedOrdinal} is that of a hidden column. */

@@ -3,12 +3,15 @@ package dev.convoy.server.security;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.DefaultPrivilegeScope;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogKey;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.server.settings.Settings;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayDeque;
@@ -90,9 +93,27 @@ public record AccessCatalog(CatalogContents contents) {
 
   /** Returns every object that has an access control list. */
   public List<Securable> listObjects(Catalog catalog) {
-    List<Securable> objects = new ArrayList<>(List.of(Securable.DATABASE, Securable.SCHEMA));
-    objects.addAll(Securable.listRelations(catalog));
-    listRoles().forEach(role -> objects.add(Securable.ofFutureRelations(role.name())));
+    List<Securable> objects = new ArrayList<>(List.of(Securable.DATABASE));
+    Securable.listOwnableObjects(catalog).forEach(object -> objects.add(Securable.of(object)));
+    listRoles()
+        .forEach(
+            role -> objects.add(Securable.ofFutureRelations(ObjectKind.NO_SCHEMA, role.name())));
+    contents
+        .getMap(CatalogMap.DEFAULT_PRIVILEGES)
+        .forEach(
+            (scope, list) -> {
+              Securable defaults =
+                  Securable.ofFutureRelations(
+                      contents
+                          .findRelation(scope.schemaId())
+                          .map(RelationDescriptor::name)
+                          .orElse(ObjectKind.NO_SCHEMA),
+                      scope.ownerName());
+              if (scope.schemaId() != DefaultPrivilegeScope.ALL_SCHEMAS
+                  && !list.grants().isEmpty()) {
+                objects.add(defaults);
+              }
+            });
     return objects;
   }
 
@@ -116,15 +137,23 @@ public record AccessCatalog(CatalogContents contents) {
   /** Returns where the list of {@code object} is stored, or nothing for a missing relation. */
   Optional<CatalogKey<?, AccessControlList>> findKey(Securable object) {
     return switch (object.kind()) {
-      case RELATION ->
+      case RELATION, SCHEMA ->
           contents
               .findRelation(object.getRelationName())
               .map(
                   relation ->
                       new CatalogKey<>(CatalogMap.RELATION_PRIVILEGES, relation.relationId()));
       case FUTURE_RELATIONS ->
-          Optional.of(new CatalogKey<>(CatalogMap.DEFAULT_PRIVILEGES, object.name()));
-      case SCHEMA -> Optional.of(new CatalogKey<>(CatalogMap.SCHEMA_PRIVILEGES, object.name()));
+          (object.schema().equals(ObjectKind.NO_SCHEMA)
+                  ? Optional.of(DefaultPrivilegeScope.ALL_SCHEMAS)
+                  : contents
+                      .findRelation(Securable.ofSchema(object.schema()).getRelationName())
+                      .map(RelationDescriptor::relationId))
+              .map(
+                  schemaId ->
+                      new CatalogKey<>(
+                          CatalogMap.DEFAULT_PRIVILEGES,
+                          new DefaultPrivilegeScope(object.name(), schemaId)));
       case DATABASE -> Optional.of(new CatalogKey<>(CatalogMap.DATABASE_PRIVILEGES, object.name()));
     };
   }

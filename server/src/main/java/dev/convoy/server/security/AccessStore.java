@@ -11,6 +11,8 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.ObjectKind;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -42,7 +44,9 @@ public record AccessStore(Transaction transaction) {
   public void removeRole(String name) {
     transaction.putEntry(CatalogMap.ROLES, name, null);
     transaction.putEntry(CatalogMap.ROLE_REFERENCES, name, null);
-    transaction.putEntry(CatalogMap.DEFAULT_PRIVILEGES, name, null);
+    readCatalog().contents().getMap(CatalogMap.DEFAULT_PRIVILEGES).keySet().stream()
+        .filter(scope -> scope.ownerName().equals(name))
+        .forEach(scope -> transaction.putEntry(CatalogMap.DEFAULT_PRIVILEGES, scope, null));
   }
 
   /** The administrator is exempt, because it can neither be dropped nor lose a privilege. */
@@ -72,10 +76,20 @@ public record AccessStore(Transaction transaction) {
   }
 
   /** Gives a new relation the default privileges of its owner. */
-  public void addRelation(long relationId, String ownerName) {
-    Securable defaults = Securable.ofFutureRelations(ownerName);
-    requireUnchangedList(defaults);
-    AccessControlList list = readCatalog().getList(defaults).createRelationList();
+  public void addRelation(long relationId, String schema, String ownerName) {
+    List<Securable> defaults =
+        List.of(
+            Securable.ofFutureRelations(ObjectKind.NO_SCHEMA, ownerName),
+            Securable.ofFutureRelations(schema, ownerName));
+    defaults.forEach(this::requireUnchangedList);
+    addObject(
+        relationId,
+        readCatalog()
+            .getList(defaults.getFirst())
+            .createRelationList(readCatalog().getList(defaults.getLast())));
+  }
+
+  public void addObject(long relationId, AccessControlList list) {
     Set<String> roleNames = new TreeSet<>(list.grants().keySet());
     roleNames.add(list.ownerName());
     roleNames.forEach(this::recordReference);
@@ -86,10 +100,12 @@ public record AccessStore(Transaction transaction) {
   /** Replaces the list of an object of the newest state. */
   public void putList(Securable object, AccessControlList list) {
     AccessControlList oldList = readCatalog().getList(object);
-    if (object.kind() == Securable.Kind.RELATION) {
+    if (object.hasRelationId()) {
       requireSameRelation(object, transaction.readLatestSchema());
     }
-    if (!list.ownerName().equals(oldList.ownerName())) {
+    if (!list.ownerName().equals(oldList.ownerName())
+        || (object.isFutureRelationsOf(list.ownerName())
+            && oldList.equals(object.createDefaultList()))) {
       recordReference(list.ownerName());
     }
     Sets.difference(list.grants().keySet(), oldList.grants().keySet())

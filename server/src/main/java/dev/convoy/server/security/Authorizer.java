@@ -7,6 +7,10 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
@@ -55,6 +59,25 @@ public final class Authorizer {
     return new Authorizer(latest, snapshot, role, role.isSuperuser());
   }
 
+  /** Returns an authorizer that knows only {@code snapshot}, for describing a statement. */
+  public static Authorizer createForSnapshot(Snapshot snapshot, Role loginRole) {
+    Role role = AccessCatalog.of(snapshot).findRole(loginRole.name()).orElse(loginRole);
+    return new Authorizer(snapshot::getContents, null, role, role.isSuperuser());
+  }
+
+  /** Resolves {@code value}, a value of {@code search_path}. */
+  public SearchPath resolveSearchPath(String value) {
+    return SearchPath.parse(
+        value,
+        role.name(),
+        name -> {
+          Securable schema = Securable.ofSchema(name);
+          return getResolvingCatalog().containsRelation(schema.getRelationName())
+              && (hasGlobalPrivilege(schema.kind(), Privilege.USAGE)
+                  || isGranted(schema, Privilege.USAGE));
+        });
+  }
+
   /** Returns the authorizer for a statement that resolves its names in the newest state. */
   public Authorizer forLatestState() {
     return new Authorizer(latest, null, role, isSuperuserSession);
@@ -72,8 +95,8 @@ public final class Authorizer {
    * Returns the authorizers for the relations that the definition of a view names: that of its
    * owner in the snapshot, and that of its newest owner if that is another role.
    */
-  public List<Authorizer> forViewOwners(String viewName) {
-    return getLists(Securable.ofRelation(viewName)).stream()
+  public List<Authorizer> forViewOwners(ViewDescriptor view) {
+    return getLists(Securable.ofRelation(view.schema(), view.name())).stream()
         .map(AccessControlList::ownerName)
         .distinct()
         .map(
@@ -166,7 +189,7 @@ public final class Authorizer {
   }
 
   private boolean isDropped(Securable object) {
-    return object.kind() == Securable.Kind.RELATION
+    return object.hasRelationId()
         && getResolvingCatalog()
             .findRelation(object.getRelationName())
             .flatMap(relation -> latest.get().findRelation(relation.relationId()))
@@ -194,8 +217,12 @@ public final class Authorizer {
     if (object.kind() != Securable.Kind.RELATION) {
       return object.toString();
     }
-    boolean isView = getResolvingCatalog().findView(object.getRelationName()).isPresent();
-    return (isView ? "view " : "table ") + object.name();
+    return getResolvingCatalog()
+            .findRelation(object.getRelationName())
+            .map(RelationDescriptor::getKind)
+            .orElse(ObjectKind.TABLE)
+        + " "
+        + object.name();
   }
 
   private static AccessCatalog getCatalog(Supplier<CatalogContents> schema) {

@@ -5,8 +5,10 @@ import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.EnumSet;
@@ -16,16 +18,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** An object that has an access control list. */
-public record Securable(Kind kind, String name) {
-  public static final Securable DATABASE = new Securable(Kind.DATABASE, "convoy");
-  public static final Securable SCHEMA = new Securable(Kind.SCHEMA, "public");
+/**
+ * An object that has an access control list. {@code schema} may be {@link ObjectKind#NO_SCHEMA}.
+ */
+public record Securable(Kind kind, String schema, String name) {
+  public static final Securable DATABASE =
+      new Securable(Kind.DATABASE, ObjectKind.NO_SCHEMA, "convoy");
 
   /** The names of the constants are part of stored keys. */
   public enum Kind {
-    /** A table or view of the schema {@code public}. */
+    /** A table or view that is not temporary. */
     RELATION,
-    /** The template for the relations that the role of that name creates. */
+    /**
+     * The template for the relations that the role of that name creates in the schema, or in any.
+     */
     FUTURE_RELATIONS,
     SCHEMA,
     DATABASE;
@@ -40,28 +46,47 @@ public record Securable(Kind kind, String name) {
     }
   }
 
-  public static Securable ofRelation(String name) {
-    return new Securable(Kind.RELATION, name);
+  public static Securable ofRelation(String schema, String name) {
+    return new Securable(
+        schema.equals(ObjectKind.NO_SCHEMA) ? Kind.SCHEMA : Kind.RELATION, schema, name);
   }
 
-  public static Securable ofFutureRelations(String ownerName) {
-    return new Securable(Kind.FUTURE_RELATIONS, ownerName);
+  public static Securable of(RelationDescriptor object) {
+    return ofRelation(object.schema(), object.name());
   }
 
-  /** Returns the tables and views of {@code catalog}, except for temporary ones. */
-  public static List<Securable> listRelations(Catalog catalog) {
-    return Stream.concat(
-            catalog.getTables().stream()
-                .filter(table -> table.schema().equals(SCHEMA.name))
-                .map(TableDescriptor::name),
-            catalog.getViews().stream().map(ViewDescriptor::name))
-        .map(Securable::ofRelation)
+  public static Securable of(TableDescriptor table) {
+    return ofRelation(table.schema(), table.name());
+  }
+
+  public static Securable ofSchema(String name) {
+    return ofRelation(ObjectKind.NO_SCHEMA, name);
+  }
+
+  public static Securable ofFutureRelations(String schema, String ownerName) {
+    return new Securable(Kind.FUTURE_RELATIONS, schema, ownerName);
+  }
+
+  public boolean isFutureRelationsOf(String ownerName) {
+    return kind == Kind.FUTURE_RELATIONS && name.equals(ownerName);
+  }
+
+  /** Returns whether the object is a {@link RelationDescriptor}. */
+  boolean hasRelationId() {
+    return kind == Kind.RELATION || kind == Kind.SCHEMA;
+  }
+
+  /** Returns the user's schemas, each followed by its members. */
+  public static List<RelationDescriptor> listOwnableObjects(Catalog catalog) {
+    return catalog.listMembers(ObjectKind.NO_SCHEMA).stream()
+        .flatMap(
+            schema -> Stream.concat(Stream.of(schema), catalog.listMembers(schema.name()).stream()))
         .toList();
   }
 
   /** Returns the key of this relation in a schema. */
   public CatalogContents.Name getRelationName() {
-    return new CatalogContents.Name(SCHEMA.name, name);
+    return new CatalogContents.Name(schema, name);
   }
 
   /** Returns the list that this object has while none is stored. */
@@ -96,6 +121,8 @@ public record Securable(Kind kind, String name) {
             ? "the future tables of role"
             : kind.name().toLowerCase(Locale.ROOT))
         + " "
-        + name;
+        + (kind == Kind.RELATION
+            ? SchemaNames.describeName(schema, name)
+            : schema.equals(ObjectKind.NO_SCHEMA) ? name : name + " in schema " + schema);
   }
 }

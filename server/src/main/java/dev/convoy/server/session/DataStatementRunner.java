@@ -13,6 +13,7 @@ import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.ErrorRedaction;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.statement.ObjectWriter;
 import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.RemotePlanning;
 import dev.convoy.server.statement.ResultColumns;
@@ -209,7 +210,10 @@ final class DataStatementRunner {
         yield new StatementResult.Command("CREATE INDEX");
       }
       case BoundStatement.DropIndex drop -> new SchemaWriter(context).dropIndexes(drop);
-      case BoundStatement.Drop drop -> new SchemaWriter(context).dropRelations(drop);
+      case BoundStatement.Drop drop -> new ObjectWriter(context).dropObjects(drop);
+      case BoundStatement.CreateSchema create ->
+          new ObjectWriter(context).createSchema(create.statement());
+      case BoundStatement.ObjectChange change -> new ObjectWriter(context).changeObject(change);
       case BoundStatement.Truncate truncate -> new SchemaWriter(context).truncateTables(truncate);
       case BoundStatement.AlterTable alter -> new SchemaWriter(context).alterTable(alter);
       case BoundStatement.LockTable _ -> {

@@ -4,6 +4,8 @@ import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.statement.ClientChannel;
@@ -51,9 +53,10 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
    */
   private Optional<IndexDescriptor> findReplacement() {
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
-      return snapshot
-          .getCatalog()
-          .findIndex(index.storage().name())
+      return snapshot.getContents().getMap(CatalogMap.INDEXES).values().stream()
+          .map(IndexState::descriptor)
+          .filter(other -> Objects.equals(other.nonce(), index.nonce()))
+          .findFirst()
           .filter(
               other ->
                   other.tableId() != index.tableId()

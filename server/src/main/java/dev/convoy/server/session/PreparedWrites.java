@@ -91,7 +91,7 @@ final class PreparedWrites {
         new Key(
             parsed.sql(),
             parameters.stream().map(Constant::type).toList(),
-            context.settings().getSearchPath(),
+            context.getSearchPath(),
             context.evaluation().timeZone());
     Entry entry = entries.get(key);
     if (entry != null && entry.catalog().refersTo(context.snapshot().getContents())) {

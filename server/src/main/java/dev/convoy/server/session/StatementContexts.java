@@ -3,6 +3,7 @@ package dev.convoy.server.session;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.Binder;
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
@@ -61,12 +62,16 @@ record StatementContexts(
         snapshotId == 0
             ? transactions.acquireCatalogSnapshot()
             : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId)) {
+      SearchPath searchPath =
+          Authorizer.createForSnapshot(snapshot, activity.getLoginRole())
+              .resolveSearchPath(transactions.getSettings().getValue(Setting.SEARCH_PATH));
       return action.apply(
           new Binder(
               new SystemCatalog(snapshot.getCatalog(), activity.getTemporarySchema()),
-              transactions.getSettings().getSearchPath(),
+              searchPath,
               evaluation,
-              new SystemFunctions(activity, transactions.getSettings(), snapshot)));
+              new SystemFunctions(
+                  activity, transactions.getSettings(), snapshot, () -> searchPath)));
     }
   }
 

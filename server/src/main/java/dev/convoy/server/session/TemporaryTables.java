@@ -101,17 +101,16 @@ final class TemporaryTables {
               ? createAs.options()
               : ((Statement.CreateTable) statement).options();
       setDroppedAtCommit(create.table().name(), options.contains(Option.ON_COMMIT_DROP));
-    } else if (bound instanceof BoundStatement.AlterTable alter
-        && alter.oldTable().schema().equals(schema)) {
+    } else if (bound instanceof BoundStatement.Rename rename
+        && rename.object().schema().equals(schema)) {
       setDroppedAtCommit(
-          alter.newTable().name(), state.namesDroppedAtCommit().contains(alter.oldTable().name()));
+          rename.newName(), state.namesDroppedAtCommit().contains(rename.object().name()));
       changeIndexes(
           indexes ->
               indexes.replaceAll(
-                  (_, table) ->
-                      table.equals(alter.oldTable().name()) ? alter.newTable().name() : table));
+                  (_, table) -> table.equals(rename.object().name()) ? rename.newName() : table));
     } else if (bound instanceof BoundStatement.Drop drop) {
-      drop.tables().stream()
+      drop.objects().stream()
           .filter(table -> table.schema().equals(schema))
           .forEach(table -> removeIndexes(table.name()::equals));
     } else if (statement instanceof Statement.CreateIndex create
@@ -149,7 +148,6 @@ final class TemporaryTables {
     Catalog catalog = context.getCatalog();
     Predicate<String> isTemporary = candidate -> catalog.resolveSchema(candidate).equals(schema);
     return context
-        .settings()
         .getSearchPath()
         .findSchema(
             name,

@@ -1,7 +1,6 @@
 package dev.convoy.server.settings;
 
 import dev.convoy.distributed.schedule.ForwardingPolicy;
-import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
@@ -163,13 +162,6 @@ public final class Settings {
 
   public long getCount(Setting setting) {
     return parseValue(setting, Units.COUNT);
-  }
-
-  public SearchPath getSearchPath() {
-    String value = getValue(Setting.SEARCH_PATH);
-    return value.equals(Setting.SEARCH_PATH.getDefaultValue())
-        ? SearchPath.DEFAULT
-        : SearchPath.parse(value);
   }
 
   public ForwardingPolicy getForwardingPolicy() {

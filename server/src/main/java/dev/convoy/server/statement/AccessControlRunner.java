@@ -29,7 +29,7 @@ public record AccessControlRunner(StatementContext context, GrantScopes grantSco
       case Statement.Grant grant ->
           runCommand(getCommandTag(grant), () -> privileges.grantPrivileges(grant, grantScopes));
       case Statement.AlterOwner alter ->
-          runCommand("ALTER TABLE", () -> privileges.alterOwner(alter));
+          runCommand("ALTER " + alter.kind().getKeywords(), () -> privileges.alterOwner(alter));
       case Statement.ReassignOwned reassign ->
           runCommand("REASSIGN OWNED", () -> privileges.reassignOwned(reassign));
       case Statement.DropOwned drop -> runCommand("DROP OWNED", () -> privileges.dropOwned(drop));

@@ -211,7 +211,7 @@ public final class PreparedPlans {
       textKey =
           new Key(
               parsed.sql(),
-              context.settings().getSearchPath(),
+              context.getSearchPath(),
               environment,
               mapValues(
                   (index, value) ->

@@ -67,8 +67,7 @@ public final class PreparedWrite {
         new ObservedFunctions(context.getSystemFunctions(), () -> isReusable.set(false));
     try {
       BoundStatement bound =
-          new Binder(
-                  context.getCatalog(), context.settings().getSearchPath(), evaluation, functions)
+          new Binder(context.getCatalog(), context.getSearchPath(), evaluation, functions)
               .bindGeneric(statement, parameterTypes, (_, _, _) -> isReusable.set(false));
       if (!isReusable.get()
           || !(bound instanceof BoundStatement.Write write)

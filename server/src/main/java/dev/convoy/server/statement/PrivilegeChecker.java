@@ -9,13 +9,18 @@ import dev.convoy.parser.syntax.MergeClause;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -29,38 +34,55 @@ import org.jspecify.annotations.Nullable;
 record PrivilegeChecker(
     Authorizer authorizer, Catalog catalog, Statement.Bindable statement, StatementTrace trace)
     implements ReadListener {
-  private static final Set<String> OPEN_SCHEMAS =
-      Set.of("public", "pg_catalog", "information_schema", "convoy");
 
   @Override
   public void handleRead(String schema, String name, @Nullable ViewDescriptor enclosingView) {
     checkSchema(schema);
+    if (TemporarySchema.isTemporary(schema)
+        && (statement instanceof Statement.CreateView
+            || statement instanceof Statement.CreateMaterializedView)) {
+      throw SqlException.createUnsupported("a view of the temporary table \"" + name + "\"");
+    }
+    if (!SchemaNames.isUserSchema(schema)) {
+      return;
+    }
+    Securable relation = Securable.ofRelation(schema, name);
+    if (enclosingView == null) {
+      checkUsage(schema);
+    }
     if (statement instanceof Statement.CreateView) {
       // The privileges of the view's owner are checked when the view is read.
-      if (TemporarySchema.isTemporary(schema)) {
-        throw SqlException.createUnsupported("a view of the temporary table \"" + name + "\"");
-      }
-    } else if (schema.equals(Securable.SCHEMA.name())) {
-      if (statement instanceof Statement.LockTable lock) {
-        if (enclosingView == null) {
-          authorizer.checkPrivilege(Securable.SCHEMA, Privilege.USAGE);
-        }
-        for (Authorizer role :
-            enclosingView == null
-                ? List.of(authorizer)
-                : authorizer.forViewOwners(enclosingView.name())) {
-          checkLock(role, Securable.ofRelation(name), RequiredLocks.getMode(lock));
-        }
-      } else if (enclosingView == null) {
-        checkRelation(name, Privilege.SELECT);
-      } else {
-        authorizer
-            .forViewOwners(enclosingView.name())
-            .forEach(owner -> owner.checkPrivilege(Securable.ofRelation(name), Privilege.SELECT));
-        if (!isSelectable(name)) {
-          trace.hideSourceValues();
-        }
-      }
+      return;
+    }
+    List<Authorizer> roles =
+        enclosingView == null ? List.of(authorizer) : authorizer.forViewOwners(enclosingView);
+    if (statement instanceof Statement.LockTable lock) {
+      roles.forEach(role -> checkLock(role, relation, RequiredLocks.getMode(lock)));
+      return;
+    }
+    roles.forEach(role -> role.checkPrivilege(relation, Privilege.SELECT));
+    if (enclosingView != null && !isSelectable(relation)) {
+      trace.hideSourceValues();
+    }
+    checkPopulated(schema, name);
+  }
+
+  private void checkPopulated(String schema, String name) {
+    boolean readsRows =
+        switch (statement) {
+          case Statement.CreateMaterializedView create -> create.table().withData();
+          case Statement.CreateTableAs create -> create.withData();
+          case Statement.CreateTable _ -> false;
+          default -> true;
+        };
+    if (readsRows
+        && catalog.findRelation(schema, name).orElse(null) instanceof RelationDescriptor.Table table
+        && !table.isPopulated()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "materialized view \""
+              + name
+              + "\" has not been populated; use REFRESH MATERIALIZED VIEW");
     }
   }
 
@@ -71,6 +93,13 @@ record PrivilegeChecker(
           BoundStatement.CopyTo _,
           BoundStatement.LockTable _,
           BoundStatement.Skipped _ -> {}
+      case BoundStatement.CreateSchema _ ->
+          authorizer.checkPrivilege(Securable.DATABASE, Privilege.CREATE);
+      case BoundStatement.Rename rename -> {
+        checkOwner(rename.object());
+        checkCreation(rename.newSchema());
+      }
+      case BoundStatement.ObjectChange change -> checkOwner(change.object());
       case BoundStatement.Write write -> {
         listWritePrivileges().forEach(privilege -> checkTable(write.table(), privilege));
         hideValuesUnlessSelectable(write.table());
@@ -87,9 +116,9 @@ record PrivilegeChecker(
       case BoundStatement.CreateView create
           when create.orReplace()
               && catalog.findView(create.view().schema(), create.view().name()).isPresent() ->
-          authorizer.checkOwner(Securable.ofRelation(create.view().name()));
-      case BoundStatement.CreateTable _, BoundStatement.CreateView _ ->
-          authorizer.checkPrivilege(Securable.SCHEMA, Privilege.CREATE);
+          authorizer.checkOwner(Securable.ofRelation(create.view().schema(), create.view().name()));
+      case BoundStatement.CreateTable create -> checkCreation(create.table().schema());
+      case BoundStatement.CreateView create -> checkCreation(create.view().schema());
       case BoundStatement.AlterTable alter -> checkOwner(alter.oldTable());
       case BoundStatement.CreateIndex create -> checkOwner(create.table());
       case BoundStatement.DropIndex drop ->
@@ -115,22 +144,31 @@ record PrivilegeChecker(
   }
 
   private void checkAnalyze(TableDescriptor table) {
-    if (isPermanent(table) && authorizer.isOwner(Securable.ofRelation(table.name()))) {
-      authorizer.checkPrivilege(Securable.SCHEMA, Privilege.USAGE);
+    if (isPermanent(table) && authorizer.isOwner(Securable.of(table))) {
       checkOwner(table);
     } else {
       checkTable(table, Privilege.INSERT);
     }
   }
 
-  /** The views that CASCADE reaches may belong to other roles. */
-  private void checkDrop(BoundStatement.Drop bound) {
-    bound.tables().forEach(this::checkOwner);
-    if (statement instanceof Statement.Drop drop && drop.isView()) {
-      bound.views().stream()
-          .map(ViewDescriptor::name)
-          .filter(viewName -> drop.names().stream().anyMatch(name -> name.name().equals(viewName)))
-          .forEach(viewName -> authorizer.checkOwner(Securable.ofRelation(viewName)));
+  /**
+   * The objects that CASCADE reaches may belong to other roles, and so may those in a schema of
+   * this role.
+   */
+  private void checkDrop(BoundStatement.Drop drop) {
+    drop.namedObjects().stream()
+        .filter(
+            object ->
+                object instanceof RelationDescriptor.Schema
+                    || !authorizer.isOwner(Securable.ofSchema(object.schema())))
+        .forEach(this::checkOwner);
+  }
+
+  private void checkCreation(String schema) {
+    if (SchemaNames.isUserSchema(schema)) {
+      authorizer.checkPrivilege(
+          schema.equals(ObjectKind.NO_SCHEMA) ? Securable.DATABASE : Securable.ofSchema(schema),
+          Privilege.CREATE);
     }
   }
 
@@ -190,41 +228,51 @@ record PrivilegeChecker(
   }
 
   private static boolean isPermanent(TableDescriptor table) {
-    return table.schema().equals(Securable.SCHEMA.name());
+    return SchemaNames.isUserSchema(table.schema());
   }
 
   private void checkSchema(String schema) {
-    if (!OPEN_SCHEMAS.contains(schema) && !TemporarySchema.isTemporary(schema)) {
+    if (schema.equals(IndexDescriptor.STORAGE_SCHEMA)) {
       authorizer.checkSuperuser("use the schema " + schema);
     }
   }
 
+  private void checkOwner(RelationDescriptor object) {
+    checkOwner(Securable.of(object));
+  }
+
   private void checkOwner(TableDescriptor table) {
-    checkSchema(table.schema());
-    if (isPermanent(table)) {
-      authorizer.checkOwner(Securable.ofRelation(table.name()));
+    checkOwner(Securable.of(table));
+  }
+
+  private void checkOwner(Securable object) {
+    if (SchemaNames.isUserSchema(object.schema())) {
+      checkUsage(object.schema());
+      authorizer.checkOwner(object);
     }
   }
 
   private void checkTable(TableDescriptor table, Privilege privilege) {
     checkSchema(table.schema());
     if (isPermanent(table)) {
-      checkRelation(table.name(), privilege);
+      checkUsage(table.schema());
+      authorizer.checkPrivilege(Securable.of(table), privilege);
     }
   }
 
   private void hideValuesUnlessSelectable(TableDescriptor target) {
-    if (isPermanent(target) && !isSelectable(target.name())) {
+    if (isPermanent(target) && !isSelectable(Securable.of(target))) {
       trace.hideKeyValues();
     }
   }
 
-  private boolean isSelectable(String name) {
-    return authorizer.hasPrivilege(Securable.ofRelation(name), Privilege.SELECT);
+  private boolean isSelectable(Securable relation) {
+    return authorizer.hasPrivilege(relation, Privilege.SELECT);
   }
 
-  private void checkRelation(String name, Privilege privilege) {
-    authorizer.checkPrivilege(Securable.SCHEMA, Privilege.USAGE);
-    authorizer.checkPrivilege(Securable.ofRelation(name), privilege);
+  private void checkUsage(String schema) {
+    if (!schema.equals(ObjectKind.NO_SCHEMA)) {
+      authorizer.checkPrivilege(Securable.ofSchema(schema), Privilege.USAGE);
+    }
   }
 }

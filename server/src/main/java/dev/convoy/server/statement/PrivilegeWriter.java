@@ -2,20 +2,25 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.DropBinder;
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.parser.syntax.GrantTarget;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.ErrorDetail;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Collections;
@@ -63,9 +68,15 @@ record PrivilegeWriter(
     }
     AccessControlList changed =
         list.withDefaultChange(granteeName, privileges, grant.isRevoke(), !schemas.isEmpty());
-    // A backup that records no scopes restores a grant IN SCHEMA as a global one.
     if (grant.isRevoke()
-        && !Collections.disjoint(changed.getScopedPrivileges(granteeName).global(), privileges)) {
+        && !schemas.isEmpty()
+        && !Collections.disjoint(
+            store
+                .readCatalog()
+                .getList(Securable.ofFutureRelations(ObjectKind.NO_SCHEMA, list.ownerName()))
+                .grants()
+                .getOrDefault(granteeName, Set.of()),
+            privileges)) {
       context.sendNotice(
           "role \""
               + granteeName
@@ -79,9 +90,25 @@ record PrivilegeWriter(
       context.sendNotice("relation \"" + alter.relation() + "\" does not exist, skipping");
       return;
     }
-    Securable relation = getRelation(alter.relation());
-    authorizer.checkOwner(relation);
-    changeOwner(List.of(relation), alter.owner());
+    Securable object =
+        alter.kind() == ObjectKind.SCHEMA
+            ? getSchema(alter.relation().name())
+            : getRelation(alter.relation());
+    if (alter.kind() != ObjectKind.TABLE
+        && store
+                .readRelations()
+                .findRelation(object.schema(), object.name())
+                .orElseThrow()
+                .getKind()
+            != alter.kind()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + object.name() + "\" is not a " + alter.kind());
+    }
+    authorizer.checkOwner(object);
+    if (alter.kind() == ObjectKind.SCHEMA) {
+      authorizer.checkPrivilege(Securable.DATABASE, Privilege.CREATE);
+    }
+    changeOwner(List.of(object), alter.owner());
   }
 
   void reassignOwned(Statement.ReassignOwned reassign) {
@@ -93,14 +120,12 @@ record PrivilegeWriter(
     List<Securable> owned = listOwnedRelations(drop.roles());
     for (String role : drop.roles()) {
       String roleName = getOwnRoleName(role);
-      Securable defaults = Securable.ofFutureRelations(roleName);
-      AccessControlList initial = defaults.createDefaultList();
-      if (!store.readCatalog().getList(defaults).equals(initial)) {
-        store.putList(defaults, initial);
-      }
+
       AccessCatalog catalog = store.readCatalog();
       for (Securable object : catalog.listObjects(store.readRelations())) {
-        if (catalog.getList(object).grants().containsKey(roleName)) {
+        if (object.isFutureRelationsOf(roleName)) {
+          store.putList(object, object.createDefaultList());
+        } else if (catalog.getList(object).grants().containsKey(roleName)) {
           authorizer.checkOwner(object);
           store.putList(object, catalog.getList(object).withoutGrantee(roleName));
         }
@@ -108,39 +133,28 @@ record PrivilegeWriter(
     }
     // The drop also applies to the snapshot, so that must have the same relations.
     owned.forEach(relation -> store.requireSameRelation(relation, context.snapshot()));
-    BoundStatement.Drop bound = bindDrop(owned, drop.isCascade());
-    acquireLocks(RequiredLocks.createDropLocks(context, bound));
-    var _ = new SchemaWriter(context).dropRelations(bound);
+    BoundStatement.Drop bound =
+        new DropBinder(context.getSystemContext().getStoredViews(), context.getCatalog())
+            .bindObjects(
+                owned.stream()
+                    .map(
+                        object ->
+                            context
+                                .snapshot()
+                                .getContents()
+                                .findRelation(object.getRelationName())
+                                .orElseThrow())
+                    .toList(),
+                drop.isCascade(),
+                "DROP OWNED");
+    acquireLocks(
+        RequiredLocks.createObjectLocks(context, bound.objects(), LockMode.ACCESS_EXCLUSIVE));
+    var _ = new ObjectWriter(context).dropObjects(bound);
   }
 
   /** The commit fails if the previous holder of a lock has changed what was bound. */
   private void acquireLocks(Stream<RelationLock> locks) {
     locks.toList().forEach(lock -> context.acquireLock(lock, false));
-  }
-
-  private BoundStatement.Drop bindDrop(List<Securable> relations, boolean isCascade) {
-    Set<String> relationNames = relations.stream().map(Securable::name).collect(Collectors.toSet());
-    Catalog catalog = context.snapshot().getCatalog();
-    List<ViewDescriptor> dependents =
-        context.getSystemContext().getStoredViews().findDependentViews(relationNames);
-    if (!dependents.isEmpty() && !isCascade) {
-      throw new SqlException(
-          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "view "
-              + dependents.getFirst().name()
-              + " of another role depends on the objects; use CASCADE to drop it too");
-    }
-    List<ViewDescriptor> views =
-        Stream.concat(
-                catalog.getViews().stream().filter(view -> relationNames.contains(view.name())),
-                dependents.stream())
-            .toList();
-    List<TableDescriptor> tables =
-        relations.stream()
-            .flatMap(
-                relation -> catalog.findTable(Securable.SCHEMA.name(), relation.name()).stream())
-            .toList();
-    return new BoundStatement.Drop(tables, views, "DROP OWNED", List.of());
   }
 
   private void changeOwner(List<Securable> relations, String owner) {
@@ -156,13 +170,22 @@ record PrivilegeWriter(
     List<String> roleNames = roles.stream().map(this::getOwnRoleName).toList();
     roleNames.forEach(store::requireNoNewReference);
     AccessCatalog catalog = store.readCatalog();
-    return Securable.listRelations(store.readRelations()).stream()
+    // As in PostgreSQL, the initial schema belongs to the database until it gets another owner.
+    return Securable.listOwnableObjects(store.readRelations()).stream()
+        .filter(
+            object ->
+                object.relationId() != RelationDescriptor.Schema.INITIAL.relationId()
+                    || !catalog
+                        .getList(Securable.of(object))
+                        .ownerName()
+                        .equals(Role.ADMINISTRATOR.name()))
+        .map(Securable::of)
         .filter(relation -> roleNames.contains(catalog.getList(relation).ownerName()))
         .toList();
   }
 
   /** Raises 42501 unless the current user has the privileges of the role {@code name}. */
-  private String getOwnRoleName(String name) {
+  String getOwnRoleName(String name) {
     String roleName = names.getRole(name).name();
     if (!authorizer.isMemberOf(roleName)) {
       throw new SqlException(
@@ -176,18 +199,23 @@ record PrivilegeWriter(
     return switch (target) {
       case GrantTarget.Relations(List<QualifiedName> relations) ->
           relations.stream().map(this::getRelation).toList();
-      case GrantTarget.AllRelations(List<String> schemas) -> {
-        schemas.forEach(PrivilegeWriter::checkSchemaName);
-        yield Securable.listRelations(store.readRelations());
-      }
-      case GrantTarget.FutureRelations(List<String> owners, List<String> schemas) -> {
-        schemas.forEach(PrivilegeWriter::checkSchemaName);
-        yield owners.stream().map(this::getOwnRoleName).map(Securable::ofFutureRelations).toList();
-      }
-      case GrantTarget.Schemas(List<String> schemas) -> {
-        schemas.forEach(PrivilegeWriter::checkSchemaName);
-        yield List.of(Securable.SCHEMA);
-      }
+      case GrantTarget.AllRelations(List<String> schemas) ->
+          schemas.stream()
+              .map(this::getSchema)
+              .flatMap(schema -> store.readRelations().listMembers(schema.name()).stream())
+              .map(Securable::of)
+              .toList();
+      case GrantTarget.FutureRelations(List<String> owners, List<String> schemas) ->
+          (schemas.isEmpty()
+                  ? Stream.of(ObjectKind.NO_SCHEMA)
+                  : schemas.stream().map(schema -> getSchema(schema).name()))
+              .flatMap(
+                  schema ->
+                      owners.stream()
+                          .map(owner -> Securable.ofFutureRelations(schema, getOwnRoleName(owner))))
+              .toList();
+      case GrantTarget.Schemas(List<String> schemas) ->
+          schemas.stream().map(this::getSchema).toList();
       case GrantTarget.Databases(List<String> databases) -> {
         databases.forEach(Securable::checkDatabaseName);
         yield List.of(Securable.DATABASE);
@@ -196,14 +224,16 @@ record PrivilegeWriter(
   }
 
   private Securable getRelation(QualifiedName name) {
-    checkSchemaName(
-        findSchema(name)
-            .orElseThrow(
-                () ->
-                    ErrorDetail.UndefinedName.createError(
-                        ErrorDetail.ObjectKind.RELATION, name.toString())));
-    Securable relation = Securable.ofRelation(name.name());
-    if (containsRelation(context.snapshot().getCatalog(), Securable.SCHEMA.name(), name.name())) {
+    Securable schema =
+        getSchema(
+            findSchema(name)
+                .orElseThrow(
+                    () ->
+                        ErrorDetail.UndefinedName.createError(
+                            ErrorDetail.ObjectKind.RELATION, name.toString())));
+    authorizer.checkPrivilege(schema, Privilege.USAGE);
+    Securable relation = Securable.ofRelation(schema.name(), name.name());
+    if (containsRelation(context.snapshot().getCatalog(), schema.name(), name.name())) {
       // The transaction's queries read the relation of the snapshot under this name.
       store.requireSameRelation(relation, context.snapshot());
     }
@@ -213,7 +243,7 @@ record PrivilegeWriter(
   private Optional<String> findSchema(QualifiedName name) {
     Catalog catalog =
         new SystemCatalog(store.readRelations(), context.session().getTemporarySchema());
-    return context.settings().getSearchPath().findSchema(catalog, name);
+    return context.getSearchPath().findSchema(catalog, name);
   }
 
   private static boolean containsRelation(Catalog catalog, String schema, String name) {
@@ -221,14 +251,12 @@ record PrivilegeWriter(
         || catalog.findView(schema, name).isPresent();
   }
 
-  private static void checkSchemaName(String name) {
-    if (name.matches("pg_catalog|pg_temp|information_schema|convoy")) {
+  private Securable getSchema(String name) {
+    SearchPath.checkSchemaExists(store.readRelations(), name);
+    if (!SchemaNames.isUserSchema(name)) {
       throw SqlException.createUnsupported("changing privileges or owners in schema " + name);
     }
-    if (!name.equals(Securable.SCHEMA.name())) {
-      throw new SqlException(
-          SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
-    }
+    return Securable.ofSchema(name);
   }
 
   private static Set<Privilege> getPrivileges(List<String> privilegeNames, Securable object) {

@@ -5,6 +5,7 @@ import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -14,6 +15,7 @@ import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -91,5 +93,19 @@ record RemotePlan(
 
   void reportReads(ReadListener listener) {
     reads.forEach(read -> listener.handleRead(read.schema(), read.name(), read.enclosingView()));
+  }
+
+  /**
+   * Returns whether the statement's own names denote the same relations under {@code searchPath} as
+   * on the planning node, whose path and catalog may differ.
+   */
+  boolean hasUnambiguousNames(Catalog catalog, SearchPath searchPath) {
+    return reads.stream()
+        .filter(read -> read.enclosingView() == null)
+        .allMatch(
+            read ->
+                searchPath
+                    .findSchema(catalog, new QualifiedName(null, read.name()))
+                    .equals(Optional.of(read.schema())));
   }
 }

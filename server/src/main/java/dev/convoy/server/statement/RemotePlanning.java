@@ -1,7 +1,10 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
@@ -84,7 +87,9 @@ public final class RemotePlanning {
         new PlanRequest(
             sql,
             parameters,
-            settings.getSearchPath(),
+
+            // The snapshot is not read yet, so the caller checks how the names were resolved.
+            SearchPath.parse(settings.getValue(Setting.SEARCH_PATH), SchemaNames.PUBLIC, _ -> true),
             knownBasis.createEnvironment(settings),
             evaluation);
     List<Integer> availableIds = plannerIds.get().stream().filter(this::isAvailable).toList();

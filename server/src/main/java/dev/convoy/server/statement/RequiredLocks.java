@@ -12,7 +12,11 @@ import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.server.security.Securable;
+import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.ObjectKind;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -46,16 +50,46 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
       case BoundQuery _,
           BoundStatement.CopyTo _,
           BoundStatement.Analyze _,
-          BoundStatement.CreateTable _,
+          BoundStatement.CreateSchema _,
           BoundStatement.LockTable _ ->
           Stream.of();
       case BoundStatement.Write _,
           BoundStatement.CopyFrom _,
-          BoundStatement.AlterTable _,
           BoundStatement.CreateIndex _,
-          BoundStatement.CreateView _,
           BoundStatement.Skipped _ ->
           listNamedTarget();
+      case BoundStatement.CreateTable create -> createSchemaLock(create.table().schema());
+      case BoundStatement.CreateView create ->
+          Stream.concat(
+              createSchemaLock(create.view().schema()),
+              create.orReplace()
+                  ? createLocks(
+                      context, Stream.of(CatalogContents.Name.of(create.view())), ACCESS_EXCLUSIVE)
+                  : Stream.of());
+      case BoundStatement.Rename(RelationDescriptor.Schema schema, _, _, _) ->
+          createObjectLocks(
+              context,
+              ImmutableLists.concatenate(
+                  List.of(schema), context.getCatalog().listMembers(schema.name())),
+              ACCESS_EXCLUSIVE);
+      case BoundStatement.Rename rename ->
+          Stream.concat(
+              Stream.of(rename.object().schema(), rename.newSchema())
+                  .flatMap(this::createSchemaLock),
+              createObjectLocks(context, List.of(rename.object()), ACCESS_EXCLUSIVE));
+      case BoundStatement.Comment comment ->
+          createObjectLocks(context, List.of(comment.object()), SHARE_UPDATE_EXCLUSIVE);
+      case BoundStatement.ObjectChange change ->
+          createObjectLocks(
+              context,
+              List.of(change.object()),
+              statement instanceof Statement.Refresh refresh && refresh.isConcurrent()
+                  ? LockMode.EXCLUSIVE
+                  : ACCESS_EXCLUSIVE);
+      case BoundStatement.AlterTable alter ->
+          Stream.concat(
+              listNamedTarget(),
+              createObjectLocks(context, alter.dependents().objects(), ACCESS_EXCLUSIVE));
       case BoundStatement.DropIndex drop ->
           createLocks(
               context,
@@ -69,17 +103,25 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
       case BoundStatement.Truncate truncate ->
           createLocks(
               context, truncate.tables().stream().map(CatalogContents.Name::of), ACCESS_EXCLUSIVE);
-      case BoundStatement.Drop drop -> createDropLocks(context, drop);
+      case BoundStatement.Drop drop ->
+          createObjectLocks(
+              context,
+              drop.objects().stream()
+                  .sorted(Comparator.comparing(object -> object.getKind() != ObjectKind.SCHEMA))
+                  .toList(),
+              ACCESS_EXCLUSIVE);
     };
   }
 
-  static Stream<RelationLock> createDropLocks(StatementContext context, BoundStatement.Drop drop) {
+  static Stream<RelationLock> createObjectLocks(
+      StatementContext context, List<RelationDescriptor> objects, LockMode mode) {
+    return createLocks(context, objects.stream().map(CatalogContents.Name::of), mode);
+  }
+
+  /** Keeps {@code schema} from being dropped or renamed. */
+  private Stream<RelationLock> createSchemaLock(String schema) {
     return createLocks(
-        context,
-        Stream.concat(
-            drop.tables().stream().map(CatalogContents.Name::of),
-            drop.views().stream().map(CatalogContents.Name::of)),
-        ACCESS_EXCLUSIVE);
+        context, Stream.of(Securable.ofSchema(schema).getRelationName()), ACCESS_SHARE);
   }
 
   private Stream<RelationLock> listNamedTarget() {
@@ -120,13 +162,19 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
 
   /** The invalid statement of another role must not block the relation's writers. */
   private Stream<RelationLock> createOwnerLock(QualifiedName name, LockMode mode) {
-    return createLocks(context, resolveName(name), mode)
-        .filter(_ -> context.authorizer().isOwner(Securable.ofRelation(name.name())));
+    return createLocks(
+        context,
+        resolveName(name)
+            .filter(
+                found ->
+                    context
+                        .authorizer()
+                        .isOwner(Securable.ofRelation(found.schema(), found.name()))),
+        mode);
   }
 
   private Stream<CatalogContents.Name> resolveName(QualifiedName name) {
     return context
-        .settings()
         .getSearchPath()
         .findSchema(context.getCatalog(), name)
         .map(schema -> new CatalogContents.Name(schema, name.name()))

@@ -195,7 +195,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
 
   private List<Securable> listDependentObjects(AccessCatalog catalog, String name) {
     return catalog.listObjects(store.readRelations()).stream()
-        .filter(object -> !object.equals(Securable.ofFutureRelations(name)))
+        .filter(object -> !object.isFutureRelationsOf(name))
         .filter(
             object -> {
               AccessControlList list = catalog.getList(object);

@@ -6,8 +6,10 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.DependencyGraph;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessStore;
+import dev.convoy.types.ObjectKind;
 import java.util.List;
 
 /**
@@ -25,36 +27,54 @@ final class SchemaPreconditions {
     graph = new DependencyGraph(catalog);
   }
 
-  /** For a change of tables or views that may affect the views that read them. */
-  void prepareChange(List<CatalogContents.Name> names) {
-    List<RelationDescriptor> relations =
-        names.stream()
-            .filter(name -> !TemporarySchema.isTemporary(name.schema()))
-            .flatMap(name -> catalog.findRelation(name.schema(), name.name()).stream())
-            .toList();
-    if (relations.isEmpty()) {
+  /** For a change that must not commit after its author has lost the right to make it. */
+  void prepareChange(List<RelationDescriptor> objects) {
+    List<RelationDescriptor> permanent =
+        objects.stream().filter(object -> !TemporarySchema.isTemporary(object.schema())).toList();
+    if (permanent.isEmpty()) {
       return;
     }
-    // The change must not commit after its author has lost the right to make it.
     new AccessStore(context.transaction())
         .requireUnchangedMemberships(context.authorizer().getRoleName());
     if (!context.authorizer().isSuperuser()) {
-      relations.forEach(
-          relation ->
+      permanent.forEach(
+          object ->
               context
                   .transaction()
-                  .requireUnchangedEntry(CatalogMap.RELATION_PRIVILEGES, relation.relationId()));
+                  .requireUnchangedEntry(CatalogMap.RELATION_PRIVILEGES, object.relationId()));
     }
-    List<RelationDescriptor> affected = graph.addDependents(relations);
-    for (RelationDescriptor relation : affected) {
-      long relationId = relation.relationId();
-      context
-          .transaction()
-          .addPrecondition(
-              new SchemaChange.RequireDependents(
-                  relationId, relation.name(), catalog.listDependentIds(relationId)));
+  }
+
+  /** For a change that was checked against the objects that depend on {@code objects}. */
+  void requireDependents(List<RelationDescriptor> objects) {
+    for (RelationDescriptor object : objects) {
+      if (SchemaNames.isUserSchema(object.schema())) {
+        context
+            .transaction()
+            .addPrecondition(
+                new SchemaChange.RequireDependents(
+                    object.relationId(),
+                    object.name(),
+                    catalog.listDependentIds(object.relationId())));
+      }
     }
-    requireDefinitions(affected);
+  }
+
+  /** For a change after which the views that read {@code relation} must still be valid. */
+  void prepareRedefinition(RelationDescriptor relation) {
+    if (SchemaNames.isUserSchema(relation.schema())) {
+      List<RelationDescriptor> affected = graph.addDependents(List.of(relation));
+      requireDependents(affected);
+      requireDefinitions(affected);
+    }
+  }
+
+  /** For putting an object into {@code schema}. */
+  void requireSchema(String schema) {
+    catalog
+        .findRelation(ObjectKind.NO_SCHEMA, schema)
+        .map(SchemaChange.RequireName::of)
+        .ifPresent(context.transaction()::addPrecondition);
   }
 
   /** For a definition that names tables or views, and so relies on all that those views read. */

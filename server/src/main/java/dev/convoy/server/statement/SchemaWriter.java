@@ -2,12 +2,14 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.CommentKeys;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -17,51 +19,73 @@ import dev.convoy.server.security.AccessStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Runs the statements that change tables and views. */
 public record SchemaWriter(StatementContext context) {
   public StatementResult createTable(BoundStatement.CreateTable create) {
     TableDescriptor table = create.table();
+    RelationDescriptor.Materialization materialization = create.materialization();
+    String commandTag = materialization == null ? "CREATE TABLE" : "CREATE MATERIALIZED VIEW";
     if (create.ifNotExists() && isNameInUse(table.schema(), table.name())) {
       return skipStatement(
           new BoundStatement.Skipped(
-              "CREATE TABLE", "relation \"" + table.name() + "\" already exists, skipping"));
+              commandTag, "relation \"" + table.name() + "\" already exists, skipping"));
     }
+    SchemaPreconditions preconditions = new SchemaPreconditions(context);
+    preconditions.requireSchema(table.schema());
     TableDescriptor created = context.transaction().createTable(table);
-    if (!TemporarySchema.isTemporary(table.schema())) {
-      assignOwner(created.tableId());
+    if (materialization != null) {
+      preconditions.prepareRead(materialization.dependencies());
+      context.transaction().changeSchema(new SchemaChange.Materialize(created, materialization));
     }
+    if (!TemporarySchema.isTemporary(table.schema())) {
+      assignOwner(created.tableId(), table.schema());
+    }
+    copyComments(created.tableId(), create.comments());
     BoundQuery rows = create.rows();
     return new StatementResult.Command(
-        rows == null
-            ? "CREATE TABLE"
-            : "SELECT " + new RowWriter(context).insertQuery(created, rows));
+        rows == null ? commandTag : "SELECT " + new RowWriter(context).insertQuery(created, rows));
+  }
+
+  private void copyComments(long relationId, List<BoundStatement.CopiedComment> copies) {
+    Map<String, String> comments = new TreeMap<>();
+    for (BoundStatement.CopiedComment copy : copies) {
+      comments.compute(
+          CommentKeys.getColumnKey(copy.columnId()),
+          (_, _) ->
+              context
+                  .getSystemContext()
+                  .getComments(copy.source())
+                  .get(CommentKeys.getColumnKey(copy.sourceColumnId())));
+    }
+    if (!comments.isEmpty()) {
+      context.transaction().putEntry(CatalogMap.COMMENTS, relationId, comments);
+    }
   }
 
   public StatementResult createView(BoundStatement.CreateView create) {
     ViewDescriptor view = create.view();
     SchemaPreconditions preconditions = new SchemaPreconditions(context);
-    boolean isReplacement =
-        create.orReplace() && context.getCatalog().findView(view.schema(), view.name()).isPresent();
-    if (isReplacement) {
-      preconditions.prepareChange(List.of(CatalogContents.Name.of(view)));
-    } else if (create.orReplace() && !isNameInUse(view.schema(), view.name())) {
+    LongFunction<RelationDescriptor> factory =
+        relationId -> new RelationDescriptor.View(relationId, view, create.dependencies());
+    preconditions.prepareRead(create.dependencies());
+    RelationDescriptor replaced =
+        context.getCatalog().findRelation(view.schema(), view.name()).orElse(null);
+    if (create.orReplace() && replaced != null) {
+      preconditions.prepareRedefinition(replaced);
+      return new ObjectWriter(context)
+          .changeObject(
+              new BoundStatement.Replace(factory.apply(replaced.relationId()), "CREATE VIEW"));
+    }
+    if (create.orReplace()) {
       preconditions.prepareCreation(CatalogContents.Name.of(view));
     }
-    preconditions.prepareRead(create.dependencies());
-    if (isReplacement) {
-      long relationId =
-          context.getCatalog().findRelation(view.schema(), view.name()).orElseThrow().relationId();
-      context
-          .transaction()
-          .changeSchema(
-              new SchemaChange.ReplaceView(
-                  new RelationDescriptor.View(relationId, view, create.dependencies())));
-    } else {
-      assignOwner(context.transaction().createView(view, create.dependencies()));
-    }
+    preconditions.requireSchema(view.schema());
+    assignOwner(context.transaction().createObject(factory), view.schema());
     return new StatementResult.Command("CREATE VIEW");
   }
 
@@ -76,18 +100,21 @@ public record SchemaWriter(StatementContext context) {
     return new StatementResult.Command("DROP INDEX");
   }
 
-  public StatementResult dropRelations(BoundStatement.Drop drop) {
-    drop.notices().forEach(context::sendNotice);
-    new SchemaPreconditions(context)
-        .prepareChange(
-            Stream.concat(
-                    drop.tables().stream().map(CatalogContents.Name::of),
-                    drop.views().stream().map(CatalogContents.Name::of))
-                .toList());
-    drop.tables().forEach(this::recordRemoval);
-    drop.views().forEach(context.transaction()::dropView);
-    drop.tables().forEach(context.transaction()::dropTable);
-    return new StatementResult.Command(drop.commandTag());
+  /** Fills new storage, so that readers see the old rows until the commit. */
+  void refreshView(BoundStatement.Refresh refresh) {
+    RelationDescriptor.Table view = refresh.object();
+    BoundQuery rows = refresh.rows();
+    TableDescriptor table = context.transaction().truncateTable(view.descriptor());
+    context
+        .transaction()
+        .changeSchema(
+            new SchemaChange.Materialize(
+                table,
+                new RelationDescriptor.Materialization(
+                    view.findQuery().orElseThrow(), view.dependencies(), rows != null)));
+    if (rows != null) {
+      var _ = new RowWriter(context).insertQuery(table, rows);
+    }
   }
 
   public StatementResult truncateTables(BoundStatement.Truncate truncate) {
@@ -98,8 +125,17 @@ public record SchemaWriter(StatementContext context) {
 
   public StatementResult alterTable(BoundStatement.AlterTable alter) {
     Transaction transaction = context.transaction();
-    new SchemaPreconditions(context)
-        .prepareChange(List.of(CatalogContents.Name.of(alter.oldTable())));
+    RelationDescriptor relation =
+        context
+            .getCatalog()
+            .findRelation(alter.oldTable().schema(), alter.oldTable().name())
+            .orElseThrow();
+    SchemaPreconditions preconditions = new SchemaPreconditions(context);
+    preconditions.prepareChange(List.of(relation));
+    if (!alter.droppedOrdinals().isEmpty()) {
+      preconditions.prepareRedefinition(relation);
+      var _ = new ObjectWriter(context).dropObjects(alter.dependents());
+    }
     if (dropsOrRenames(alter)) {
       recordRemoval(alter.oldTable());
     }
@@ -128,13 +164,12 @@ public record SchemaWriter(StatementContext context) {
     List<ColumnDescriptor> oldColumns = alter.oldTable().columns();
     List<ColumnDescriptor> newColumns = alter.newTable().columns();
     return !alter.droppedOrdinals().isEmpty()
-        || !alter.oldTable().name().equals(alter.newTable().name())
         || IntStream.range(0, oldColumns.size())
             .anyMatch(
                 ordinal -> !oldColumns.get(ordinal).name().equals(newColumns.get(ordinal).name()));
   }
 
-  private void recordRemoval(TableDescriptor table) {
+  void recordRemoval(TableDescriptor table) {
     context
         .findRelationId(CatalogContents.Name.of(table))
         .ifPresent(context.transaction()::recordRemoval);
@@ -160,9 +195,9 @@ public record SchemaWriter(StatementContext context) {
     return new StatementResult.Command(skipped.commandTag());
   }
 
-  private void assignOwner(long relationId) {
+  private void assignOwner(long relationId, String schema) {
     new AccessStore(context.transaction())
-        .addRelation(relationId, context.authorizer().getRoleName());
+        .addRelation(relationId, schema, context.authorizer().getRoleName());
   }
 
   private boolean isNameInUse(String schema, String name) {

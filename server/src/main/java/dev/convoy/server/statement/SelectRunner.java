@@ -63,7 +63,13 @@ public final class SelectRunner {
         pendingPlan.flatMap(
             pending -> {
               runner.countPlanningRequest();
-              return context.trace().measurePhase(Phase.PLANNING, () -> pending.awaitPlan(catalog));
+              return context
+                  .trace()
+                  .measurePhase(Phase.PLANNING, () -> pending.awaitPlan(catalog))
+                  .filter(
+                      remote ->
+                          remote.hasUnambiguousNames(
+                              context.getCatalog(), context.getSearchPath()));
             });
     if (plan.isEmpty()) {
       return runner.runSelect(query.get());

@@ -9,6 +9,7 @@ import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.ReadListener;
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -18,6 +19,7 @@ import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.Authorizer;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.server.system.SystemContext;
@@ -46,12 +48,16 @@ public record StatementContext(
     return new SystemCatalog(snapshot.getCatalog(), session.getTemporarySchema());
   }
 
+  public SearchPath getSearchPath() {
+    return authorizer.resolveSearchPath(settings.getValue(Setting.SEARCH_PATH));
+  }
+
   ObjectNames getObjectNames() {
     return getSystemFunctions().getObjectNames();
   }
 
   SystemFunctions getSystemFunctions() {
-    return new SystemFunctions(session, settings, snapshot);
+    return new SystemFunctions(session, settings, snapshot, this::getSearchPath);
   }
 
   public SystemContext getSystemContext() {
@@ -109,7 +115,7 @@ public record StatementContext(
   }
 
   public Binder createBinder() {
-    return new Binder(getCatalog(), settings.getSearchPath(), evaluation, getSystemFunctions());
+    return new Binder(getCatalog(), getSearchPath(), evaluation, getSystemFunctions());
   }
 
   /** As {@link #callInSlices}, and counts the time as planning. */

@@ -6,12 +6,13 @@ import static dev.convoy.server.system.SchemaFormatter.quoteName;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
-import dev.convoy.cluster.access.ScopedPrivileges;
 import dev.convoy.parser.NameLists;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
@@ -22,12 +23,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats roles, owners, privileges and default settings as SQL. */
 record AccessFormatter(AccessCatalog catalog) {
   /** Receives the statements that define one object. */
   interface Sink {
-    void addDefinition(String kind, String name, String sql);
+    void addDefinition(String kind, @Nullable String schema, String name, String sql);
   }
 
   /** Emits the definitions in an order in which they can be run once {@code relations} exist. */
@@ -41,12 +43,13 @@ record AccessFormatter(AccessCatalog catalog) {
     inheritedCounts.entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
-        .forEachOrdered(role -> addStatements("role", role.name(), formatRole(role), sink));
+        .forEachOrdered(role -> addStatements("role", null, role.name(), formatRole(role), sink));
     Role administrator = catalog.findRole(Role.ADMINISTRATOR.name()).orElseThrow();
     String administratorGroups = joinGroupNames(administrator);
     if (!administratorGroups.isEmpty()) {
       sink.addDefinition(
           "configuration",
+          null,
           "memberships",
           "GRANT " + administratorGroups + " TO " + quoteName(administrator.name()));
     }
@@ -54,6 +57,7 @@ record AccessFormatter(AccessCatalog catalog) {
       boolean isRelation = object.kind() == Securable.Kind.RELATION;
       addStatements(
           isRelation ? "privileges" : "configuration",
+          isRelation ? object.schema() : null,
           isRelation ? object.name() : object.toString(),
           formatList(object),
           sink);
@@ -61,12 +65,13 @@ record AccessFormatter(AccessCatalog catalog) {
     // The administrator's settings come with the defaults, because they may be exemptions.
     List<String> settings = new ArrayList<>(formatSettings("ALL", catalog.getDefaultSettings()));
     settings.addAll(formatRoleSettings(administrator));
-    addStatements("configuration", "settings", settings, sink);
+    addStatements("configuration", null, "settings", settings, sink);
   }
 
-  private static void addStatements(String kind, String name, List<String> statements, Sink sink) {
+  private static void addStatements(
+      String kind, @Nullable String schema, String name, List<String> statements, Sink sink) {
     if (!statements.isEmpty()) {
-      sink.addDefinition(kind, name, String.join("; ", statements));
+      sink.addDefinition(kind, schema, name, String.join("; ", statements));
     }
   }
 
@@ -154,21 +159,32 @@ record AccessFormatter(AccessCatalog catalog) {
 
   private List<String> formatList(Securable object) {
     AccessControlList list = catalog.getList(object);
-    AccessControlList initial = object.createDefaultList();
+    AccessControlList initial =
+        object.kind() == Securable.Kind.SCHEMA && !object.name().equals(SchemaNames.PUBLIC)
+            ? AccessControlList.create(Role.ADMINISTRATOR.name(), Map.of())
+            : object.createDefaultList();
     String name =
         object.kind() == Securable.Kind.RELATION
-            ? SchemaFormatter.qualifyName(object.name())
+            ? SchemaFormatter.qualifyName(object.schema(), object.name())
             : quoteName(object.name());
     List<String> statements = new ArrayList<>();
     if (!list.ownerName().equals(initial.ownerName()) && catalog.isGrantee(list.ownerName())) {
-      statements.add("ALTER TABLE " + name + " OWNER TO " + quoteName(list.ownerName()));
+      statements.add(
+          (object.kind() == Securable.Kind.SCHEMA ? "ALTER SCHEMA " : "ALTER TABLE ")
+              + name
+              + " OWNER TO "
+              + quoteName(list.ownerName()));
     }
     if (!catalog.isGrantee(list.ownerName())) {
       return statements;
     }
     String prefix =
         object.kind() == Securable.Kind.FUTURE_RELATIONS
-            ? "ALTER DEFAULT PRIVILEGES FOR ROLE " + name + " "
+            ? "ALTER DEFAULT PRIVILEGES FOR ROLE "
+                + name
+                + (object.schema().equals(ObjectKind.NO_SCHEMA)
+                    ? " "
+                    : " IN SCHEMA " + quoteName(object.schema()) + " ")
             : "";
     String target =
         switch (object.kind()) {
@@ -195,13 +211,7 @@ record AccessFormatter(AccessCatalog catalog) {
         .forEach(
             (grantee, privileges) -> {
               if (catalog.isGrantee(grantee)) {
-                ScopedPrivileges scoped =
-                    object.kind() == Securable.Kind.FUTURE_RELATIONS
-                        ? list.getScopedPrivileges(grantee)
-                        : new ScopedPrivileges(privileges, Set.of());
-                formatGrant(prefix, scoped.global(), target, grantee).ifPresent(statements::add);
-                formatGrant(prefix + "IN SCHEMA public ", scoped.inSchema(), target, grantee)
-                    .ifPresent(statements::add);
+                formatGrant(prefix, privileges, target, grantee).ifPresent(statements::add);
               }
             });
     return statements;

@@ -5,6 +5,7 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
@@ -12,6 +13,7 @@ import dev.convoy.cluster.access.Role;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.PredefinedRole;
 import dev.convoy.server.security.Securable;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -78,7 +81,9 @@ final class AccessTables {
             .addColumn(
                 "privileges",
                 TEXT_ARRAY,
-                grant -> grant.privileges().stream().sorted().map(Privilege::name).toList()));
+                grant -> grant.privileges().stream().sorted().map(Privilege::name).toList())
+            .addColumn("schema_name", TEXT, grant -> Strings.emptyToNull(grant.object().schema())),
+        createDefaultsTable());
   }
 
   /** Returns the getter of {@code pg_class.relowner}. */
@@ -87,7 +92,7 @@ final class AccessTables {
     Map<String, Long> oids = getRoleOids(catalog);
     return relation ->
         oids.get(
-            relation.schema() == CatalogSchema.PG_TEMP
+            relation.schema().equals(CatalogSchema.PG_TEMP)
                 ? context.session().getUserName()
                 : relation
                     .findSecurable()
@@ -118,18 +123,72 @@ final class AccessTables {
 
   private static VirtualTable<CatalogSchema> createSchemaTable() {
     return new VirtualTable<CatalogSchema>(
-            "pg_catalog", "pg_namespace", _ -> List.of(CatalogSchema.values()))
-        .addColumn("oid", SqlType.OID, CatalogSchema::getOid)
-        .addColumn("nspname", SqlType.NAME, CatalogSchema::getName)
-        .addConstants("nspowner", SqlType.OID, ADMINISTRATOR_OID)
+            "pg_catalog",
+            "pg_namespace",
+            context -> List.copyOf(CatalogSchema.mapAll(context.snapshot()).values()))
+        .addColumn("oid", SqlType.OID, CatalogSchema::oid)
+        .addColumn("nspname", SqlType.NAME, CatalogSchema::name)
+        .addContextColumn(
+            "nspowner",
+            SqlType.OID,
+            context -> {
+              AccessCatalog catalog = context.getAccessCatalog();
+              Map<String, Long> oids = getRoleOids(catalog);
+              return schema ->
+                  oids.get(
+                      catalog
+                          .getList(schema.findSecurable().orElse(Securable.DATABASE))
+                          .ownerName());
+            })
         .addContextColumn(
             "nspacl",
             TEXT_ARRAY,
             context ->
                 schema ->
-                    schema == CatalogSchema.PUBLIC
-                        ? formatList(context.getAccessCatalog(), Securable.SCHEMA)
-                        : null);
+                    schema
+                        .findSecurable()
+                        .map(object -> formatList(context.getAccessCatalog(), object))
+                        .orElse(null));
+  }
+
+  private static VirtualTable<Securable> createDefaultsTable() {
+    return new VirtualTable<Securable>(
+            "pg_catalog",
+            "pg_default_acl",
+            context ->
+                context.getAccessCatalog().listObjects(context.getCatalog()).stream()
+                    .filter(
+                        object ->
+                            object.kind() == Securable.Kind.FUTURE_RELATIONS
+                                && !context
+                                    .getAccessCatalog()
+                                    .getList(object)
+                                    .equals(object.createDefaultList()))
+                    .toList())
+        .addColumn(
+            "oid", SqlType.OID, object -> new OidAllocator().allocateHashed(object.toString()))
+        .addContextColumn(
+            "defaclrole",
+            SqlType.OID,
+            context -> {
+              Map<String, Long> oids = getRoleOids(context.getAccessCatalog());
+              return object -> oids.get(object.name());
+            })
+        .addContextColumn(
+            "defaclnamespace",
+            SqlType.OID,
+            context -> {
+              Map<String, CatalogSchema> schemas = CatalogSchema.mapAll(context.snapshot());
+              return object ->
+                  Optional.ofNullable(schemas.get(object.schema()))
+                      .map(CatalogSchema::oid)
+                      .orElse(0L);
+            })
+        .addConstants("defaclobjtype", SqlType.BYTE_CHAR, "r")
+        .addContextColumn(
+            "defaclacl",
+            TEXT_ARRAY,
+            context -> object -> formatList(context.getAccessCatalog(), object));
   }
 
   private static VirtualTable<AccessCatalog> createDatabaseTable() {
@@ -233,12 +292,16 @@ final class AccessTables {
 
   /** Returns the privileges of the owner and of the grantees. */
   private static Stream<Grant> listExplicitGrants(AccessCatalog catalog, Securable object) {
-    AccessControlList list = catalog.getList(object).withMergedScopes();
+    AccessControlList list = catalog.getList(object);
     Map<String, Set<Privilege>> privileges =
         new LinkedHashMap<>(
             Map.of(
                 list.ownerName(),
                 Sets.difference(object.kind().getPrivileges(), list.getRevokedPrivileges())));
+    if (object.kind() == Securable.Kind.FUTURE_RELATIONS
+        && !object.schema().equals(ObjectKind.NO_SCHEMA)) {
+      privileges.clear();
+    }
     list.grants().forEach(privileges::putIfAbsent);
     return privileges.entrySet().stream()
         .map(entry -> new Grant(object, list.ownerName(), entry.getKey(), entry.getValue()));

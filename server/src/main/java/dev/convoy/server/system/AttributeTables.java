@@ -124,7 +124,7 @@ final class AttributeTables {
               .map(index.table().getDescriptor().columns()::get)
               .map(column -> new ColumnDescriptor(column.name(), column.type(), true, null))
               .toList();
-      case View(_, RelationDescriptor.View view) ->
+      case View(_, _, RelationDescriptor.View view) ->
           createColumns(
               view.columnNames(),
               context.getStoredViews().findColumnTypes(view.descriptor()).orElse(List.of()));
@@ -141,7 +141,7 @@ final class AttributeTables {
 
   private static List<ColumnDescriptor> bindColumns(
       SystemContext context, CatalogRelation relation) {
-    String sql = "SELECT * FROM " + relation.schema().getName() + "." + relation.name();
+    String sql = "SELECT * FROM " + relation.schema().name() + "." + relation.name();
     StatementDescription description =
         new Binder(context.getCatalog(), EvaluationContext.DEFAULT, context.getFunctions())
             .describe(

@@ -17,7 +17,6 @@ import dev.convoy.types.format.ObjectDirectory.Entry;
 import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.format.ObjectNames;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,8 +64,8 @@ final class CatalogNames implements ObjectNames {
       case REGCLASS -> listRelationEntries();
       case REGTYPE -> listTypeEntries(listRelations());
       case REGNAMESPACE ->
-          Arrays.stream(CatalogSchema.values())
-              .map(schema -> createGlobalEntry(schema.getOid(), schema.getName()))
+          CatalogSchema.mapAll(snapshot).values().stream()
+              .map(schema -> createGlobalEntry(schema.oid(), schema.name()))
               .toList();
       case REGROLE ->
           AccessTables.getRoleOids(AccessCatalog.of(snapshot)).entrySet().stream()
@@ -110,7 +109,7 @@ final class CatalogNames implements ObjectNames {
     for (CatalogType type : types) {
       Entry entry = requireNonNull(entriesByOid.get(type.row().getOid()));
       String text =
-          type.schema() == CatalogSchema.PG_CATALOG
+          type.schema().equals(CatalogSchema.PG_CATALOG)
               ? type.row().getText("typsqlname")
               : entry.text();
       entries.add(new Entry(entry.oid(), text, entry.key(), entry.shortKey()));
@@ -160,7 +159,7 @@ final class CatalogNames implements ObjectNames {
     Map<String, ObjectName> visibleObjects = new HashMap<>();
     for (String schema : searchedSchemas.get()) {
       objects.stream()
-          .filter(object -> object.schema().getName().equals(schema))
+          .filter(object -> object.schema().name().equals(schema))
           .forEachOrdered(object -> visibleObjects.putIfAbsent(object.name(), object));
     }
     Set<String> usedKeys = new HashSet<>();
@@ -183,11 +182,11 @@ final class CatalogNames implements ObjectNames {
   }
 
   private static Entry createEntry(ObjectName object, boolean isVisible, boolean omitsSchema) {
-    String schema = object.schema().getName();
+    String schema = object.schema().name();
     String key = ObjectKeys.createKey(List.of(schema, object.name()));
     return new Entry(
         object.oid(),
-        (omitsSchema ? "" : schema + ".") + quoteIdentifier(object.name()),
+        (omitsSchema ? "" : quoteIdentifier(schema) + ".") + quoteIdentifier(object.name()),
         key,
         isVisible ? ObjectKeys.createKey(List.of(object.name())) : key);
   }

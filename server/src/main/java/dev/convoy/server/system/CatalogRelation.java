@@ -12,7 +12,9 @@ import dev.convoy.server.security.Securable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +39,7 @@ sealed interface CatalogRelation {
    * relation.
    */
   default Optional<Securable> findSecurable() {
-    return schema() == CatalogSchema.PUBLIC
-        ? Optional.of(Securable.ofRelation(name()))
-        : Optional.empty();
+    return schema().findSecurable().map(_ -> Securable.ofRelation(schema().name(), name()));
   }
 
   /** A table or view of a user. */
@@ -47,21 +47,16 @@ sealed interface CatalogRelation {
     RelationDescriptor relation();
 
     @Override
-    default CatalogSchema schema() {
-      return CatalogSchema.of(relation().schema());
-    }
-
-    @Override
     default String name() {
       return relation().name();
     }
   }
 
-  record Table(long oid, RelationDescriptor.Table relation, boolean hasIndex)
+  record Table(long oid, CatalogSchema schema, RelationDescriptor.Table relation, boolean hasIndex)
       implements UserRelation {
     @Override
     public String kind() {
-      return "r";
+      return relation.materialization() == null ? "r" : "m";
     }
 
     TableDescriptor getDescriptor() {
@@ -74,7 +69,8 @@ sealed interface CatalogRelation {
     }
   }
 
-  record View(long oid, RelationDescriptor.View relation) implements UserRelation {
+  record View(long oid, CatalogSchema schema, RelationDescriptor.View relation)
+      implements UserRelation {
     @Override
     public String kind() {
       return "v";
@@ -147,11 +143,14 @@ sealed interface CatalogRelation {
   /** Returns the system's relations, and then the user's in the order of their creation. */
   static List<CatalogRelation> listAll(Catalog catalog, Snapshot snapshot) {
     List<CatalogRelation> relations = new ArrayList<>();
+    Map<String, CatalogSchema> schemas = CatalogSchema.mapAll(snapshot);
+    Function<String, CatalogSchema> schemaFinder =
+        name -> schemas.getOrDefault(name, CatalogSchema.PG_TEMP);
     for (TableDescriptor table : SystemCatalog.getSystemTables()) {
-      addSystemRelation(table.schema(), table.name(), null, relations);
+      addSystemRelation(schemaFinder.apply(table.schema()), table.name(), null, relations);
     }
     for (ViewDescriptor view : SystemCatalog.getSystemViews()) {
-      addSystemRelation(view.schema(), view.name(), view.querySql(), relations);
+      addSystemRelation(schemaFinder.apply(view.schema()), view.name(), view.querySql(), relations);
     }
     OidAllocator oids = new OidAllocator();
     snapshot.getContents().getMap(CatalogMap.FIXED_OIDS).values().forEach(oids::reserveOids);
@@ -162,23 +161,32 @@ sealed interface CatalogRelation {
                 .map(view -> catalog.findRelation(view.schema(), view.name())))
         .flatMap(Optional::stream)
         .sorted(Comparator.comparingLong(RelationDescriptor::relationId))
-        .forEachOrdered(relation -> addUserRelation(catalog, snapshot, relation, oids, relations));
+        .forEachOrdered(
+            relation ->
+                addUserRelation(
+                    catalog,
+                    snapshot,
+                    schemaFinder.apply(relation.schema()),
+                    relation,
+                    oids,
+                    relations));
     return relations;
   }
 
   private static void addSystemRelation(
-      String schema, String name, @Nullable String definition, List<CatalogRelation> relations) {
+      CatalogSchema schema,
+      String name,
+      @Nullable String definition,
+      List<CatalogRelation> relations) {
     relations.add(
         new SystemRelation(
-            OidAllocator.getSystemBlock(relations.size()),
-            CatalogSchema.of(schema),
-            name,
-            definition));
+            OidAllocator.getSystemBlock(relations.size()), schema, name, definition));
   }
 
   private static void addUserRelation(
       Catalog catalog,
       Snapshot snapshot,
+      CatalogSchema schema,
       RelationDescriptor relation,
       OidAllocator oids,
       List<CatalogRelation> relations) {
@@ -189,11 +197,12 @@ sealed interface CatalogRelation {
             ? oids.allocateBlock(snapshot.getClusterId(), relation.relationId())
             : fixed.relationOid();
     switch (relation) {
-      case RelationDescriptor.View view -> relations.add(new View(oid, view));
+      case RelationDescriptor.Schema _ -> {}
+      case RelationDescriptor.View view -> relations.add(new View(oid, schema, view));
       case RelationDescriptor.Table stored -> {
         List<IndexDescriptor> indexes = catalog.getIndexes(stored.descriptor().tableId());
         boolean hasKey = !stored.descriptor().primaryKey().isEmpty();
-        Table table = new Table(oid, stored, hasKey || !indexes.isEmpty());
+        Table table = new Table(oid, schema, stored, hasKey || !indexes.isEmpty());
         relations.add(table);
         if (hasKey) {
           // A key is dropped only with one of its columns, whose id is not reused.

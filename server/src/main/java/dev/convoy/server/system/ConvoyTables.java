@@ -46,11 +46,13 @@ final class ConvoyTables {
             .addColumn("zone", TEXT, ClusterStatus.ZoneStatus::name)
             .addColumn("node_ids", SqlType.createArray(INTEGER), ClusterStatus.ZoneStatus::nodeIds)
             .addColumn("is_safe_to_stop", BOOLEAN, ClusterStatus.ZoneStatus::isSafeToStop),
-        new VirtualTable<>(SCHEMA, "definitions", Definition::listAll)
+        new VirtualTable<>(
+                SCHEMA, "definitions", context -> new DefinitionLister(context).listDefinitions())
             .addColumn("creation_order", INTEGER, Definition::creationOrder)
             .addColumn("kind", TEXT, Definition::kind)
             .addColumn("name", TEXT, Definition::name)
-            .addColumn("definition", TEXT, Definition::sql),
+            .addColumn("definition", TEXT, Definition::sql)
+            .addColumn("schema_name", TEXT, Definition::schema),
         createLossTable());
   }
 

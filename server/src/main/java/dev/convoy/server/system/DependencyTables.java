@@ -10,10 +10,10 @@ import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.system.CatalogRelation.Index;
 import dev.convoy.server.system.CatalogRelation.Table;
 import dev.convoy.server.system.CatalogRelation.UserRelation;
-import dev.convoy.server.system.CatalogRelation.View;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,7 +88,7 @@ final class DependencyTables {
 
   private static List<CatalogRelation> listViews(SystemContext context) {
     return CatalogRelation.listAll(context).stream()
-        .filter(relation -> relation.kind().equals("v"))
+        .filter(relation -> relation.kind().matches("[vm]"))
         .toList();
   }
 
@@ -97,18 +97,16 @@ final class DependencyTables {
     Address rowType = Address.ofDependent("pg_type", relation, OidAllocator.ROW_TYPE_OFFSET);
     Address arrayType = Address.ofDependent("pg_type", relation, OidAllocator.ARRAY_TYPE_OFFSET);
     dependencies.add(
-        new Dependency(
-            address, new Address("pg_namespace", relation.schema().getOid(), 0), NORMAL));
+        new Dependency(address, new Address("pg_namespace", relation.schema().oid(), 0), NORMAL));
     dependencies.add(new Dependency(rowType, address, INTERNAL));
     dependencies.add(new Dependency(arrayType, rowType, INTERNAL));
-    if (relation instanceof View view) {
-      Address rule = Address.ofDependent("pg_rewrite", view, OidAllocator.CONSTRAINT_OFFSET);
+    ViewDescriptor query = relation.relation().findQuery().orElse(null);
+    if (query != null) {
+      Address rule = Address.ofDependent("pg_rewrite", relation, OidAllocator.CONSTRAINT_OFFSET);
       dependencies.add(new Dependency(rule, address, INTERNAL));
       dependencies.add(new Dependency(rule, address, NORMAL));
       for (RelationDescriptor.Dependency edge :
-          storedViews
-              .findDependencies(view.relation().descriptor())
-              .orElse(view.relation().dependencies())) {
+          storedViews.findDependencies(query).orElse(relation.relation().dependencies())) {
         UserRelation source = relationsById.get(edge.relationId());
         if (source != null) {
           addColumns(

@@ -34,7 +34,7 @@ final class RelationTables {
   // These OIDs also appear in views.sql.
   static final int BTREE_OID = 403;
   private static final Map<String, Integer> ACCESS_METHOD_OIDS =
-      Map.of("r", 2, "i", BTREE_OID, "v", 0);
+      Map.of("r", 2, "m", 2, "i", BTREE_OID, "v", 0);
 
   private static final int PAGE_BYTES = 8192;
   private static final String SCHEMA = "pg_catalog";
@@ -43,14 +43,14 @@ final class RelationTables {
   private RelationTables() {}
 
   static List<VirtualTable<?>> createTables() {
-    return List.of(createClassTable(), createIndexTable());
+    return List.of(createClassTable(), createIndexTable(), CommentTable.createTable());
   }
 
   private static VirtualTable<CatalogRelation> createClassTable() {
     return new VirtualTable<CatalogRelation>(SCHEMA, "pg_class", CatalogRelation::listAll)
         .addColumn("oid", OID, CatalogRelation::oid)
         .addColumn("relname", NAME, CatalogRelation::name)
-        .addColumn("relnamespace", OID, relation -> relation.schema().getOid())
+        .addColumn("relnamespace", OID, relation -> relation.schema().oid())
         .addColumn("relkind", BYTE_CHAR, CatalogRelation::kind)
         .addColumn("relam", OID, relation -> ACCESS_METHOD_OIDS.get(relation.kind()))
         .addContextColumn(
@@ -63,7 +63,8 @@ final class RelationTables {
             "reloptions",
             TEXT_ARRAY,
             relation -> relation instanceof Table table ? listOptions(table.getDescriptor()) : null)
-        .addColumn("reldefinition", TEXT, RelationTables::formatDefinition)
+        .addContextColumn(
+            "reldefinition", TEXT, context -> relation -> formatDefinition(context, relation))
         .addContextColumn("relowner", OID, AccessTables::createOwnerGetter)
         .addContextColumn("relacl", TEXT_ARRAY, AccessTables::createListGetter)
         .addContextColumn("relisaccessible", BOOLEAN, AccessTables::createAccessibilityGetter)
@@ -81,16 +82,19 @@ final class RelationTables {
             "relpages", INTEGER, context -> relation -> estimatePageCount(context, relation))
         .addConstants("relchecks", SMALLINT, 0)
         .addConstants("relisshared", BOOLEAN, false)
-        .addColumn("relhasrules", BOOLEAN, relation -> relation.kind().equals("v"))
+        .addColumn("relhasrules", BOOLEAN, relation -> relation.kind().matches("[vm]"))
         .addConstants(
             "relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition",
             BOOLEAN,
             false)
-        .addConstants("relispopulated", BOOLEAN, true)
+        .addColumn(
+            "relispopulated",
+            BOOLEAN,
+            relation -> !(relation instanceof Table table) || table.relation().isPopulated())
         .addColumn(
             "relpersistence",
             BYTE_CHAR,
-            relation -> relation.schema() == CatalogSchema.PG_TEMP ? "t" : "p")
+            relation -> relation.schema().equals(CatalogSchema.PG_TEMP) ? "t" : "p")
         .addColumn("relreplident", BYTE_CHAR, relation -> relation instanceof Table ? "d" : "n")
         .addConstants("relpartbound", TEXT, null);
   }
@@ -130,10 +134,14 @@ final class RelationTables {
     return statistics.equals(TableStatistics.UNKNOWN) ? Optional.empty() : Optional.of(statistics);
   }
 
-  private static @Nullable String formatDefinition(CatalogRelation relation) {
+  private static @Nullable String formatDefinition(
+      SystemContext context, CatalogRelation relation) {
     return switch (relation) {
-      case Table _ -> null;
-      case View view -> view.relation().descriptor().querySql();
+      case CatalogRelation.UserRelation user ->
+          user.relation()
+              .findQuery()
+              .map(view -> context.getStoredViews().formatQuery(view, context.getSearchPath()))
+              .orElse(null);
       case Index index ->
           SchemaFormatter.formatCreateIndex(
               index.table().getDescriptor(), index.descriptor(), StringFunctions::quoteIdentifier);

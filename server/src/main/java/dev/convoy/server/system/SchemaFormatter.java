@@ -2,18 +2,24 @@ package dev.convoy.server.system;
 
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.function.StringFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats schema objects as SQL. */
@@ -25,8 +31,16 @@ public final class SchemaFormatter {
   }
 
   /** Returns the name of a user's table or view, in a form that no system table can hide. */
-  public static String qualifyName(String name) {
-    return "public." + quoteName(name);
+  public static String qualifyName(String schema, String name) {
+    return (schema.equals(ObjectKind.NO_SCHEMA)
+            ? ""
+            : schema.equals(SchemaNames.PUBLIC) ? "public." : quoteName(schema) + ".")
+        + quoteName(name);
+  }
+
+  /** Returns the name for a CREATE statement that runs with the search path {@code public}. */
+  public static String formatCreatedName(String schema, String name) {
+    return schema.equals(SchemaNames.PUBLIC) ? quoteName(name) : qualifyName(schema, name);
   }
 
   public static String quoteLiteral(String text) {
@@ -46,7 +60,7 @@ public final class SchemaFormatter {
       } else if (defaultSql != null) {
         alterations.append(
             "; ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
-                .formatted(qualifyName(table.name()), name, defaultSql));
+                .formatted(qualifyName(table.schema(), table.name()), name, defaultSql));
       }
       elements.add(element);
     }
@@ -59,6 +73,24 @@ public final class SchemaFormatter {
               + joinColumnNames(table, table.primaryKey())
               + ")");
     }
+    return "CREATE TABLE %s (%s) WITH (%s)%s"
+        .formatted(
+            formatCreatedName(table.schema(), table.name()),
+            String.join(", ", elements),
+            formatOptions(table),
+            alterations);
+  }
+
+  static String formatCreateMaterializedView(TableDescriptor table, String querySql) {
+    return "CREATE MATERIALIZED VIEW %s (%s) WITH (%s) AS %s WITH NO DATA"
+        .formatted(
+            formatCreatedName(table.schema(), table.name()),
+            joinColumnNames(table, IntStream.range(0, table.columns().size()).boxed().toList()),
+            formatOptions(table),
+            querySql);
+  }
+
+  private static String formatOptions(TableDescriptor table) {
     Map<String, String> options = getOptions(table);
     options.replaceAll((_, value) -> quoteLiteral(value));
     if (!hasPlainSortKeyNames(table)) {
@@ -68,14 +100,9 @@ public final class SchemaFormatter {
               .map(SchemaFormatter::quoteLiteral)
               .collect(Collectors.joining(", ", "(", ")")));
     }
-    return "CREATE TABLE %s (%s) WITH (%s)%s"
-        .formatted(
-            quoteName(table.name()),
-            String.join(", ", elements),
-            options.entrySet().stream()
-                .map(option -> option.getKey() + " = " + option.getValue())
-                .collect(Collectors.joining(", ")),
-            alterations);
+    return options.entrySet().stream()
+        .map(option -> option.getKey() + " = " + option.getValue())
+        .collect(Collectors.joining(", "));
   }
 
   private static boolean isValidInColumnDefinition(String defaultSql) {
@@ -116,7 +143,9 @@ public final class SchemaFormatter {
             .formatted(
                 index == null ? "UNIQUE " : "",
                 quoting.apply(index == null ? table.getPrimaryKeyName() : index.storage().name()),
-                CatalogSchema.of(table.schema()).getName(),
+                TemporarySchema.isTemporary(table.schema())
+                    ? QualifiedName.TEMPORARY_SCHEMA
+                    : StringFunctions.quoteIdentifier(table.schema()),
                 quoting.apply(table.name()),
                 String.join(", ", columns.subList(0, keyCount)))
         + (keyCount == columns.size()
@@ -125,14 +154,14 @@ public final class SchemaFormatter {
         + (index == null || index.predicateSql() == null ? "" : " WHERE " + index.predicateSql());
   }
 
-  static String formatCreateView(ViewDescriptor view) {
+  static String formatCreateView(ViewDescriptor view, String querySql) {
     return "CREATE VIEW %s (%s) AS %s"
         .formatted(
-            quoteName(view.name()),
+            formatCreatedName(view.schema(), view.name()),
             view.columnNames().stream()
                 .map(SchemaFormatter::quoteName)
                 .collect(Collectors.joining(", ")),
-            view.querySql());
+            querySql);
   }
 
   /** Returns the entries of the table's WITH clause. */

@@ -30,7 +30,8 @@ final class StorageTables {
                 (row.relation() instanceof CatalogRelation.Index index
                         ? index.table()
                         : row.relation())
-                    .oid());
+                    .oid())
+        .addColumn("schema_name", SqlType.TEXT, row -> row.relation().schema().name());
   }
 
   static VirtualTable<?> createIndexTable() {
@@ -54,7 +55,8 @@ final class StorageTables {
                 SchemaFormatter.formatCreateIndex(
                     row.relation().table().getDescriptor(),
                     row.index(),
-                    SchemaFormatter::quoteName));
+                    SchemaFormatter::quoteName))
+        .addColumn("schema_name", SqlType.TEXT, row -> row.relation().schema().name());
   }
 
   private static List<SizeRow> listSizes(SystemContext context) {

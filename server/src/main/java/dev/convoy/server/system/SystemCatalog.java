@@ -108,8 +108,13 @@ public final class SystemCatalog implements Catalog {
   }
 
   @Override
-  public Optional<IndexDescriptor> findIndex(String name) {
-    return userCatalog.findIndex(name);
+  public Optional<IndexDescriptor> findIndex(String schema, String name) {
+    return userCatalog.findIndex(schema, name);
+  }
+
+  @Override
+  public List<RelationDescriptor> listMembers(String schema) {
+    return userCatalog.listMembers(schema);
   }
 
   @Override

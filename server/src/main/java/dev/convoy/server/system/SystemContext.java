@@ -2,9 +2,12 @@ package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionActivity;
@@ -14,7 +17,9 @@ import dev.convoy.server.activity.Workload;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +47,7 @@ public record SystemContext(
   }
 
   SystemFunctions getFunctions() {
-    return new SystemFunctions(session, settings, snapshot);
+    return new SystemFunctions(session, settings, snapshot, this::getSearchPath);
   }
 
   AccessCatalog getAccessCatalog() {
@@ -52,5 +57,13 @@ public record SystemContext(
   /** Returns the user whose statements the session may see, or null if it may see all. */
   @Nullable RoleIdentity getVisibleOwner() {
     return authorizer.isSuperuser() ? null : session.getOwner();
+  }
+
+  SearchPath getSearchPath() {
+    return authorizer.resolveSearchPath(settings.getValue(Setting.SEARCH_PATH));
+  }
+
+  public Map<String, String> getComments(RelationDescriptor object) {
+    return snapshot.getContents().find(CatalogMap.COMMENTS, object.relationId()).orElse(Map.of());
   }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.server.system;
 
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.SqlFunction;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.server.activity.SessionActivity;
@@ -12,23 +13,31 @@ import dev.convoy.types.format.Strings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that depend on the session or the catalog, each defined by a SQL expression. */
-public record SystemFunctions(SessionActivity session, Settings settings, ObjectNames objectNames)
+public record SystemFunctions(
+    SessionActivity session,
+    Settings settings,
+    Supplier<SearchPath> searchPath,
+    ObjectNames objectNames)
     implements SqlFunctionProvider {
   private static final Map<SystemScripts.FunctionKey, SqlFunction> FUNCTIONS =
       SystemScripts.readFunctions();
 
-  public SystemFunctions(SessionActivity session, Settings settings, Snapshot snapshot) {
+  public SystemFunctions(
+      SessionActivity session,
+      Settings settings,
+      Snapshot snapshot,
+      Supplier<SearchPath> searchPath) {
     this(
         session,
         settings,
+        searchPath,
         new CatalogNames(
-            snapshot,
-            session.getTemporarySchema(),
-            () -> settings.getSearchPath().listSearchedSchemas()));
+            snapshot, session.getTemporarySchema(), () -> searchPath.get().listSearchedSchemas()));
   }
 
   @Override
@@ -56,12 +65,12 @@ public record SystemFunctions(SessionActivity session, Settings settings, Object
           formatName(session.getUserName());
       case "current_database", "current_catalog" -> formatName(SystemContext.DATABASE_NAME);
       case "current_schema" ->
-          settings.getSearchPath().schemas().stream()
+          searchPath.get().schemas().stream()
               .findFirst()
               .map(SystemFunctions::formatName)
               .orElse("NULL::name");
-      case "convoy_listed_schemas" -> formatArray(settings.getSearchPath().schemas());
-      case "convoy_searched_schemas" -> formatArray(settings.getSearchPath().listSearchedSchemas());
+      case "convoy_listed_schemas" -> formatArray(searchPath.get().schemas());
+      case "convoy_searched_schemas" -> formatArray(searchPath.get().listSearchedSchemas());
       case "convoy_session_key" -> formatText(session.getKey());
       case "pg_backend_pid" -> Integer.toString(session.getProcessId());
       default -> null;

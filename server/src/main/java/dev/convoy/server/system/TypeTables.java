@@ -28,7 +28,7 @@ final class TypeTables {
   private static final ResourceRows FUNCTIONS = ResourceRows.readResource("pg_proc");
   private static final ResourceRows OPERATOR_CLASSES = ResourceRows.readResource("pg_opclass");
   private static final Map<Long, Row> TYPES_BY_OID = Maps.uniqueIndex(TYPES.rows(), Row::getOid);
-  private static final long SCHEMA_OID = CatalogSchema.PG_CATALOG.getOid();
+  private static final long SCHEMA_OID = CatalogSchema.PG_CATALOG.oid();
 
   /** A row of pg_type. */
   record CatalogType(CatalogSchema schema, Row row) {
@@ -168,7 +168,7 @@ final class TypeTables {
             .withValues(
                 Map.of(
                     "typnamespace",
-                    relation.schema().getOid(),
+                    relation.schema().oid(),
                     "typrelid",
                     relation.oid(),
                     "typsqlname",

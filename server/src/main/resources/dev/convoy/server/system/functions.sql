@@ -29,7 +29,7 @@ CREATE FUNCTION getdatabaseencoding() RETURN 'UTF8'::name;
 -- Object names. The text of a regclass or regtype has a schema unless the object is visible.
 CREATE FUNCTION pg_get_userbyid(oid) RETURN
   coalesce((SELECT any_value(rolname) FROM pg_catalog.pg_roles WHERE oid = $1), 'unknown (OID=' || $1 || ')');
-CREATE FUNCTION convoy_is_visible(text) RETURN CASE WHEN $1 !~ '^[-0-9]' THEN $1 !~ '^[a-z_]+\.' END;
+CREATE FUNCTION convoy_is_visible(text) RETURN CASE WHEN $1 !~ '^[-0-9]' THEN $1 !~ '^(\w+|("[^"]*")+)\.' END;
 CREATE FUNCTION pg_table_is_visible(oid) RETURN convoy_is_visible($1::regclass);
 CREATE FUNCTION pg_type_is_visible(oid) RETURN convoy_is_visible($1::regtype);
 CREATE FUNCTION pg_function_is_visible(oid) RETURN true;
@@ -48,12 +48,12 @@ CREATE FUNCTION format_type(oid, integer) RETURN convoy_add_modifier($1::regtype
 CREATE FUNCTION pg_get_expr(text, oid) RETURN $1;
 CREATE FUNCTION pg_get_expr(text, oid, boolean) RETURN $1;
 CREATE FUNCTION convoy_get_definition(oid, text) RETURN
-  (SELECT max(reldefinition) FROM pg_catalog.pg_class WHERE oid = $1 AND relkind = $2);
-CREATE FUNCTION pg_get_viewdef(regclass) RETURN convoy_get_definition($1, 'v');
+  (SELECT max(reldefinition) FROM pg_catalog.pg_class WHERE oid = $1 AND strpos($2, relkind::text) > 0);
+CREATE FUNCTION pg_get_viewdef(regclass) RETURN convoy_get_definition($1, 'vm');
 CREATE FUNCTION pg_get_viewdef(regclass, text) RETURN pg_get_viewdef($1);
 CREATE FUNCTION pg_get_indexdef(oid) RETURN convoy_get_definition($1, 'i');
 CREATE FUNCTION pg_get_indexdef(oid, bigint, boolean) RETURN CASE
-  WHEN $2 = 0 AND $3 AND pg_table_is_visible($1) THEN regexp_replace(pg_get_indexdef($1), '^(CREATE (?:UNIQUE )?INDEX (?:\w+|(?:"[^"]*")+) ON )\w+\.', '\1')
+  WHEN $2 = 0 AND $3 AND pg_table_is_visible($1) THEN regexp_replace(pg_get_indexdef($1), '^(CREATE (?:UNIQUE )?INDEX (?:\w+|(?:"[^"]*")+) ON )(?:\w+|(?:"[^"]*")+)\.', '\1')
   WHEN $2 = 0 THEN pg_get_indexdef($1)
   ELSE (SELECT max(quote_ident(attname)) FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = $2) END;
 CREATE FUNCTION pg_get_constraintdef(oid) RETURN
@@ -66,11 +66,16 @@ CREATE FUNCTION pg_get_ruledef(oid, boolean) RETURN
 CREATE FUNCTION pg_get_function_result(oid) RETURN (SELECT max(proresult) FROM pg_catalog.pg_proc WHERE oid = $1);
 CREATE FUNCTION pg_get_function_arguments(oid) RETURN (SELECT max(proarguments) FROM pg_catalog.pg_proc WHERE oid = $1);
 
+-- Comments.
+CREATE FUNCTION obj_description(oid) RETURN (SELECT max(description) FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = 0);
+CREATE FUNCTION obj_description(oid, text) RETURN
+  (SELECT max(d.description) FROM pg_catalog.pg_description d JOIN pg_catalog.pg_class c ON c.oid = d.classoid
+   WHERE d.objoid = $1 AND d.objsubid = 0 AND c.relname = $2);
+CREATE FUNCTION col_description(oid, integer) RETURN
+  (SELECT max(description) FROM pg_catalog.pg_description WHERE objoid = $1 AND classoid = 1259 AND objsubid = $2);
+
 -- Objects and properties that Convoy does not have.
-CREATE FUNCTION obj_description(oid) RETURN NULL::text;
-CREATE FUNCTION obj_description(oid, text) RETURN NULL::text;
 CREATE FUNCTION shobj_description(oid, text) RETURN NULL::text;
-CREATE FUNCTION col_description(oid, integer) RETURN NULL::text;
 CREATE FUNCTION pg_get_serial_sequence(text, text) RETURN NULL::text;
 CREATE FUNCTION pg_get_triggerdef(oid, boolean) RETURN NULL::text;
 CREATE FUNCTION pg_get_partkeydef(oid) RETURN NULL::text;
@@ -106,18 +111,18 @@ CREATE FUNCTION convoy_split_privileges(text) RETURN
   string_to_array(replace(replace(upper(regexp_replace($1, '\s', '', 'g')), 'TEMPORARY', 'TEMP'), 'TEMP', 'TEMPORARY'), ',');
 CREATE FUNCTION convoy_lists_privilege(text, text) RETURN convoy_split_privileges($1) && string_to_array($2, ',');
 CREATE FUNCTION convoy_is_superuser(text) RETURN EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolsuper);
--- The arguments are a role's name, an object's kind and name, and a list of privileges. Only owners may grant.
-CREATE FUNCTION convoy_has_privilege(text, text, text, text) RETURN convoy_is_superuser($1)
+-- The arguments are a role's name, an object's kind, schema (or '') and name, and a list of privileges. Only owners may grant.
+CREATE FUNCTION convoy_has_privilege(text, text, text, text, text) RETURN convoy_is_superuser($1)
   OR EXISTS (SELECT FROM convoy.privileges p JOIN (
       SELECT member_name, role_name FROM convoy.role_memberships UNION SELECT rolname, rolname FROM pg_catalog.pg_roles
       UNION SELECT rolname, 'public' FROM pg_catalog.pg_roles UNION SELECT 'public', 'public') m ON m.role_name = p.grantee_name
-    WHERE m.member_name = $1 AND p.object_kind = $2 AND p.object_name = $3
-      AND (p.privileges && convoy_split_privileges($4) OR (strpos(lower($4), 'option') > 0
+    WHERE m.member_name = $1 AND p.object_kind = $2 AND coalesce(p.schema_name, '') = $3 AND p.object_name = $4
+      AND (p.privileges && convoy_split_privileges($5) OR (strpos(lower($5), 'option') > 0
         AND (p.grantee_name = p.owner_name OR (p.object_kind = 'relation' AND p.grantee_name = 'convoy_own_all_tables')))));
 CREATE FUNCTION convoy_has_table_privilege(text, oid, text) RETURN CASE WHEN $1 || $3 IS NOT NULL THEN
-  (SELECT bool_or(CASE c.relnamespace WHEN 2200 THEN convoy_has_privilege($1, 'relation', c.relname, $3)
-     WHEN 13002 THEN $1 = current_user ELSE convoy_lists_privilege($3, 'SELECT') END)
-   FROM pg_catalog.pg_class c WHERE c.oid = $2) END;
+  (SELECT bool_or(CASE WHEN n.oid = 13002 THEN $1 = current_user WHEN n.oid IN (11, 13000, 13001) THEN convoy_lists_privilege($3, 'SELECT')
+     ELSE convoy_has_privilege($1, 'relation', n.nspname, c.relname, $3) END)
+   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $2) END;
 CREATE FUNCTION has_table_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), $2::regclass,
   convoy_check_privileges($3, 'select|insert|update|delete|truncate|references|trigger'));
 CREATE FUNCTION has_table_privilege(text, text) RETURN has_table_privilege(current_user, $1, $2);
@@ -125,14 +130,14 @@ CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN
   has_table_privilege($1, $2, convoy_check_privileges($3, 'select|insert|update|references'));
 CREATE FUNCTION has_any_column_privilege(text, text) RETURN has_any_column_privilege(current_user, $1, $2);
 CREATE FUNCTION convoy_has_schema_privilege(text, text, text) RETURN CASE WHEN $1 || $2 || $3 IS NULL THEN NULL
-  WHEN $2 = 'public' THEN convoy_has_privilege($1, 'schema', $2, $3) ELSE convoy_lists_privilege($3, 'USAGE') END;
+  WHEN $2 !~ '^(pg_|information_schema$|convoy$)' THEN convoy_has_privilege($1, 'schema', '', $2, $3) ELSE convoy_lists_privilege($3, 'USAGE') END;
 CREATE FUNCTION has_schema_privilege(text, text, text) RETURN convoy_has_schema_privilege(convoy_resolve_role($1),
   convoy_require((SELECT max(nspname) FROM pg_catalog.pg_namespace WHERE $2 IN (nspname, oid::text)),
     'INVALID_SCHEMA_NAME', CASE WHEN $2 !~ '^[0-9]+$' THEN 'schema "' || $2 || '" does not exist' END),
   convoy_check_privileges($3, 'usage|create'));
 CREATE FUNCTION has_schema_privilege(text, text) RETURN has_schema_privilege(current_user, $1, $2);
 CREATE FUNCTION convoy_has_database_privilege(text, text, text) RETURN
-  CASE WHEN $1 || $2 || $3 IS NOT NULL THEN convoy_has_privilege($1, 'database', $2, $3) END;
+  CASE WHEN $1 || $2 || $3 IS NOT NULL THEN convoy_has_privilege($1, 'database', '', $2, $3) END;
 CREATE FUNCTION has_database_privilege(text, text, text) RETURN convoy_has_database_privilege(convoy_resolve_role($1),
   convoy_require((SELECT max(datname) FROM pg_catalog.pg_database WHERE $2 IN (datname, oid::text)),
     'INVALID_CATALOG_NAME', CASE WHEN $2 !~ '^[0-9]+$' THEN 'database "' || $2 || '" does not exist' END),

@@ -50,17 +50,17 @@ FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid JO
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT oid AS relid, relnamespace::regnamespace::name AS schemaname, relname, greatest(reltuples, 0)::bigint AS n_live_tup,
   0::bigint AS n_dead_tup
-FROM pg_catalog.pg_class WHERE relkind = 'r' AND relnamespace <> 11;
+FROM pg_catalog.pg_class WHERE relkind IN ('r', 'm') AND relnamespace <> 11;
 
 CREATE VIEW information_schema.schemata AS
-SELECT current_database() AS catalog_name, nspname AS schema_name, 'convoy'::name AS schema_owner FROM pg_catalog.pg_namespace
-WHERE nspname <> 'pg_temp';
+SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner FROM pg_catalog.pg_namespace
+WHERE nspname <> 'pg_temp' AND has_schema_privilege(nspname, 'CREATE, USAGE');
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
   CASE WHEN c.relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN c.relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
   CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into, 'NO'::varchar AS is_typed
-FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind <> 'i' AND c.relisaccessible;
+FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind IN ('r', 'v') AND c.relisaccessible;
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
@@ -85,14 +85,14 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
   NULL::varchar AS generation_expression, CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
-WHERE c.relkind <> 'i' AND c.relisaccessible;
+WHERE c.relkind IN ('r', 'v') AND c.relisaccessible;
 
 CREATE VIEW information_schema.table_privileges AS
 SELECT grantor::name, CASE grantee WHEN 'public' THEN 'PUBLIC' ELSE grantee END::name AS grantee,
   current_database() AS table_catalog, table_schema::name, table_name::name,
   privilege::varchar AS privilege_type, CASE WHEN grantee = grantor THEN 'YES' ELSE 'NO' END::varchar AS is_grantable,
   CASE privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END::varchar AS with_hierarchy
-FROM (SELECT owner_name AS grantor, grantee_name AS grantee, 'public' AS table_schema, object_name AS table_name,
+FROM (SELECT owner_name AS grantor, grantee_name AS grantee, schema_name AS table_schema, object_name AS table_name,
       unnest(privileges) AS privilege
     FROM convoy.privileges
     WHERE object_kind = 'relation' AND grantee_name NOT IN ('pg_read_all_data', 'pg_write_all_data', 'convoy_own_all_tables')
@@ -100,7 +100,7 @@ FROM (SELECT owner_name AS grantor, grantee_name AS grantee, 'public' AS table_s
       unnest('{INSERT,SELECT,UPDATE,DELETE,TRUNCATE,REFERENCES,TRIGGER}'::text[])
     FROM pg_catalog.pg_class WHERE relnamespace = 13002 AND relkind = 'r'
     UNION ALL SELECT 'convoy', 'public', relnamespace::regnamespace::text, relname, 'SELECT'
-    FROM pg_catalog.pg_class WHERE relnamespace NOT IN (2200, 13002)) p
+    FROM pg_catalog.pg_class WHERE relnamespace IN (11, 13000, 13001)) p
 WHERE grantee = 'public' OR convoy_is_superuser(current_user)
   OR EXISTS (SELECT FROM convoy.role_memberships WHERE member_name = current_user AND role_name IN (grantor, grantee));
 
@@ -139,8 +139,6 @@ SELECT current_database() AS routine_catalog, 'pg_catalog'::name AS routine_sche
   CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE t.typsqlname END::varchar AS data_type
 FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_type t ON t.oid = p.prorettype;
 
-CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid integer, description text);
-
 CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, description text);
 
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno integer, inhdetachpending boolean);
@@ -173,8 +171,10 @@ CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqtypid oid, seqstart bigint
 CREATE TABLE pg_catalog.pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extrelocatable boolean,
   extversion text);
 
-CREATE TABLE pg_catalog.pg_matviews (schemaname name, matviewname name, matviewowner name, tablespace name,
-  hasindexes boolean, ispopulated boolean, definition text);
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT n.nspname AS schemaname, c.relname AS matviewname, pg_get_userbyid(c.relowner) AS matviewowner, NULL::name AS tablespace,
+  c.relhasindex AS hasindexes, c.relispopulated AS ispopulated, c.reldefinition AS definition
+FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'm';
 
 CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 

@@ -119,6 +119,9 @@ public final class ObjectKeys {
     if (end != text.length()) {
       throw new SqlException(errorState, "invalid name syntax: \"" + text + "\"");
     }
+    if (identifiers.size() == 3 && identifiers.getFirst().equals("convoy")) {
+      identifiers.removeFirst();
+    }
     if (identifiers.size() > 2) {
       throw SqlException.createUnsupported("the database name in \"" + text + "\"");
     }

@@ -6,6 +6,7 @@ import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.migration.BackupMigration;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.MemoryRetry;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.system.SchemaFormatter;
@@ -45,7 +46,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description =
-        "Copy one consistent snapshot of all tables, indexes, views and roles into a new directory.")
+        "Copy one consistent snapshot of all schemas, tables, indexes, views and roles into a new directory.")
 public final class BackupCommand implements Callable<Integer> {
   private static final String LOCK_FILE_NAME = "backup.lock";
   private static final int BUFFER_BYTES = 1 << 16;
@@ -171,7 +172,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     List<List<String>> objects =
         client.queryRows(
-            "SELECT kind, name, definition FROM convoy.definitions ORDER BY creation_order");
+            "SELECT kind, name, definition, coalesce(schema_name, '') FROM convoy.definitions ORDER BY creation_order");
     long version = readSnapshotVersion(client);
     List<BackupManifest.Definition> definitions = new ArrayList<>();
     List<BackupManifest.Part> parts = new ArrayList<>();
@@ -180,9 +181,12 @@ public final class BackupCommand implements Callable<Integer> {
       // An index follows its table.
       String table =
           switch (kind) {
-            case "table", "privileges" -> object.get(1);
+            case "schema" -> object.get(1);
             case "index" -> definitions.getLast().table();
-            default -> "";
+            default ->
+                object.get(3).isEmpty()
+                    ? ""
+                    : new TableLabel(object.get(3), object.get(1)).toString();
           };
       definitions.add(new BackupManifest.Definition(kind, table, object.get(2)));
       if (kind.equals("table")) {
@@ -265,10 +269,10 @@ public final class BackupCommand implements Callable<Integer> {
             BUFFER_BYTES)) {
       rowCount =
           client.copyOut(
-              "COPY (SELECT %s FROM public.%s WHERE %s) TO STDOUT"
+              "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
                   .formatted(
                       formatSelectList(client, part.table()),
-                      SchemaFormatter.quoteName(part.table()),
+                      TableLabel.qualifyName(part.table()),
                       part.condition()),
               output);
     } catch (SQLException failure) {
@@ -288,7 +292,7 @@ public final class BackupCommand implements Callable<Integer> {
       statement.setEscapeProcessing(false);
       ResultSetMetaData columns =
           statement
-              .executeQuery("SELECT * FROM " + SchemaFormatter.qualifyName(table) + " WHERE false")
+              .executeQuery("SELECT * FROM " + TableLabel.qualifyName(table) + " WHERE false")
               .getMetaData();
       StringJoiner items = new StringJoiner(", ");
       for (int number = 1; number <= columns.getColumnCount(); number++) {

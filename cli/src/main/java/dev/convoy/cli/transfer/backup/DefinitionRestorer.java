@@ -5,12 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import dev.convoy.cli.migration.BackupMigration;
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.SqlText;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,9 +23,12 @@ import java.util.stream.Collectors;
 /** Runs the definitions of a backup: all of them, or those of the tables in {@code tableNames}. */
 final class DefinitionRestorer {
   private static final int MAX_TRANSACTION_BYTES = 24 << 20;
+  private static final String REFRESH_KIND = "refresh";
   private static final int MAX_REPORTED_LENGTH = 10_000;
   private static final Pattern CREATE_RELATION =
-      Pattern.compile("CREATE (?:TABLE|VIEW) ((?:\"[^\"]*+\")++)");
+      Pattern.compile(
+          "CREATE (?:TABLE|(?:MATERIALIZED )?VIEW) (?:(%1$s)\\.)?(%1$s)"
+              .formatted(SqlText.QUOTED_NAME));
 
   /** The limit of all definitions for a superuser, on nodes with enough memory. */
   private static final int MAX_CATALOG_MEBIBYTES = 192;
@@ -38,6 +45,8 @@ final class DefinitionRestorer {
    */
   private static final Pattern INVALID_DEFINITION =
       Pattern.compile("42(?!501|P07)...|(?:0A|22|3F|54)...");
+
+  private static final Pattern FAILED_QUERY = Pattern.compile("(?:0A|21|22|42|54)...|55000");
 
   private final List<BackupManifest.Definition> definitions;
   private final List<String> tableNames;
@@ -63,7 +72,7 @@ final class DefinitionRestorer {
   private void createObjects(Client client, RestoreProgress progress, int firstIndex)
       throws SQLException {
     DefaultPrivileges defaults = readDefaultPrivileges(client, progress.tableName() + "_probe");
-    resetPrivileges(client, progress.tableName(), defaults);
+    resetPrivileges(client, "public." + progress.tableName(), defaults);
     long byteCount = 0;
     for (int index = firstIndex; index < definitions.size(); index++) {
       long definitionBytes = estimateLoggedBytes(definitions.get(index));
@@ -82,6 +91,10 @@ final class DefinitionRestorer {
   private void createObject(
       Client client, BackupManifest.Definition definition, DefaultPrivileges defaults)
       throws SQLException {
+    if (definition.kind().equals("schema")) {
+      createSchema(client, definition.table());
+      return;
+    }
     if (tableNames.isEmpty()
         ? definition.isDefaultSettings()
         : !tableNames.contains(definition.table())) {
@@ -100,16 +113,47 @@ final class DefinitionRestorer {
     } else if (definition.kind().equals(BackupManifest.Definition.OMISSION_KIND)) {
       omissions.add(definition.sql());
 
-    } else if (definition.kind().equals("index")) {
+    } else if (definition.kind().equals("index") || definition.kind().equals("comment")) {
       var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
+    } else if (definition.kind().equals(REFRESH_KIND)) {
+      return;
     } else if (!relation.lookingAt()) {
       client.execute(String.join("; ", listStatements(definition)));
     } else if (definition.kind().equals("table")) {
       createTable(client, definition);
-      resetPrivileges(client, relation.group(1), defaults);
+      resetPrivileges(client, getQualifiedName(relation), defaults);
     } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
-      resetPrivileges(client, relation.group(1), defaults);
+      resetPrivileges(client, getQualifiedName(relation), defaults);
     }
+  }
+
+  private static String getQualifiedName(Matcher relation) {
+    return Objects.requireNonNullElse(relation.group(1), SchemaNames.PUBLIC)
+        + "."
+        + relation.group(2);
+  }
+
+  private void createSchema(Client client, String schema) throws SQLException {
+    if (tableNames.isEmpty()
+        || tableNames.stream().anyMatch(table -> TableLabel.parse(table).schema().equals(schema))) {
+      client.createMissingSchema(schema);
+    }
+  }
+
+  /**
+   * Call it once all rows are loaded. Returns a description of each materialized view whose query
+   * fails.
+   */
+  List<String> refreshViews(Client client) throws SQLException {
+    omissions.clear();
+    for (BackupManifest.Definition definition : definitions) {
+      if (tableNames.isEmpty() && definition.kind().equals(REFRESH_KIND)) {
+        client.execute("BEGIN");
+        var _ = tryStatement(client, definition.sql(), FAILED_QUERY);
+        client.execute("COMMIT");
+      }
+    }
+    return List.copyOf(omissions);
   }
 
   private static List<String> listStatements(BackupManifest.Definition definition) {
@@ -174,13 +218,13 @@ final class DefinitionRestorer {
         .collect(Collectors.joining(", "));
   }
 
-  private static void resetPrivileges(Client client, String quotedName, DefaultPrivileges defaults)
-      throws SQLException {
+  private static void resetPrivileges(
+      Client client, String qualifiedName, DefaultPrivileges defaults) throws SQLException {
     if (defaults.isOwnerRestricted()) {
-      client.execute("GRANT ALL ON public." + quotedName + " TO CURRENT_USER");
+      client.execute("GRANT ALL ON " + qualifiedName + " TO CURRENT_USER");
     }
     if (!defaults.grantees().isEmpty()) {
-      client.execute("REVOKE ALL ON public." + quotedName + " FROM " + defaults.grantees());
+      client.execute("REVOKE ALL ON " + qualifiedName + " FROM " + defaults.grantees());
     }
   }
 

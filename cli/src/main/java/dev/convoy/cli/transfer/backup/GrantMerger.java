@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 final class GrantMerger {
   private static final Pattern GRANT =
       Pattern.compile(
-          "((?:ALTER DEFAULT PRIVILEGES FOR ROLE %1$s (?:IN SCHEMA public )?)?GRANT [^\"]*?(?:%1$s)? TO )(%1$s)"
+          "((?:ALTER DEFAULT PRIVILEGES FOR ROLE %1$s (?:IN SCHEMA (?:public|%1$s) )?)?GRANT [^\"]*?(?:%1$s(?:\\.%1$s)?)? TO )(%1$s)"
               .formatted(QUOTED_NAME));
 
   private GrantMerger() {}

@@ -4,8 +4,9 @@ import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.migration.BackupMigration;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
-import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.ImmutableLists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -43,7 +44,8 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--table",
       paramLabel = "TABLE",
       showDefaultValue = Visibility.NEVER,
-      description = "Restore only this table, with its indexes and privileges. May be repeated.")
+      description =
+          "Restore only this table (SCHEMA.TABLE outside public), with its indexes and privileges. May be repeated.")
   private List<String> tableNames = List.of();
 
   @Option(names = "--jobs", description = "The number of parts that are loaded at once.")
@@ -96,7 +98,9 @@ public final class RestoreCommand implements Callable<Integer> {
     loadRemainingParts(connector, loads, progressTable);
     List<String> omissions;
     try (Client client = connector.openClient(0)) {
-      omissions = progressTable.readOmissions(client);
+      omissions =
+          ImmutableLists.concatenate(
+              progressTable.readOmissions(client), definitions.refreshViews(client));
       omissions.forEach(omission -> System.out.println("left out: " + omission));
       client.execute("BEGIN; DROP TABLE " + progressTable.tableName());
       definitions.applyDefaultSettings(client);
@@ -131,7 +135,7 @@ public final class RestoreCommand implements Callable<Integer> {
         BackupMigration.InvalidIndex index =
             BackupMigration.findInvalidIndex(failure).orElseThrow(() -> failure);
         try (Client client = connector.openClient(0)) {
-          client.execute("BEGIN; DROP INDEX " + SchemaFormatter.qualifyName(index.name()));
+          client.execute("BEGIN; DROP INDEX " + TableLabel.qualifyName(index.name()));
           progressTable.recordOmission(
               client, "the index %s (%s)".formatted(index.name(), index.reason()));
           client.execute("COMMIT");
@@ -172,7 +176,7 @@ public final class RestoreCommand implements Callable<Integer> {
           MessageDigest digest = BackupManifest.Part.createDigest();
           long rowCount =
               client.copyIn(
-                  "COPY " + SchemaFormatter.qualifyName(part.table()) + " FROM STDIN",
+                  "COPY " + TableLabel.qualifyName(part.table()) + " FROM STDIN",
                   output -> {
                     try (InputStream input =
                         new GZIPInputStream(

@@ -2,6 +2,7 @@ package dev.convoy.cli.transfer.backup;
 
 import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.server.system.SchemaFormatter;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ record TableSplitter(Client client, long partRowCount) {
 
   /** Returns conditions of which each row of {@code table} satisfies exactly one. */
   List<String> splitTable(String table) throws SQLException {
-    String relation = SchemaFormatter.qualifyName(table);
+    String relation = TableLabel.qualifyName(table);
     List<List<String>> columns =
         Sql.queryLong(client.connection(), "SELECT count(*) FROM " + relation) <= partRowCount
             ? List.of()
@@ -58,10 +59,10 @@ record TableSplitter(Client client, long partRowCount) {
     return """
       SELECT a.attname, format_type(a.atttypid, NULL) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid
         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-      WHERE n.nspname = 'public' AND c.relname::text = %s AND c.relkind = 'r' AND format_type(a.atttypid, NULL) ~ '^(integer|bigint|date|timestamp[a-z ]*)$'
+      WHERE %s AND c.relkind = 'r' AND format_type(a.atttypid, NULL) ~ '^(integer|bigint|date|timestamp[a-z ]*)$'
       ORDER BY strpos(array_to_string(c.reloptions, ',') || ',', 'sort_key=' || a.attname || ',') = 0,
         format_type(a.atttypid, NULL) LIKE '%%int%%', NOT a.attnotnull, a.attnum
       LIMIT 1"""
-        .formatted(SchemaFormatter.quoteLiteral(table));
+        .formatted(TableLabel.formatCondition("n.nspname", "c.relname", table));
   }
 }

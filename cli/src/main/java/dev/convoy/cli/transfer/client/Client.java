@@ -150,4 +150,14 @@ public record Client(Connection connection) implements AutoCloseable {
   public void close() throws SQLException {
     connection.close();
   }
+
+  /** Needs no privilege if {@code schema} exists. */
+  public void createMissingSchema(String schema) throws SQLException {
+    if (queryRows(
+            "SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = "
+                + SchemaFormatter.quoteLiteral(schema))
+        .isEmpty()) {
+      execute("CREATE SCHEMA " + SchemaFormatter.quoteName(schema));
+    }
+  }
 }

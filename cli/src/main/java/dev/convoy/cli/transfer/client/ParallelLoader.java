@@ -1,7 +1,6 @@
 package dev.convoy.cli.transfer.client;
 
 import dev.convoy.bench.client.ParallelTasks;
-import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -115,7 +114,7 @@ public record ParallelLoader(Connector connector, int jobCount) {
     try (Client client = connector.openClient(0)) {
       client.execute(
           tables.stream()
-              .map(SchemaFormatter::qualifyName)
+              .map(TableLabel::qualifyName)
               .collect(Collectors.joining(", ", "ANALYZE ", "")));
     } catch (SQLException failure) {
       System.out.println("the rows are loaded, but ANALYZE failed: " + failure.getMessage());

@@ -3,6 +3,7 @@ package dev.convoy.cli.transfer.dump;
 import static dev.convoy.cli.transfer.dump.DumpSyntax.compilePattern;
 
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.table.TableColumn;
 import java.sql.SQLException;
 import java.util.List;
@@ -80,7 +81,14 @@ record ColumnConverter(
     String label = table + "." + column.name();
     views.addChangedColumn(table, column.name());
     if (TEXT_EQUIVALENT.matcher(column.type()).matches()
-        || textColumnNames.stream().anyMatch(List.of("*", column.name(), label)::contains)) {
+        || textColumnNames.stream()
+            .anyMatch(
+                List.of(
+                        "*",
+                        column.name(),
+                        label,
+                        TableLabel.parse(table).name() + "." + column.name())
+                    ::contains)) {
       DumpReport.printOmission("%s: %s; the column is text".formatted(label, lostProperty));
     } else {
       report.addRefusal(

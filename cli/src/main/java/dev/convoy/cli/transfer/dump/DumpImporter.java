@@ -9,10 +9,12 @@ import static dev.convoy.cli.transfer.dump.DumpSyntax.compilePattern;
 import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.table.KeyOptions;
 import dev.convoy.cli.transfer.table.TableColumn;
 import dev.convoy.cli.transfer.table.ValueOptions;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.ObjectKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Imports a plain pg_dump file. The whole file is read first, because a primary key follows the
- * data and decides the shard key. Tables of all schemas go into {@code public}.
+ * data and decides the shard key. Tables and views are identified by the text of their {@link
+ * TableLabel}.
  */
 public final class DumpImporter {
   private static final Pattern PRIMARY_KEY =
@@ -50,7 +54,14 @@ public final class DumpImporter {
               + QUALIFIED_NAME
               + " .*");
   private static final Pattern CREATE_VIEW =
-      compilePattern("CREATE (?:OR REPLACE )?VIEW " + QUALIFIED_NAME + " (.*)");
+      compilePattern("CREATE (?:OR REPLACE |MATERIALIZED )?VIEW " + QUALIFIED_NAME + " (.*)");
+  private static final Pattern CREATE_SCHEMA = compilePattern("CREATE SCHEMA (" + NAME + ")");
+
+  /** The statements that run as they are, after the rows are loaded. */
+  private static final Pattern FINAL_STATEMENT =
+      compilePattern(
+          "(?:REFRESH|COMMENT ON (?:TABLE|COLUMN|VIEW|MATERIALIZED|SCHEMA|CONSTRAINT)) .*");
+
   private static final Pattern ALTER_OWNER = compilePattern("ALTER .* OWNER TO .*");
 
   private static final Pattern SET_DEFAULT =
@@ -88,6 +99,8 @@ public final class DumpImporter {
   private final DumpedTypes types = new DumpedTypes();
   private final DumpedDomains domains = new DumpedDomains();
   private final Set<String> foreignTables = new HashSet<>();
+  private final Set<String> schemas = new LinkedHashSet<>();
+  private final List<String> finalStatements = new ArrayList<>();
   private final DumpReport report = new DumpReport();
   private final DumpOptions options;
   private final ColumnConverter converter;
@@ -129,6 +142,9 @@ public final class DumpImporter {
     report.checkRefusals();
     keys.checkTableNames(tables.keySet());
     Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
+    for (String schema : schemas) {
+      client.createMissingSchema(schema);
+    }
     createTables(keys);
     parentByPartition.values().forEach(views::addPartitionedTable);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
@@ -153,6 +169,9 @@ public final class DumpImporter {
                             valueOptions)
                         .createLoad())
             .toList());
+    for (String sql : finalStatements) {
+      client.tryExecute(sql).ifPresent(failure -> printOmission(sql + " (" + failure + ")"));
+    }
     if (tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
       System.out.println(
           "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was.");
@@ -167,7 +186,11 @@ public final class DumpImporter {
     List<String> unnamedKeyStatements = new ArrayList<>();
     for (Map.Entry<String, List<TableColumn>> table : tables.entrySet()) {
       String keyName = primaryKeyNames.get(table.getKey());
-      boolean isNameUsed = keyName != null && (!usedNames.add(keyName) || hasRelation(keyName));
+      String keyLabel =
+          keyName == null
+              ? null
+              : new TableLabel(TableLabel.parse(table.getKey()).schema(), keyName).toString();
+      boolean isNameUsed = keyLabel != null && (!usedNames.add(keyLabel) || hasRelation(keyLabel));
       if (isNameUsed) {
         printOmission(
             "%s: the name %s of its primary key, which is in use"
@@ -187,7 +210,7 @@ public final class DumpImporter {
 
   /** Returns whether a table, view, index or primary key of the cluster has {@code name}. */
   private boolean hasRelation(String name) throws SQLException {
-    String literal = SchemaFormatter.quoteLiteral(SchemaFormatter.qualifyName(name));
+    String literal = SchemaFormatter.quoteLiteral(TableLabel.qualifyName(name));
     return client.tryExecute("SELECT " + literal + "::regclass").isEmpty();
   }
 
@@ -260,14 +283,20 @@ public final class DumpImporter {
       session.checkLiterals(sql);
       views.addView(
           registerRelation(matcher.group(1), unquoteName(matcher.group(2))),
+          sql.startsWith("CREATE MATERIALIZED") ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.VIEW,
           domains.expandCasts(matcher.group(3)));
     } else if (matcher.usePattern(SET_DEFAULT).matches()
         && isDumpedTable(matcher.group(1), unquoteName(matcher.group(2)))) {
       session.checkLiterals(sql);
       definitions.computeIfPresent(
-          unquoteName(matcher.group(2)),
+          getLabel(matcher.group(1), unquoteName(matcher.group(2))),
           (_, definition) ->
               definition.withDefault(unquoteName(matcher.group(3)), matcher.group(4)));
+    } else if (matcher.usePattern(CREATE_SCHEMA).matches()) {
+      schemas.add(unquoteName(matcher.group(1)));
+    } else if (matcher.usePattern(FINAL_STATEMENT).matches()) {
+      session.checkLiterals(sql);
+      finalStatements.add(sql);
     } else if (matcher.usePattern(ALTER_OWNER).matches()) {
       hasOwners = true;
     } else if (!session.applyStatement(sql) && !domains.collectStatement(sql)) {
@@ -276,8 +305,13 @@ public final class DumpImporter {
   }
 
   private boolean isDumpedTable(@Nullable String schema, String name) {
-    return definitions.containsKey(name)
-        && session.getNamespace(schema).equals(namespaces.get(name));
+    String label = getLabel(schema, name);
+    return definitions.containsKey(label)
+        && session.getNamespace(schema).equals(namespaces.get(label));
+  }
+
+  private String getLabel(@Nullable String schema, String name) {
+    return new TableLabel(session.getNamespace(schema).schema(), name).toString();
   }
 
   private void omitStatement(String sql) {
@@ -287,7 +321,7 @@ public final class DumpImporter {
           unquoteName(matcher.group(2))
               + ": row security is not supported; to show all rows to each role that may read the table, use --omit-row-security");
     } else if (matcher.usePattern(CREATE_FOREIGN_TABLE).matches()) {
-      foreignTables.add(unquoteName(matcher.group(2)));
+      foreignTables.add(getLabel(matcher.group(1), unquoteName(matcher.group(2))));
       if (matcher.group(3) != null) {
         report.addRefusal(
             "%s: the foreign table %s inherits from it; exclude that with pg_dump --exclude-table"
@@ -315,24 +349,28 @@ public final class DumpImporter {
     sections.add(new DumpedRows.Section(table, copyClause, offset, endOffset - offset));
   }
 
-  /** Returns {@code name}, unless a relation of another schema or database has it too. */
+  /** Returns the label of the relation, unless one of another database has it too. */
   private String registerRelation(@Nullable String schema, String name) {
     DumpSession.Namespace namespace = session.getNamespace(schema);
-    DumpSession.Namespace other = namespaces.put(name, namespace);
+    String label = getLabel(schema, name);
+    DumpSession.Namespace other = namespaces.put(label, namespace);
     if (other != null && !other.equals(namespace)) {
       throw new IllegalArgumentException(
-          "%s and %s both have a table or view %s; rename one, or dump one schema with pg_dump --schema"
+          "%s and %s both have a table or view %s; rename one, or dump one database with pg_dump"
               .formatted(other, namespace, name));
     }
-    return name;
+    return label;
   }
 
   private void collectTable(DumpedTable table) {
-    if (definitions.containsKey(registerRelation(table.schema(), table.name()))) {
+    String label = registerRelation(table.schema(), table.name());
+    schemas.add(TableLabel.parse(label).schema());
+    if (definitions.containsKey(label)) {
       throw new IllegalArgumentException(
           "the file creates the table " + table.name() + " twice; import one dump at a time");
     }
-    definitions.put(table.name(), table);
+    definitions.put(
+        label, new DumpedTable(table.schema(), label, table.columns(), table.constraints()));
     table.constraints().forEach(constraint -> printOmission(table.name() + ": " + constraint));
   }
 

@@ -1,14 +1,12 @@
 package dev.convoy.cli.transfer.dump;
 
-import static dev.convoy.cli.transfer.client.SqlText.unquoteName;
-
 import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
 import dev.convoy.cli.transfer.client.ProgressBar;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.table.TableColumn;
 import dev.convoy.cli.transfer.table.ValueOptions;
-import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
@@ -147,10 +145,13 @@ record DumpedRows(
       try (InputStream input = progress.trackInput(openSection(section))) {
         rowCount +=
             copyClause == null
-                ? runInserts(pipeline, staging, new DumpScanner(input))
+                ? runInserts(
+                    pipeline,
+                    staging,
+                    definitions.get(section.dumpedTable()),
+                    new DumpScanner(input))
                 : client.copyIn(
-                    "COPY " + SchemaFormatter.qualifyName(table) + " " + copyClause,
-                    input::transferTo);
+                    "COPY " + TableLabel.qualifyName(table) + " " + copyClause, input::transferTo);
       }
     }
     return rowCount;
@@ -165,10 +166,13 @@ record DumpedRows(
 
   /** Runs the statements of {@code pg_dump --inserts}, merging neighbours with the same columns. */
   private long runInserts(
-      InsertPipeline pipeline, @Nullable StagingTable staging, DumpScanner scanner)
+      InsertPipeline pipeline,
+      @Nullable StagingTable staging,
+      @Nullable DumpedTable definition,
+      DumpScanner scanner)
       throws IOException, SQLException {
     try {
-      addInserts(pipeline, staging, scanner);
+      addInserts(pipeline, staging, definition, scanner);
       return pipeline.finishInserts();
     } catch (BatchUpdateException failure) {
       // The driver's message quotes the whole statement.
@@ -177,10 +181,12 @@ record DumpedRows(
   }
 
   private void addInserts(
-      InsertPipeline pipeline, @Nullable StagingTable staging, DumpScanner scanner)
+      InsertPipeline pipeline,
+      @Nullable StagingTable staging,
+      @Nullable DumpedTable definition,
+      DumpScanner scanner)
       throws IOException, SQLException {
-    String quotedTarget =
-        staging == null ? SchemaFormatter.qualifyName(table) : staging.getQuotedName();
+    String quotedTarget = staging == null ? TableLabel.qualifyName(table) : staging.getQuotedName();
     Map<String, DumpValueChecker> checkers = new HashMap<>();
     for (var statement = scanner.readStatement();
         statement != null;
@@ -194,7 +200,7 @@ record DumpedRows(
       }
       String columnList = parts.group(1);
       String rows = parts.group(2);
-      DumpedTable definition = definitions.get(unquoteName(matcher.group(2)));
+
       if (definition != null) {
         // The target may be a partitioned table whose columns are in another order.
         columnList =

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,10 +19,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the views of a dump, except for those that would not mean what they meant. */
 final class DumpedViews {
@@ -44,8 +49,10 @@ final class DumpedViews {
   }
 
   /** {@code definition} is what follows the view's name. */
-  void addView(String name, String definition) {
-    definitions.put(name, definition);
+  void addView(String label, ObjectKind kind, String definition) {
+    definitions.put(
+        label,
+        "CREATE " + kind.getKeywords() + " " + TableLabel.qualifyName(label) + " " + definition);
   }
 
   /** Records a column that is left out, or has lost its type or collation. */
@@ -80,7 +87,7 @@ final class DumpedViews {
   /** Returns why the view was not created. */
   private Optional<String> tryCreateView(Client client, String view, Set<String> missingRelations)
       throws SQLException {
-    String sql = "CREATE VIEW " + SchemaFormatter.quoteName(view) + " " + definitions.get(view);
+    String sql = requireNonNull(definitions.get(view));
     List<String> readRelations = new ArrayList<>();
     try {
       String converted =
@@ -88,17 +95,23 @@ final class DumpedViews {
               sql,
               name -> {
                 // The cluster may have another relation of that name.
-                if (name.schema() != null && missingRelations.contains(name.name())) {
+                if (name.schema() != null
+                    && missingRelations.contains(getLabel(name.schema(), name.name()))) {
                   throw new IllegalArgumentException("it reads " + name + ", which is left out");
                 }
-                readRelations.add(name.name());
+                readRelations.add(getLabel(name.schema(), name.name()));
                 return convertName(name, requireNonNull(namespaces.get(view)));
               });
       checkColumnTypes(sql, readRelations);
       if (ONLY_TABLE
           .matcher(sql)
           .results()
-          .anyMatch(table -> partitionedTables.contains(unquoteName(table.group(2))))) {
+          .anyMatch(
+              table ->
+                  partitionedTables.contains(
+                      getLabel(
+                          table.group(1) == null ? null : unquoteName(table.group(1)),
+                          unquoteName(table.group(2)))))) {
         return Optional.of("it reads a partitioned table without its partitions");
       }
       return client.tryExecute(converted);
@@ -107,20 +120,21 @@ final class DumpedViews {
     }
   }
 
+  private static String getLabel(@Nullable String schema, String name) {
+    return new TableLabel(Objects.requireNonNullElse(schema, SchemaNames.PUBLIC), name).toString();
+  }
+
   private String convertName(QualifiedName name, DumpSession.Namespace viewNamespace) {
     String schema = name.schema();
-    DumpSession.Namespace dumped = namespaces.get(name.name());
     if (schema == null) {
       return SchemaFormatter.quoteName(name.name());
     }
-    if (new DumpSession.Namespace(viewNamespace.database(), schema).equals(dumped)) {
-      return SchemaFormatter.qualifyName(name.name());
-    }
-    if (dumped != null && schema.equals("public")) {
+    DumpSession.Namespace dumped = namespaces.get(getLabel(schema, name.name()));
+    if (dumped != null && !dumped.database().equals(viewNamespace.database())) {
       throw new IllegalArgumentException(
           "it reads " + name + ", but that name is now the relation of " + dumped);
     }
-    return SchemaFormatter.quoteName(schema) + "." + SchemaFormatter.quoteName(name.name());
+    return SchemaFormatter.qualifyName(schema, name.name());
   }
 
   private void checkColumnTypes(String sql, List<String> readRelations) {

@@ -1,13 +1,14 @@
 package dev.convoy.cli.transfer.dump;
 
-import static dev.convoy.server.system.SchemaFormatter.qualifyName;
-import static dev.convoy.server.system.SchemaFormatter.quoteLiteral;
+import static dev.convoy.cli.transfer.client.TableLabel.qualifyName;
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
 import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.table.TableColumn;
+import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.sql.SQLException;
 import java.util.List;
@@ -26,17 +27,23 @@ record StagingTable(String targetName, SuppliedColumns suppliedColumns) {
   void createTable(Client client) throws SQLException {
     List<List<String>> definitions =
         client.queryRows(
-            "SELECT definition FROM convoy.definitions WHERE kind = 'table' AND name = "
-                + quoteLiteral(targetName));
+            "SELECT definition FROM convoy.definitions WHERE kind = 'table' AND "
+                + TableLabel.formatCondition("schema_name", "name", targetName));
     if (definitions.isEmpty()) {
       throw new SQLException(
           "table " + targetName + " was dropped", SqlState.UNDEFINED_TABLE.getCode());
     }
+    TableLabel target = TableLabel.parse(targetName);
     List<String> statements = SqlText.splitStatements(definitions.getFirst().getFirst());
     client.execute(
         "CREATE TEMPORARY TABLE "
             + getQuotedName()
-            + statements.getFirst().substring(("CREATE TABLE " + quoteName(targetName)).length()));
+            + statements
+                .getFirst()
+                .substring(
+                    ("CREATE TABLE "
+                            + SchemaFormatter.formatCreatedName(target.schema(), target.name()))
+                        .length()));
     for (String alteration : statements.subList(1, statements.size())) {
       client.execute(
           "ALTER TABLE "

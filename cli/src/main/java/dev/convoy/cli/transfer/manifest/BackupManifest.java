@@ -22,12 +22,13 @@ public record BackupManifest(
   /** The manifest of a backup in progress, which has no row counts. */
   public static final String PLAN_FILE_NAME = "plan.properties";
 
-  public static final String FORMAT_VERSION = "3";
+  public static final String FORMAT_VERSION = "4";
 
   /**
    * A statement that restores an object.
    *
-   * @param table the table that the object belongs to, or the empty string
+   * @param table the label of the table that the object belongs to, the name of a schema, or the
+   *     empty string
    */
   public record Definition(String kind, String table, String sql) {
     /** The {@code sql} of this kind is not run, but reported as left out. */

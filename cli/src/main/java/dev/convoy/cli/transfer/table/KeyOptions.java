@@ -1,5 +1,6 @@
 package dev.convoy.cli.transfer.table;
 
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.server.system.SchemaFormatter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,7 +43,11 @@ public final class KeyOptions {
   public void checkTableNames(Collection<String> createdTables) {
     Stream.of(shardKeys.keySet(), sortKeys.keySet(), replicatedTables)
         .flatMap(Collection::stream)
-        .filter(name -> !createdTables.contains(name))
+        .filter(
+            name ->
+                createdTables.stream()
+                    .noneMatch(
+                        table -> table.equals(name) || TableLabel.parse(table).name().equals(name)))
         .findFirst()
         .ifPresent(
             name -> {
@@ -60,13 +65,16 @@ public final class KeyOptions {
       List<TableColumn> columns,
       List<String> primaryKey,
       @Nullable String primaryKeyName) {
-    boolean isReplicated = replicatedTables.contains(table);
+    TableLabel label = TableLabel.parse(table);
+    boolean isReplicated =
+        replicatedTables.contains(table) || replicatedTables.contains(label.name());
     String shardKey =
         shardKeys.getOrDefault(
-            table, primaryKey.isEmpty() ? columns.getFirst().name() : primaryKey.getFirst());
+            shardKeys.containsKey(table) ? table : label.name(),
+            primaryKey.isEmpty() ? columns.getFirst().name() : primaryKey.getFirst());
     String sortKey =
         sortKeys.getOrDefault(
-            table,
+            sortKeys.containsKey(table) ? table : label.name(),
             columns.stream()
                 .filter(TableColumn::isDateOrTimestamp)
                 .min(Comparator.comparing(column -> !column.constraints().contains("NOT NULL")))
@@ -100,7 +108,7 @@ public final class KeyOptions {
     }
     return "CREATE TABLE %s (%s) WITH (%s%s)"
         .formatted(
-            SchemaFormatter.quoteName(table),
+            SchemaFormatter.formatCreatedName(label.schema(), label.name()),
             String.join(", ", elements),
             isReplicated
                 ? "distribution = 'replicated'"

@@ -1,7 +1,7 @@
 package dev.convoy.cli.transfer.table;
 
 import dev.convoy.cli.transfer.client.Client;
-import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.types.format.Strings;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,8 +26,8 @@ public record TableColumn(String name, String type, String constraints) {
   public static List<String> readKeyNames(Client client, String table) throws SQLException {
     return client
         .queryRows(
-            "SELECT column_name FROM information_schema.key_column_usage WHERE table_schema = 'public' AND table_name::text = "
-                + SchemaFormatter.quoteLiteral(table))
+            "SELECT column_name FROM information_schema.key_column_usage WHERE "
+                + TableLabel.formatCondition("table_schema", "table_name", table))
         .stream()
         .map(List::getFirst)
         .toList();
@@ -97,18 +97,19 @@ public record TableColumn(String name, String type, String constraints) {
     return resolved;
   }
 
-  /** Returns the columns of the users' tables and views, by their names. */
+  /** Returns the columns of the users' tables and views, by their labels. */
   public static Map<String, List<TableColumn>> readTables(Client client) throws SQLException {
     Map<String, List<TableColumn>> tables = new HashMap<>();
     for (List<String> row :
         client.queryRows(
             """
-            SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod)
+            SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod), n.nspname
             FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
               JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-            WHERE n.nspname = 'public' AND c.relkind <> 'i' ORDER BY a.attnum""")) {
+            WHERE n.nspname !~ '^(pg_|information_schema$|convoy$)' AND c.relkind <> 'i' ORDER BY a.attnum""")) {
       tables
-          .computeIfAbsent(row.get(0), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              new TableLabel(row.get(3), row.get(0)).toString(), _ -> new ArrayList<>())
           .add(new TableColumn(row.get(1), row.get(2)));
     }
     return tables;

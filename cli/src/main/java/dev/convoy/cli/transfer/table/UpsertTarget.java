@@ -2,6 +2,7 @@ package dev.convoy.cli.transfer.table;
 
 import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -20,7 +21,7 @@ public record UpsertTarget(String table, List<String> columnNames) {
               ? "--upsert needs a primary key, but table " + table + " has none"
               : "--upsert needs the primary-key columns " + keyNames + " in the file");
     }
-    String target = SchemaFormatter.qualifyName(table);
+    String target = TableLabel.qualifyName(table);
     String columns = formatNames("%s", columnNames);
     client.execute(
         "CREATE TEMPORARY TABLE convoy_staging AS SELECT "
@@ -67,8 +68,8 @@ public record UpsertTarget(String table, List<String> columnNames) {
         .queryRows(
             """
             SELECT column_name FROM information_schema.columns
-            WHERE table_schema = 'public' AND table_name::text = %s AND is_nullable = 'NO' AND column_default IS NULL"""
-                .formatted(SchemaFormatter.quoteLiteral(table)))
+            WHERE %s AND is_nullable = 'NO' AND column_default IS NULL"""
+                .formatted(TableLabel.formatCondition("table_schema", "table_name", table)))
         .stream()
         .map(List::getFirst)
         .filter(name -> !columnNames.contains(name))

@@ -1,12 +1,14 @@
 package dev.convoy.cluster.migration.catalog;
 
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.DefaultPrivilegeScope;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RelationReference;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +73,12 @@ final class CatalogConverter {
                             .findRelation(new CatalogContents.Name(name.schema(), name.name()))
                             .orElseThrow()
                             .relationId(),
-                        view.toDescriptor(),
+                        view.toDescriptor()
+                            .withReferences(
+                                view.dependencies().stream()
+                                    .flatMap(source -> findRelation(source).stream())
+                                    .map(RelationReference::of)
+                                    .toList()),
                         listDependencies(view))));
     schema.indexes().forEach((indexId, index) -> putEntry(CatalogMap.INDEXES, indexId, index));
     schema
@@ -134,8 +141,22 @@ final class CatalogConverter {
               .ifPresent(
                   relation ->
                       putList(CatalogMap.RELATION_PRIVILEGES, relation.relationId(), value));
-      case "privileges/future_relations/" -> putList(CatalogMap.DEFAULT_PRIVILEGES, name, value);
-      case "privileges/schema/" -> putList(CatalogMap.SCHEMA_PRIVILEGES, name, value);
+      case "privileges/future_relations/" -> {
+        LegacyAccessList list = LegacyProperties.decodeRecord(value, LegacyAccessList.class);
+        putEntry(
+            CatalogMap.DEFAULT_PRIVILEGES,
+            new DefaultPrivilegeScope(name, DefaultPrivilegeScope.ALL_SCHEMAS),
+            list.selectDefaults(false));
+        putEntry(
+            CatalogMap.DEFAULT_PRIVILEGES,
+            new DefaultPrivilegeScope(name, RelationDescriptor.Schema.INITIAL.relationId()),
+            list.selectDefaults(true));
+      }
+      case "privileges/schema/" ->
+          putList(
+              CatalogMap.RELATION_PRIVILEGES,
+              RelationDescriptor.Schema.INITIAL.relationId(),
+              value);
       case "privileges/database/" -> putList(CatalogMap.DATABASE_PRIVILEGES, name, value);
       case "snapshot/" ->
           putEntry(
@@ -177,7 +198,7 @@ final class CatalogConverter {
 
   private <K extends Comparable<K>> void putList(
       CatalogMap<K, AccessControlList> map, K key, String value) {
-    putEntry(map, key, LegacyProperties.decodeRecord(value, AccessControlList.class));
+    putEntry(map, key, LegacyProperties.decodeRecord(value, LegacyAccessList.class).toList());
   }
 
   private <K extends Comparable<K>, V> void putEntry(CatalogMap<K, V> map, K key, V value) {

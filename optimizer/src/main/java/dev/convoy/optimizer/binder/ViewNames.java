@@ -1,0 +1,69 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationReference;
+import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlType;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Resolves the names in the stored text of {@code view}. They depend on neither the search path nor
+ * the temporary tables of a session.
+ */
+record ViewNames(Catalog catalog, ViewDescriptor view) {
+  /** Returns nothing for a name that is not bound by id, such as that of a system relation. */
+  Optional<RelationReference> findReference(QualifiedName name) {
+    return findSchema(
+            name,
+            schema ->
+                view.findReference(schema, name.name()).isPresent()
+                    || (SchemaNames.isSystemSchema(schema)
+                        && SearchPath.containsRelation(catalog, schema, name.name())))
+        .flatMap(schema -> view.findReference(schema, name.name()));
+  }
+
+  /** Returns the current schema and name of the relation. */
+  Optional<QualifiedName> resolveName(QualifiedName name) {
+    Optional<RelationReference> reference = findReference(name);
+    return reference.isPresent()
+        ? catalog
+            .findRelation(reference.get().relationId())
+            .map(relation -> new QualifiedName(relation.schema(), relation.name()))
+        : findSchema(name, schema -> SearchPath.containsRelation(catalog, schema, name.name()))
+            .map(schema -> new QualifiedName(schema, name.name()));
+  }
+
+  /**
+   * Returns the columns of {@code bound}, the relation {@code name}, as the text knows them. A
+   * dropped one is NULL: the text does not use it, but a list of aliases counts it.
+   */
+  Relation restoreColumns(QualifiedName name, Relation bound) {
+    RelationReference reference = findReference(name).orElse(null);
+    if (reference == null) {
+      return bound;
+    }
+    List<Integer> currentIds =
+        catalog.findRelation(reference.relationId()).orElseThrow().columnIds();
+    List<Expression> values =
+        reference.columnIds().stream()
+            .map(columnId -> Collections.binarySearch(currentIds, columnId))
+            .map(
+                ordinal ->
+                    ordinal < 0 ? new Constant(SqlType.TEXT, null) : bound.values().get(ordinal))
+            .toList();
+    return new Relation(bound.plan(), reference.columnNames(), values, bound.order());
+  }
+
+  private Optional<String> findSchema(QualifiedName name, Predicate<String> hasName) {
+    return new SearchPath(view.searchedSchemas())
+        .findSchema(
+            name, schema -> !schema.equals(QualifiedName.TEMPORARY_SCHEMA) && hasName.test(schema));
+  }
+}

@@ -1,0 +1,190 @@
+package dev.convoy.parser;
+
+import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
+
+import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.parser.grammar.PostgresParser.CastCallContext;
+import dev.convoy.parser.grammar.PostgresParser.CastContext;
+import dev.convoy.parser.grammar.PostgresParser.FunctionCallContext;
+import dev.convoy.parser.grammar.PostgresParser.NameContext;
+import dev.convoy.parser.grammar.PostgresParser.QualifiedNameContext;
+import dev.convoy.parser.grammar.PostgresParser.SelectContext;
+import dev.convoy.parser.grammar.PostgresParser.SelectItemContext;
+import dev.convoy.parser.grammar.PostgresParser.StringContext;
+import dev.convoy.parser.grammar.PostgresParser.TablePrimaryContext;
+import dev.convoy.parser.grammar.PostgresParser.TypedLiteralContext;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.types.format.ObjectKeys;
+import dev.convoy.types.format.Strings;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.CommonToken;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.misc.Interval;
+
+/**
+ * Rewrites a query for relations that have been renamed, or whose columns have been renamed, added
+ * or dropped, so that it keeps its meaning and the names of its result columns.
+ */
+public final class QueryRenamer {
+  final ParserRuleContext tree;
+  final List<NameContext> names;
+  final Map<TablePrimaryContext, RelationChange> changes = new LinkedHashMap<>();
+
+  /** Every word of the text, and every name that the rewrite has added. */
+  private final Set<String> usedNames = new HashSet<>();
+
+  private final SortedMap<Interval, String> replacements =
+      new TreeMap<>(
+          Comparator.<Interval>comparingInt(range -> range.a).thenComparingInt(range -> range.b));
+
+  private QueryRenamer(String sql) {
+    List<CommonToken> tokens = new StatementTokenizer(sql).readStatement();
+    tokens.forEach(token -> usedNames.add(Lexemes.getTokenName(token)));
+    tree = BoundedParser.parse(tokens, PostgresParser::singleStatement);
+    names = QueryScopes.findNodes(tree, NameContext.class);
+  }
+
+  /** {@code changeFinder} returns nothing for a relation that the rewrite must leave alone. */
+  public static String rewriteQuery(
+      String sql, Function<QualifiedName, Optional<RelationChange>> changeFinder) {
+    QueryRenamer renamer = new QueryRenamer(sql);
+    for (QualifiedNameContext name : RelationReferences.listRelationNames(renamer.tree)) {
+      changeFinder
+          .apply(Lexemes.getQualifiedName(name))
+          .ifPresent(change -> renamer.addRelation(name, change));
+    }
+    renamer.changes.values().forEach(change -> renamer.usedNames.addAll(change.columnNames()));
+    Map<TablePrimaryContext, String> starLists = new HashMap<>();
+    renamer.changes.forEach(
+        (item, change) ->
+            starLists.put(item, new FromItemRenamer(renamer, item, change).rewriteItem()));
+    renamer.expandStars(starLists);
+    QueryScopes.findNodes(renamer.tree, StringContext.class).stream()
+        .filter(QueryRenamer::isRelationLiteral)
+        .forEach(literal -> renamer.rewriteLiteral(literal, changeFinder));
+    return SqlParser.replaceRanges(
+        sql, List.copyOf(renamer.replacements.entrySet()), Map.Entry::getKey, Map.Entry::getValue);
+  }
+
+  private void addRelation(QualifiedNameContext name, RelationChange change) {
+    if (name.getParent() instanceof TablePrimaryContext item) {
+      changes.put(item, change);
+    } else if (change.changesColumns()) {
+      replaceNode(name.getParent(), FromItemRenamer.formatSelect(change, change.oldColumnNames()));
+    } else {
+      replaceName(name, change);
+    }
+  }
+
+  private void expandStars(Map<TablePrimaryContext, String> starLists) {
+    for (SelectItemContext star : QueryScopes.findNodes(tree, SelectItemContext.class)) {
+      if (star.STAR() != null && star.getParent().getParent() instanceof SelectContext select) {
+        List<String> lists =
+            QueryScopes.listItems(select).stream()
+                .map(
+                    item ->
+                        starLists.getOrDefault(
+                            item, quoteIdentifier(QueryScopes.getQualifier(item)) + ".*"))
+                .toList();
+        if (lists.stream().anyMatch(list -> !list.endsWith(".*"))) {
+          replaceNode(
+              star,
+              lists.stream().filter(list -> !list.isEmpty()).collect(Collectors.joining(", ")));
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code literal} is cast to regclass or regtype, or is the argument of a
+   * function that takes a regclass.
+   */
+  private static boolean isRelationLiteral(StringContext literal) {
+    ParserRuleContext node = literal;
+    while (node.getChildCount() == 1) {
+      node = node.getParent();
+    }
+    ParserRuleContext name =
+        switch (node) {
+          case CastContext cast -> cast.typeName();
+          case CastCallContext cast -> cast.typeName();
+          case TypedLiteralContext typed -> typed.literalType();
+          case FunctionCallContext call -> call.functionName();
+          default -> null;
+        };
+    return name != null
+        && Lexemes.getTokenName(name.getStop())
+            .matches(
+                "regclass|regtype|pg_get_viewdef|pg_(relation|table|indexes|total_relation)_size");
+  }
+
+  private void rewriteLiteral(
+      StringContext literal, Function<QualifiedName, Optional<RelationChange>> changeFinder) {
+    String text = Lexemes.getString(literal);
+    if (text.matches("(?:[^\\s\",()\\[]++|\"[^\"]*+\")++")) {
+      List<String> parts = ObjectKeys.splitName(text).reversed();
+      QualifiedName name =
+          new QualifiedName(parts.size() > 1 ? parts.get(1) : null, parts.getFirst());
+      changeFinder
+          .apply(name)
+          .filter(change -> !change.newName().equals(name))
+          .ifPresent(
+              change -> replaceNode(literal, "'" + formatName(change).replace("'", "''") + "'"));
+    }
+  }
+
+  /** Returns {@code prefix}, with a number if the query already has that name. */
+  String createUnusedName(String prefix) {
+    String name = prefix;
+    for (int number = 1; !usedNames.add(name); number++) {
+      name = Strings.truncateName(prefix, "_" + number);
+    }
+    return name;
+  }
+
+  static String formatName(RelationChange change) {
+    QualifiedName name = change.newName();
+    return (name.schema() == null ? "" : quoteIdentifier(name.schema()) + ".")
+        + quoteIdentifier(name.name());
+  }
+
+  void replaceName(QualifiedNameContext name, RelationChange change) {
+    if (!Lexemes.getQualifiedName(name).equals(change.newName())) {
+      replaceNode(name, formatName(change));
+    }
+  }
+
+  /** Adds a space where {@code text} would merge with a word, as in {@code SELECT*FROM}. */
+  void replaceNode(ParserRuleContext node, String text) {
+    int start = node.getStart().getStartIndex();
+    int stop = node.getStop().getStopIndex();
+    replacements.put(
+        Interval.of(start, stop), getSeparator(start - 1) + text + getSeparator(stop + 1));
+  }
+
+  void appendText(ParserRuleContext node, String text) {
+    int stop = node.getStop().getStopIndex();
+    replacements.put(Interval.of(stop + 1, stop), text + getSeparator(stop + 1));
+  }
+
+  private String getSeparator(int neighborIndex) {
+    return neighborIndex >= 0
+            && tree.getStart()
+                .getInputStream()
+                .getText(Interval.of(neighborIndex, neighborIndex))
+                .matches("[\\w\"\\P{ASCII}]")
+        ? " "
+        : "";
+  }
+}

@@ -1,0 +1,23 @@
+package dev.convoy.parser;
+
+import dev.convoy.parser.syntax.QualifiedName;
+import java.util.List;
+
+/**
+ * How a relation differs from the one for which a query was written.
+ *
+ * @param newName the name by which the query must now refer to it
+ * @param oldOrdinals for each of {@code columnNames}, its index in {@code oldColumnNames}, or -1
+ *     for an added column
+ */
+public record RelationChange(
+    String oldSchema,
+    String schema,
+    QualifiedName newName,
+    List<String> oldColumnNames,
+    List<String> columnNames,
+    List<Integer> oldOrdinals) {
+  boolean changesColumns() {
+    return !columnNames.equals(oldColumnNames) || oldOrdinals.contains(-1);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SchemaCatalog;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.server.security.AccessStore;
+import dev.convoy.server.security.Authorizer;
+import dev.convoy.server.security.Securable;
+import dev.convoy.types.ObjectKind;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Runs CREATE SCHEMA, and the statements that apply to every kind of object. */
+public record ObjectWriter(StatementContext context) {
+  public StatementResult createSchema(Statement.CreateSchema create) {
+    AccessStore store = new AccessStore(context.transaction());
+    Authorizer authorizer = context.authorizer();
+    String ownerName =
+        new PrivilegeWriter(
+                context, authorizer, store, new RoleNames(store, authorizer.getRoleName()))
+            .getOwnRoleName(create.owner());
+    String name = Objects.requireNonNullElse(create.name(), ownerName);
+    if (create.ifNotExists() && containsSchema(name)) {
+      context.sendNotice("schema \"" + name + "\" already exists, skipping");
+    } else {
+      checkNewSchemaName(name);
+      new SchemaPreconditions(context).prepareCreation(Securable.ofSchema(name).getRelationName());
+      store.addObject(
+          context
+              .transaction()
+              .createObject(relationId -> new RelationDescriptor.Schema(relationId, name)),
+          AccessControlList.create(ownerName, Map.of()));
+    }
+    return new StatementResult.Command("CREATE SCHEMA");
+  }
+
+  private boolean containsSchema(String name) {
+    return SchemaNames.isSystemSchema(name)
+        || context.getCatalog().findRelation(ObjectKind.NO_SCHEMA, name).isPresent();
+  }
+
+  private void checkNewSchemaName(String name) {
+    if (containsSchema(name) && !name.equals(SchemaNames.PG_CATALOG)) {
+      throw new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"" + name + "\" already exists");
+    }
+    if (!SchemaNames.isUserSchema(name)) {
+      throw new SqlException(
+          SqlState.RESERVED_NAME,
+          "unacceptable schema name \"" + name + "\": it is reserved for system schemas");
+    }
+  }
+
+  public StatementResult dropObjects(BoundStatement.Drop drop) {
+    drop.notices().forEach(context::sendNotice);
+    SchemaPreconditions preconditions = new SchemaPreconditions(context);
+    preconditions.prepareChange(drop.objects());
+    preconditions.requireDependents(drop.objects());
+    for (RelationDescriptor object : drop.objects()) {
+      if (object instanceof RelationDescriptor.Table table) {
+        recordRemoval(table);
+        context.transaction().dropTable(table.descriptor());
+      } else {
+        context.transaction().addPrecondition(SchemaChange.RequireName.of(object));
+        context.transaction().addPrecondition(SchemaChange.RequireDefinition.of(object));
+        context
+            .transaction()
+            .changeSchema(new SchemaChange.DropObject(object.relationId(), object.name()));
+      }
+    }
+    return new StatementResult.Command(drop.commandTag());
+  }
+
+  public StatementResult changeObject(BoundStatement.ObjectChange change) {
+    new SchemaPreconditions(context).prepareChange(List.of(change.object()));
+    return new StatementResult.Command(
+        switch (change) {
+          case BoundStatement.Rename rename -> {
+            renameObject(rename);
+            yield rename.commandTag();
+          }
+          case BoundStatement.RenameIndex rename -> {
+            renameIndex(rename);
+            yield rename.commandTag();
+          }
+          case BoundStatement.Replace(RelationDescriptor object, String commandTag) -> {
+            context
+                .transaction()
+                .addPrecondition(
+                    SchemaChange.RequireDefinition.of(
+                        context.getCatalog().findRelation(object.relationId()).orElseThrow()));
+            context.transaction().changeSchema(new SchemaChange.ReplaceObject(object));
+            yield commandTag;
+          }
+          case BoundStatement.Comment comment -> {
+            changeComments(
+                comment.object(),
+                comments -> comments.compute(comment.key(), (_, _) -> comment.text()));
+            yield "COMMENT";
+          }
+          case BoundStatement.Refresh refresh -> {
+            new SchemaWriter(context).refreshView(refresh);
+            yield "REFRESH MATERIALIZED VIEW";
+          }
+        });
+  }
+
+  private void renameObject(BoundStatement.Rename rename) {
+    RelationDescriptor object = rename.object();
+    if (object instanceof RelationDescriptor.Schema) {
+      checkNewSchemaName(rename.newName());
+      context.getCatalog().listMembers(object.name()).forEach(this::recordRemoval);
+    }
+    recordRemoval(object);
+    new SchemaPreconditions(context).requireSchema(rename.newSchema());
+    context
+        .transaction()
+        .changeSchema(
+            new SchemaChange.RenameObject(
+                object.relationId(),
+                CatalogContents.Name.of(object),
+                new CatalogContents.Name(rename.newSchema(), rename.newName())));
+  }
+
+  private void renameIndex(BoundStatement.RenameIndex rename) {
+    IndexDescriptor index = rename.index();
+    if (index == null) {
+      context
+          .transaction()
+          .alterTable(rename.object().descriptor().withPrimaryKeyName(rename.newName()));
+      return;
+    }
+    context
+        .transaction()
+        .changeSchema(new SchemaChange.RenameIndex(index.getIndexId(), rename.newName()));
+    changeComments(
+        rename.object(),
+        comments -> {
+          String text = comments.remove(CommentKeys.getIndexKey(index));
+          comments.compute(
+              CommentKeys.getIndexKey(index.withName(rename.newName())), (_, _) -> text);
+        });
+  }
+
+  /** Also removes the comments on dropped parts of {@code object}. */
+  private void changeComments(RelationDescriptor object, Consumer<Map<String, String>> change) {
+    Transaction transaction = context.transaction();
+    transaction.addPrecondition(SchemaChange.RequireName.of(object));
+    CatalogContents latest = transaction.readLatestSchema();
+    Map<String, String> comments =
+        new TreeMap<>(latest.find(CatalogMap.COMMENTS, object.relationId()).orElse(Map.of()));
+    change.accept(comments);
+    comments
+        .keySet()
+        .retainAll(
+            CommentKeys.listKeys(
+                latest.findRelation(object.relationId()).orElseThrow(),
+                new SchemaCatalog(latest, Map.of())));
+    transaction.putEntry(
+        CatalogMap.COMMENTS, object.relationId(), comments.isEmpty() ? null : comments);
+  }
+
+  private void recordRemoval(RelationDescriptor object) {
+    if (object instanceof RelationDescriptor.Table table) {
+      new SchemaWriter(context).recordRemoval(table.descriptor());
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.convoy.server.system;
+
+import static dev.convoy.server.system.SchemaFormatter.qualifyName;
+import static dev.convoy.server.system.SchemaFormatter.quoteName;
+
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
+import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.optimizer.binder.StoredViews;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.security.Securable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the rows of {@code convoy.definitions}. */
+final class DefinitionLister {
+  private final SystemContext context;
+  private final Catalog catalog;
+  private final StoredViews views;
+  private final Multiset<QualifiedName> relationNames;
+  private final List<Definition> definitions = new ArrayList<>();
+
+  DefinitionLister(SystemContext context) {
+    this.context = context;
+    catalog = context.snapshot().getCatalog();
+    views = context.getStoredViews();
+    relationNames =
+        CatalogRelation.listAll(context).stream()
+            .map(relation -> new QualifiedName(relation.schema().name(), relation.name()))
+            .collect(ImmutableMultiset.toImmutableMultiset());
+  }
+
+  /**
+   * Returns the definitions in an order in which they can be run with the search path {@code
+   * public}. Only a superuser gets the roles and privileges.
+   */
+  List<Definition> listDefinitions() {
+    List<RelationDescriptor> objects =
+        views.sortForCreation(
+            Securable.listOwnableObjects(catalog).stream()
+                .sorted(Comparator.comparing(object -> object.findQuery().isPresent()))
+                .toList());
+    objects.forEach(this::addObject);
+    if (context.authorizer().isSuperuser()) {
+      new AccessFormatter(context.getAccessCatalog()).formatAll(catalog, this::addDefinition);
+    }
+    for (RelationDescriptor object : objects) {
+      if (object instanceof RelationDescriptor.Table table
+          && table.materialization() != null
+          && table.isPopulated()) {
+        addDefinition(
+            "refresh",
+            object,
+            "REFRESH MATERIALIZED VIEW " + qualifyName(object.schema(), object.name()));
+      }
+    }
+    return definitions;
+  }
+
+  private void addObject(RelationDescriptor object) {
+    String kind = object.getKind().toString();
+    switch (object) {
+      case RelationDescriptor.Schema schema -> {
+        if (!schema.name().equals(SchemaNames.PUBLIC)) {
+          addDefinition(kind, object, "CREATE SCHEMA " + quoteName(schema.name()));
+        }
+      }
+      case RelationDescriptor.View view ->
+          addDefinition(
+              kind,
+              object,
+              SchemaFormatter.formatCreateView(view.descriptor(), formatQuery(view.descriptor())));
+      case RelationDescriptor.Table stored -> {
+        TableDescriptor table = stored.descriptor();
+        // CREATE TABLE would refuse a key's name that a later relation has taken too.
+        TableDescriptor creatable =
+            relationNames.count(new QualifiedName(table.schema(), table.getPrimaryKeyName())) > 1
+                ? table.withPrimaryKeyName(table.name() + TableDescriptor.PRIMARY_KEY_SUFFIX)
+                : table;
+        addDefinition(
+            kind,
+            object,
+            stored
+                .findQuery()
+                .map(
+                    query ->
+                        SchemaFormatter.formatCreateMaterializedView(table, formatQuery(query)))
+                .orElseGet(() -> SchemaFormatter.formatCreateTable(creatable)));
+        for (IndexDescriptor index : catalog.getIndexes(table.tableId())) {
+          addDefinition(
+              "index",
+              table.schema(),
+              index.storage().name(),
+              SchemaFormatter.formatCreateIndex(table, index, SchemaFormatter::quoteName));
+        }
+      }
+    }
+    Map<String, String> comments = context.getComments(object);
+    mapCommentTargets(object)
+        .forEach(
+            (key, target) -> {
+              String text = comments.get(key);
+              if (text != null) {
+                addDefinition(
+                    "comment",
+                    object,
+                    "COMMENT ON " + target + " IS " + SchemaFormatter.quoteLiteral(text));
+              }
+            });
+  }
+
+  private Map<String, String> mapCommentTargets(RelationDescriptor object) {
+    String name = qualifyName(object.schema(), object.name());
+    Map<String, String> targets =
+        new LinkedHashMap<>(
+            Map.of(CommentKeys.OBJECT, object.getKind().getKeywords() + " " + name));
+    Streams.forEachPair(
+        object.columnIds().stream(),
+        object.columnNames().stream(),
+        (columnId, columnName) ->
+            targets.put(
+                CommentKeys.getColumnKey(columnId),
+                "COLUMN " + name + "." + quoteName(columnName)));
+    if (object instanceof RelationDescriptor.Table table) {
+      String keyName = table.descriptor().getPrimaryKeyName();
+      targets.put(
+          CommentKeys.getPrimaryConstraintKey(table),
+          "CONSTRAINT " + quoteName(keyName) + " ON " + name);
+      targets.put(
+          CommentKeys.getPrimaryIndexKey(table), "INDEX " + qualifyName(table.schema(), keyName));
+      catalog
+          .getIndexes(table.descriptor().tableId())
+          .forEach(
+              index ->
+                  targets.put(
+                      CommentKeys.getIndexKey(index),
+                      "INDEX " + qualifyName(table.schema(), index.storage().name())));
+    }
+    return targets;
+  }
+
+  /** Adds a select list where CREATE VIEW would add the columns beyond the view's list of names. */
+  private String formatQuery(ViewDescriptor view) {
+    String sql = views.formatQuery(view, SearchPath.DEFAULT);
+    return views
+        .findSelectedNames(view)
+        .map(
+            names ->
+                names.stream()
+                    .map(SchemaFormatter::quoteName)
+                    .collect(Collectors.joining(", ", "SELECT ", " FROM (" + sql + ") AS query")))
+        .orElse(sql);
+  }
+
+  private void addDefinition(String kind, RelationDescriptor object, String sql) {
+    addDefinition(
+        kind,
+        object instanceof RelationDescriptor.Schema ? null : object.schema(),
+        object.name(),
+        sql);
+  }
+
+  private void addDefinition(String kind, @Nullable String schema, String name, String sql) {
+    definitions.add(new Definition(definitions.size(), kind, schema, name, sql));
+  }
+}
