@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,6 +17,28 @@ import org.postgresql.PGConnection;
 
 @Timeout(120)
 class ShutdownTest {
+  @Test
+  void finishesItsPartOfAnotherNodesQuery() throws Exception {
+    int expectedRowCount = 400_000;
+    try (TestCluster cluster = new TestCluster(3, 6);
+        SqlClient client = new SqlClient(cluster.connect(1));
+        Statement statement = client.connection().createStatement()) {
+      client.execute("CREATE TABLE items AS SELECT id, repeat(md5(id::text), 10) AS padding FROM generate_series(1, %d) id".formatted(expectedRowCount));
+      client.connection().setAutoCommit(false);
+      statement.setFetchSize(20_000);
+      int rowCount = 0;
+      try (ResultSet rows = statement.executeQuery("TABLE items")) {
+        cluster.getProcess(2).destroy();
+        // Longer than a shutdown that does not wait for the query.
+        Thread.sleep(3000);
+        while (rows.next()) {
+          rowCount++;
+        }
+      }
+      assertThat(rowCount).isEqualTo(expectedRowCount);
+    }
+  }
+
   @Test
   void drainsTransactionsAndCancelsTheRest() throws Exception {
     try (TestCluster cluster = new TestCluster(1, 1);

@@ -72,12 +72,13 @@ class RollingUpgradeTest {
       assertPreviousBuildIsRefused();
       workload.finishRun(Duration.ZERO);
     }
-    List<Violation> violations = HistoryChecker.findViolations(history);
+    assertReplicasAreEqual();
+List<Violation> violations = HistoryChecker.findViolations(history);
     String summary = HistorySummary.formatSummary(history, violations);
     System.out.println(summary);
     assertThat(violations).withFailMessage(() -> summary).isEmpty();
     assertThat(history.reads).hasSizeGreaterThan(100);
-    assertReplicasAreEqual();
+    
   }
 
   private void restartNodes(String classPath, int... nodeIds) throws Exception {

@@ -1,5 +1,8 @@
 package dev.convoy.cluster.node;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.Collections;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -111,10 +114,16 @@ final class GroupReconciler {
     }
   }
 
-  /** Passes the leadership to the most current follower, if any, and waits until that one leads. */
+  /** Passes the leadership to a follower that is ready, or else to the most current one, and waits until that one leads. */
   void handOverGroup(int groupId, RunningReplica<?> leader) {
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
-    boolean hasSuccessor = leader.transferToCurrentFollower();
+    List<Integer> memberIds = new ArrayList<>(leader.listMemberIds());
+    memberIds.removeIf(id -> id == localNodeId);
+    // Spreads the groups of this node over their other members.
+    Collections.shuffle(memberIds);
+    Optional<Integer> successorId = memberIds.stream().filter(id -> isReadyToLead(groupId, leader, id)).findFirst();
+    successorId.ifPresent(leader::transferLeadership);
+    boolean hasSuccessor = successorId.isPresent() || leader.transferToCurrentFollower();
     while (hasSuccessor && !leader.isFollowing() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
@@ -125,16 +134,21 @@ final class GroupReconciler {
     if (preferredId == localNodeId || groupId == Topology.METADATA_GROUP_ID) {
       return;
     }
-    long lastIndex = leader.getLastPosition().index();
-    ReplicaStatus status = host.pollReplicas(groupId, List.of(preferredId)).get(preferredId);
-    if (status == null
-        || isSuspect.test(preferredId)
-        || status.phase() != ReplicaStatus.Phase.CURRENT
-        || status.lastPosition().index() < lastIndex - MAX_TRANSFER_LAG) {
+    if (!isReadyToLead(groupId, leader, preferredId)) {
       readyRoundCounts.remove(groupId);
     } else if (readyRoundCounts.merge(groupId, 1, Integer::sum) >= TRANSFER_ROUND_COUNT) {
       readyRoundCounts.remove(groupId);
       leader.transferLeadership(preferredId);
     }
+  }
+
+
+  private boolean isReadyToLead(int groupId, RunningReplica<?> leader, int nodeId) {
+    if (isSuspect.test(nodeId)) {
+      return false;
+    }
+    long lastIndex = leader.getLastPosition().index();
+    ReplicaStatus status = host.pollReplicas(groupId, List.of(nodeId)).get(nodeId);
+    return status != null && status.phase() == ReplicaStatus.Phase.CURRENT && status.lastPosition().index() >= lastIndex - MAX_TRANSFER_LAG;
   }
 }
