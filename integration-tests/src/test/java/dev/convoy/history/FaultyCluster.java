@@ -520,7 +520,7 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   /** Returns nothing unless the node answers with status 200. */
-  private Optional<String> fetchPage(int processId, String path) {
+  Optional<String> fetchPage(int processId, String path) {
     try {
       HttpURLConnection request =
           (HttpURLConnection)

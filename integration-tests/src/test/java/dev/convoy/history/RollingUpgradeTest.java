@@ -27,7 +27,10 @@ class RollingUpgradeTest {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
-  private final History history = new History();
+  /** An idle node with a core for each shard reads only its own replicas. */
+private static final int SHARD_COUNT = 2;
+
+private final History history = new History();
   private final PortRange ports = PortRange.reserve();
   private FaultyCluster cluster;
   private String nextClassPath;
@@ -38,7 +41,7 @@ class RollingUpgradeTest {
     cluster =
         new FaultyCluster(
             directory,
-            FaultyCluster.Layout.create(NODE_IDS.size(), 0),
+            new FaultyCluster.Layout(List.of("all", "all", "all"), SHARD_COUNT, FaultyCluster.REPLACEMENT_DELAY),
             ports.getFirstPort(),
             false,
             "--warm-up-rounds",
@@ -78,6 +81,7 @@ List<Violation> violations = HistoryChecker.findViolations(history);
     System.out.println(summary);
     assertThat(violations).withFailMessage(() -> summary).isEmpty();
     assertThat(history.reads).hasSizeGreaterThan(100);
+assertPreviousBuildCannotJoin();
     
   }
 
@@ -120,33 +124,33 @@ List<Violation> violations = HistoryChecker.findViolations(history);
     startNode(3, nextClassPath, stopTime);
   }
 
-  /** Reads every table through a gateway that reaches one node at a time. */
-  private void assertReplicasAreEqual() throws Exception {
+  private void assertPreviousBuildCannotJoin() throws Exception {
     int gatewayId = cluster.addNode("gateway");
     assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT)).contains(gatewayId);
     assertThat(cluster.getLogFile(gatewayId))
         .content()
         .contains("start the node with a later build");
-    startNode(gatewayId, nextClassPath, System.nanoTime());
+    }
+
+  private List<String> readAttemptCountsExcept(int nodeId) {
+    return NODE_IDS.stream().filter(id -> id != nodeId).flatMap(id -> cluster.fetchPage(id, "/metrics").orElseThrow().lines())
+        .filter(line -> line.startsWith("convoy_query_attempts_total")).toList();
+  }
+
+  private void assertReplicasAreEqual() throws SQLException {
     String queries =
         queryText(
             1,
             "SELECT 'SELECT concat_ws(''|'', ' || string_agg(quote_ident(column_name), ', ') || ') FROM ' || table_name || ' ORDER BY 1' FROM information_schema.columns WHERE table_schema = 'public' GROUP BY table_name");
     List<List<String>> replicas = new ArrayList<>();
     for (int nodeId : NODE_IDS) {
-      cluster
-          .getProxy()
-          .blockLinks(
-              (source, target) ->
-                  (source == gatewayId || target == gatewayId)
-                      && source != nodeId
-                      && target != nodeId);
+      List<String> attemptCounts = readAttemptCountsExcept(nodeId);
       List<String> tables = new ArrayList<>();
       for (String query : Splitter.on(';').omitEmptyStrings().split(queries)) {
-        tables.add(queryText(gatewayId, query));
+        tables.add(queryText(nodeId, query));
       }
       replicas.add(tables);
-      cluster.getProxy().healLinks();
+      assertThat(readAttemptCountsExcept(nodeId)).as("the attempts on the other nodes").isNotEmpty().isEqualTo(attemptCounts);
     }
     assertThat(String.join("", replicas.getFirst())).hasSizeGreaterThan(10_000);
     assertThat(replicas.stream().distinct().count())
