@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.ResultSet;
-import java.sql.Statement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -23,7 +23,9 @@ class ShutdownTest {
     try (TestCluster cluster = new TestCluster(3, 6);
         SqlClient client = new SqlClient(cluster.connect(1));
         Statement statement = client.connection().createStatement()) {
-      client.execute("CREATE TABLE items AS SELECT id, repeat(md5(id::text), 10) AS padding FROM generate_series(1, %d) id".formatted(expectedRowCount));
+      client.execute(
+          "CREATE TABLE items AS SELECT id, repeat(md5(id::text), 10) AS padding FROM generate_series(1, %d) id"
+              .formatted(expectedRowCount));
       client.connection().setAutoCommit(false);
       statement.setFetchSize(20_000);
       int rowCount = 0;

@@ -28,9 +28,9 @@ class RollingUpgradeTest {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
   /** An idle node with a core for each shard reads only its own replicas. */
-private static final int SHARD_COUNT = 2;
+  private static final int SHARD_COUNT = 2;
 
-private final History history = new History();
+  private final History history = new History();
   private final PortRange ports = PortRange.reserve();
   private FaultyCluster cluster;
   private String nextClassPath;
@@ -41,7 +41,8 @@ private final History history = new History();
     cluster =
         new FaultyCluster(
             directory,
-            new FaultyCluster.Layout(List.of("all", "all", "all"), SHARD_COUNT, FaultyCluster.REPLACEMENT_DELAY),
+            new FaultyCluster.Layout(
+                List.of("all", "all", "all"), SHARD_COUNT, FaultyCluster.REPLACEMENT_DELAY),
             ports.getFirstPort(),
             false,
             "--warm-up-rounds",
@@ -76,13 +77,12 @@ private final History history = new History();
       workload.finishRun(Duration.ZERO);
     }
     assertReplicasAreEqual();
-List<Violation> violations = HistoryChecker.findViolations(history);
+    assertPreviousBuildCannotJoin();
+    List<Violation> violations = HistoryChecker.findViolations(history);
     String summary = HistorySummary.formatSummary(history, violations);
     System.out.println(summary);
     assertThat(violations).withFailMessage(() -> summary).isEmpty();
     assertThat(history.reads).hasSizeGreaterThan(100);
-assertPreviousBuildCannotJoin();
-    
   }
 
   private void restartNodes(String classPath, int... nodeIds) throws Exception {
@@ -130,11 +130,14 @@ assertPreviousBuildCannotJoin();
     assertThat(cluster.getLogFile(gatewayId))
         .content()
         .contains("start the node with a later build");
-    }
+  }
 
   private List<String> readAttemptCountsExcept(int nodeId) {
-    return NODE_IDS.stream().filter(id -> id != nodeId).flatMap(id -> cluster.fetchPage(id, "/metrics").orElseThrow().lines())
-        .filter(line -> line.startsWith("convoy_query_attempts_total")).toList();
+    return NODE_IDS.stream()
+        .filter(id -> id != nodeId)
+        .flatMap(id -> cluster.fetchPage(id, "/metrics").orElseThrow().lines())
+        .filter(line -> line.startsWith("convoy_query_attempts_total"))
+        .toList();
   }
 
   private void assertReplicasAreEqual() throws SQLException {
@@ -150,7 +153,10 @@ assertPreviousBuildCannotJoin();
         tables.add(queryText(nodeId, query));
       }
       replicas.add(tables);
-      assertThat(readAttemptCountsExcept(nodeId)).as("the attempts on the other nodes").isNotEmpty().isEqualTo(attemptCounts);
+      assertThat(readAttemptCountsExcept(nodeId))
+          .as("the attempts on the other nodes")
+          .isNotEmpty()
+          .isEqualTo(attemptCounts);
     }
     assertThat(String.join("", replicas.getFirst())).hasSizeGreaterThan(10_000);
     assertThat(replicas.stream().distinct().count())

@@ -97,7 +97,7 @@ public record MetadataSnapshot(
         changes.catalogVersion(),
         newCatalog,
         mergeChanges(base.tableVersions, changes.tableVersions(), changes.droppedTableIds()),
-        update.clusterVersion().requireSupported(),
+        update.clusterVersion().requireKnown(),
         update.shardMap(),
         newShards);
   }

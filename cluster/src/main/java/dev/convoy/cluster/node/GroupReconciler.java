@@ -1,8 +1,5 @@
 package dev.convoy.cluster.node;
 
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Collections;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -15,9 +12,12 @@ import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.raft.Voters;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
@@ -114,14 +114,18 @@ final class GroupReconciler {
     }
   }
 
-  /** Passes the leadership to a follower that is ready, or else to the most current one, and waits until that one leads. */
+  /**
+   * Passes the leadership to a follower that is ready, or else to the most current one, and waits
+   * until that one leads.
+   */
   void handOverGroup(int groupId, RunningReplica<?> leader) {
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
     List<Integer> memberIds = new ArrayList<>(leader.listMemberIds());
     memberIds.removeIf(id -> id == localNodeId);
     // Spreads the groups of this node over their other members.
     Collections.shuffle(memberIds);
-    Optional<Integer> successorId = memberIds.stream().filter(id -> isReadyToLead(groupId, leader, id)).findFirst();
+    Optional<Integer> successorId =
+        memberIds.stream().filter(id -> isReadyToLead(groupId, leader, id)).findFirst();
     successorId.ifPresent(leader::transferLeadership);
     boolean hasSuccessor = successorId.isPresent() || leader.transferToCurrentFollower();
     while (hasSuccessor && !leader.isFollowing() && System.nanoTime() - deadlineNanos < 0) {
@@ -142,13 +146,14 @@ final class GroupReconciler {
     }
   }
 
-
   private boolean isReadyToLead(int groupId, RunningReplica<?> leader, int nodeId) {
     if (isSuspect.test(nodeId)) {
       return false;
     }
     long lastIndex = leader.getLastPosition().index();
     ReplicaStatus status = host.pollReplicas(groupId, List.of(nodeId)).get(nodeId);
-    return status != null && status.phase() == ReplicaStatus.Phase.CURRENT && status.lastPosition().index() >= lastIndex - MAX_TRANSFER_LAG;
+    return status != null
+        && status.phase() == ReplicaStatus.Phase.CURRENT
+        && status.lastPosition().index() >= lastIndex - MAX_TRANSFER_LAG;
   }
 }
