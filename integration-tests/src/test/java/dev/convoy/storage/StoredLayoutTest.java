@@ -2,9 +2,11 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.testing.Resources;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.types.Tag;
@@ -29,11 +31,13 @@ import org.junit.jupiter.api.TestInstance;
 /**
  * {@link dev.convoy.types.io.RecordCodec} encodes tags and positions, so a changed tag or component
  * makes files and messages unreadable. This covers what a tagged type or an {@link Endpoint}
- * reaches, except for plans, which only nodes of one build exchange.
+ * reaches. Two builds exchange plans during a rolling upgrade; those have a file of their own.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class StoredLayoutTest {
   private static final Path UNRELEASED_FILE = Path.of("src/test/resources/unreleased-layouts.txt");
+  private static final Path UNRELEASED_PLAN_FILE =
+      UNRELEASED_FILE.resolveSibling("unreleased-plan-layouts.txt");
   private static final Set<String> PLAN_PACKAGES =
       Set.of("dev.convoy.plan.node", "dev.convoy.plan.expression");
 
@@ -43,6 +47,11 @@ class StoredLayoutTest {
 
   private final Set<Class<?>> visitedTypes = new HashSet<>();
   private final Set<String> layouts = new TreeSet<>();
+
+  private final Set<Class<?>> deferredPlanTypes = new HashSet<>();
+  private boolean visitsPlans;
+  private Set<Class<?>> nonPlanTypes;
+  private Set<String> nonPlanLayouts;
 
   @BeforeAll
   void collectLayouts() {
@@ -59,6 +68,12 @@ class StoredLayoutTest {
         }
       }
     }
+    nonPlanTypes = Set.copyOf(visitedTypes);
+    nonPlanLayouts = Set.copyOf(layouts);
+    visitsPlans = true;
+    // Messages carry a plan as bytes.
+    deferredPlanTypes.add(PhysicalPlan.class);
+    deferredPlanTypes.forEach(this::visitType);
   }
 
   @Test
@@ -70,20 +85,25 @@ class StoredLayoutTest {
 
   @Test
   void listsEveryUnreleasedLayout() throws IOException {
+    assertUnreleasedLayouts(UNRELEASED_FILE, nonPlanLayouts);
+    assertUnreleasedLayouts(UNRELEASED_PLAN_FILE, Sets.difference(layouts, nonPlanLayouts));
+  }
+
+  private void assertUnreleasedLayouts(Path file, Set<String> actualLayouts) throws IOException {
     List<String> unreleased =
-        layouts.stream().filter(line -> !releasedLayouts.contains(line)).toList();
+        actualLayouts.stream().filter(line -> !releasedLayouts.contains(line)).sorted().toList();
     if (System.getProperty("golden.update") != null) {
-      Files.write(UNRELEASED_FILE, unreleased);
+      Files.write(file, unreleased);
     }
     assertThat(unreleased)
         .as("run with -Dgolden.update, and review the diff")
-        .containsExactlyElementsOf(Files.readAllLines(UNRELEASED_FILE));
+        .containsExactlyElementsOf(Files.readAllLines(file));
   }
 
   @Test
   void findsAnExplicitTagOnEveryEncodedType() {
     List<String> untaggedNames =
-        visitedTypes.stream()
+        nonPlanTypes.stream()
             .filter(
                 type ->
                     (type.isRecord() || type.isEnum() || type.isInterface())
@@ -111,7 +131,11 @@ class StoredLayoutTest {
       return type.getTypeName();
     }
     String name = Tags.getTag(rawType);
-    if (PLAN_PACKAGES.contains(rawType.getPackageName()) || !visitedTypes.add(rawType)) {
+    if (!visitsPlans && PLAN_PACKAGES.contains(rawType.getPackageName())) {
+      deferredPlanTypes.add(rawType);
+      return name;
+    }
+    if (!visitedTypes.add(rawType)) {
       return name;
     }
     if (rawType.isEnum()) {
