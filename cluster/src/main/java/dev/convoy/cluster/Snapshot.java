@@ -3,7 +3,9 @@ package dev.convoy.cluster;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.types.io.ClusterVersion;
+import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One committed state of all shards. Its row versions are retained until it is closed. */
 public interface Snapshot extends AutoCloseable {
@@ -29,6 +31,16 @@ public interface Snapshot extends AutoCloseable {
    * Returns what a replica of {@code shardIndex} needs to read this snapshot; an opaque message.
    */
   byte[] getReadToken(int shardIndex);
+
+  /** Returns whether earlier statements of the transaction have changed rows. */
+  boolean hasOwnWrites();
+
+  /**
+   * Waits until the {@linkplain Transaction#setUsesBackgroundWrites background writes} of the
+   * earlier statements have reached {@code shardIndexes}, or all shards if that is null. A scan
+   * that lacks one fails with 40001.
+   */
+  void awaitOwnWrites(@Nullable Collection<Integer> shardIndexes, boolean includesIndexes);
 
   /** Returns the version of the last commit that changed the rows of {@code tableId}. */
   long getTableVersion(long tableId);

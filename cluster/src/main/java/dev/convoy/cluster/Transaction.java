@@ -5,6 +5,7 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
@@ -35,10 +36,8 @@ public interface Transaction extends AutoCloseable {
   void insertRows(TableDescriptor table, Batch rows);
 
   /**
-   * Deletes rows that the current snapshot returned. Column 0 of {@code keys} holds the row ids
-   * and, if the table is sharded, column 1 the shard key. The {@link
-   * IndexDescriptor#getRoutingOrdinals routing columns} of each index in the snapshot follow. Each
-   * row may be named once per statement. An update is a delete followed by an insert.
+   * Deletes rows that the current snapshot returned. {@code keys} has the {@link RowAddress} of
+   * each, for the indexes in the snapshot. Each row may be named once per statement.
    */
   void deleteRows(TableDescriptor table, Batch keys);
 
@@ -49,10 +48,17 @@ public interface Transaction extends AutoCloseable {
   void checkRows(TableDescriptor table, Batch keys);
 
   /**
-   * As {@link #insertRows}, for rows whose primary keys are those of rows that this statement has
-   * deleted. Their uniqueness is not checked again.
+   * Replaces the row at each of {@code addresses} by the corresponding one of {@code newRows},
+   * which has the same primary key. If the row id is NULL, the new row is inserted.
    */
-  void reinsertRows(TableDescriptor table, Batch rows);
+  void updateRows(TableDescriptor table, Batch addresses, Batch newRows);
+
+  /**
+   * Sets whether small writes may finish in the background, which pays if another statement
+   * follows. {@link #flush} then waits only for their checks. Readers must call {@link
+   * Snapshot#awaitOwnWrites}.
+   */
+  void setUsesBackgroundWrites(boolean isEnabled);
 
   /** No other method takes a table lock: the caller locks what it writes or redefines. */
   TableLocks getLocks();

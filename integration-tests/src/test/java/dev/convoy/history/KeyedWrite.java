@@ -67,6 +67,9 @@ record KeyedWrite(Connection connection, int writeId, List<Long> rowKeys) {
                   + "? WHERE row_key IN (?, ?)",
               key -> List.of(suffix, key, -key));
       case REINSERT_BATCH -> reinsertRows(suffix);
+      case UPDATE_STATEMENTS ->
+          updateEachRow(
+              "UPDATE history_stream SET %s'%s' WHERE row_key = ".formatted(assignments, suffix));
       case UPSERT_VALUES -> executeUpdate(UPSERT.formatted(formatKeys("(%d, '" + suffix + "')")));
       case UPDATE_FROM ->
           executeUpdate(
@@ -96,6 +99,18 @@ record KeyedWrite(Connection connection, int writeId, List<Long> rowKeys) {
     return Math.min(
         executeForEachKey("DELETE FROM history_stream WHERE row_key = ?", List::of),
         executeBatch("INSERT INTO history_stream VALUES (?, ?, ?, ?)", newRows));
+  }
+
+  /** Also updates the first row a second time, and rolls that back. */
+  private long updateEachRow(String sqlBeforeKey) throws SQLException {
+    long rowCount = 0;
+    for (long rowKey : rowKeys) {
+      rowCount += executeUpdate(sqlBeforeKey + rowKey);
+    }
+    Sql.executeStatement(
+        connection,
+        "SAVEPOINT updated; " + sqlBeforeKey + rowKeys.getFirst() + "; ROLLBACK TO updated");
+    return rowCount;
   }
 
   private String formatKeys(String format) {

@@ -206,6 +206,7 @@ final class WorkloadClient implements AutoCloseable {
       case UPSERT_BATCH,
           UPSERT_VALUES,
           UPDATE_BATCH,
+          UPDATE_STATEMENTS,
           UPDATE_FROM,
           KEY_CHANGE_BATCH,
           MERGE,

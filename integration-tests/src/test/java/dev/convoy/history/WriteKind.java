@@ -32,7 +32,7 @@ enum WriteKind {
   SAVEPOINT_COPY(16),
   /** A transaction of two inserts into a table that another client keeps rewriting. */
   INSERT_BESIDE_REWRITE(8),
-  /** This and the next six kinds are a {@link KeyedWrite}. */
+  /** This and the next seven kinds are a {@link KeyedWrite}. */
   UPSERT_BATCH(1),
   UPSERT_VALUES(128),
   UPDATE_BATCH(1),
@@ -41,6 +41,8 @@ enum WriteKind {
   KEY_CHANGE_BATCH(1),
   MERGE(128),
   REINSERT_BATCH(1),
+  /** Single-row statements and a savepoint, whose writes are pipelined and deferred. */
+  UPDATE_STATEMENTS(1),
   /** This and all later kinds are a {@link LockedWrite}. */
   INSERT_BESIDE_MIGRATION(2),
   TABLE_MIGRATION(2),
@@ -85,7 +87,8 @@ enum WriteKind {
           MERGE,
           CLIENT_MIGRATION,
           INSERT_BESIDE_MIGRATION,
-          REINSERT_BATCH);
+          REINSERT_BATCH,
+          UPDATE_STATEMENTS);
 
   /** Once in this many writes, a COPY and a CREATE TABLE take the place of an insert. */
   private static final int RARE_PERIOD = 200;

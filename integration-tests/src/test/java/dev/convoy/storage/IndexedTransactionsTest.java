@@ -89,6 +89,31 @@ class IndexedTransactionsTest extends IndexedEventsFixture {
     assertIndexesEqualTable(client, "after the rollbacks");
   }
 
+  /** Each statement follows a small update, whose index writes have not been sent. */
+  @Test
+  void combinesDeferredWritesWithLaterStatements() throws SQLException {
+    String update =
+        "UPDATE indexed_events SET amount = amount + 1, kind = (kind + 1) % 5 WHERE id < 20";
+    String read = "SELECT count(*) FROM convoy_index.events_by_kind";
+    for (String sql :
+        List.of(
+            update,
+            "SAVEPOINT first; " + read + "; ROLLBACK TO first",
+            "SAVEPOINT first; " + update + "; " + read + "; ROLLBACK TO first; " + read,
+            "DECLARE ids CURSOR FOR SELECT id FROM indexed_events; "
+                + update
+                + "; "
+                + read
+                + "; FETCH ALL ids",
+            createInsert(1000, 9000) + "; UPDATE indexed_events SET amount = amount + 1",
+            "SAVEPOINT first; DROP INDEX events_by_label; " + read + "; ROLLBACK TO first",
+            "ALTER TABLE indexed_events DROP COLUMN note; " + update,
+            "TRUNCATE indexed_events; " + createInsert(1, 30) + "; " + update)) {
+      client.execute("BEGIN; " + update + "; " + sql + "; COMMIT");
+      assertIndexesEqualTable(other, sql);
+    }
+  }
+
   /** Returns the number of commits. */
   private int runTransactions(int writerIndex) throws SQLException {
     Random random = new Random(SEED * WRITER_COUNT + writerIndex);

@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.Interned;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +27,20 @@ public sealed interface ShardCommand {
    *     rows
    * @param checkedRowIds distinct rows that stay unchanged and unlocked, but conflict like deleted
    *     ones if another transaction has deleted them
+   * @param isDeleteOptional whether {@code deletedRowIds} may name rows that this shard of an index
+   *     lacks
    */
   @Tag("Prepare")
   record Prepare(
       TransactionId transaction,
       int statementNumber,
       int writeNumber,
-      TableDescriptor table,
+      @Interned TableDescriptor table,
       long[] deletedRowIds,
       int chunkCount,
       byte[] payload,
-      long[] checkedRowIds)
+      long[] checkedRowIds,
+      boolean isDeleteOptional)
       implements ShardCommand {
     public Prepare(
         TransactionId transaction,
@@ -54,7 +58,8 @@ public sealed interface ShardCommand {
           deletedRowIds,
           chunkCount,
           payload,
-          new long[0]);
+          new long[0],
+          false);
     }
   }
 

@@ -162,7 +162,7 @@ final class DamagedTableTest {
     assertCorrupt(
         shard.apply(
             new ShardCommand.Prepare(
-                transaction, 0, 0, TABLE, new long[0], 0, payload, new long[] {1})));
+                transaction, 0, 0, TABLE, new long[0], 0, payload, new long[] {1}, false)));
     shard.commit(transaction);
     assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT + 1);
   }

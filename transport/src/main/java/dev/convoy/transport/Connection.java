@@ -291,7 +291,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** A longer queue blocks its senders until it is flushed. */
   private boolean tryDeferFlush() {
-    return trafficClass == TrafficClass.INTERACTIVE
+    return trafficClass != TrafficClass.BULK
         && unwrittenBytes <= MAX_QUEUED_BYTES / 2
         && writability.isDone()
         && WriteBatch.tryDeferFlush(requireNonNull(channel).eventLoop(), this::flushQueue);

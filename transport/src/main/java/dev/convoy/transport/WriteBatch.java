@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * Delays {@link TrafficClass#INTERACTIVE} messages until {@link #flush}, so that those for one node
- * share a packet, and all share one wake-up of the event loop. Messages keep their order, and may
- * leave earlier with another message on their connection. Thread-safe.
+ * Delays all but {@link TrafficClass#BULK} messages until {@link #flush}, so that those for one
+ * node share a packet, and all share one wake-up of the event loop. Messages keep their order, and
+ * may leave earlier with another message on their connection. Thread-safe.
  */
 public final class WriteBatch {
   private static final ScopedValue<WriteBatch> CURRENT = ScopedValue.newInstance();

@@ -1,18 +1,34 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import java.util.Arrays;
 
-/** Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all. */
+/**
+ * Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all.
+ *
+ * @param isPipelined whether the statement may end on the provisional reply of the leader
+ */
 record EncodedWrite(
     TableDescriptor table,
     int statementNumber,
     int writeNumber,
     long[] deletedRowIds,
     byte[] payload,
-    long[] checkedRowIds) {
+    long[] checkedRowIds,
+    boolean isDeleteOptional,
+    LockSet locks,
+    boolean isPipelined) {
+  private static final int OVERHEAD_BYTES = 256;
+
+  long estimateBytes() {
+    return OVERHEAD_BYTES
+        + payload.length
+        + (long) Long.BYTES * (deletedRowIds.length + checkedRowIds.length);
+  }
+
   /** Returns a leading part of a payload that is too large for one log entry. */
   ShardCommand createChunk(TransactionId transaction, int chunkIndex) {
     int offset = chunkIndex * ShardCommand.MAX_CHUNK_BYTES;
@@ -38,7 +54,8 @@ record EncodedWrite(
         deletedRowIds,
         countChunks(),
         lastChunk,
-        checkedRowIds);
+        checkedRowIds,
+        isDeleteOptional);
   }
 
   int countChunks() {

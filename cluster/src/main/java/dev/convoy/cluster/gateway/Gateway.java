@@ -20,6 +20,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.shard.ProvisionalReplies;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.runtime.MemoryPool;
@@ -54,6 +55,7 @@ public final class Gateway {
   private final DeadlockBreaker deadlockBreaker;
   private final LockClient lockClient;
   private final RowReservations reservations;
+  private final ProvisionalReplies provisionalReplies;
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
   private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
   private final LongAdder commitCount = new LongAdder();
@@ -93,6 +95,7 @@ public final class Gateway {
             lease,
             lockTable,
             new PeerRouter(transport, nodeIds));
+    provisionalReplies = new ProvisionalReplies(transport);
     reservations = new RowReservations(transport, this);
   }
 
@@ -224,7 +227,7 @@ public final class Gateway {
 
   ShardChannel getChannel(int shardId) {
     return channels.computeIfAbsent(
-        shardId, _ -> new ShardChannel(shardId, shards, metadataReader));
+        shardId, _ -> new ShardChannel(shardId, shards, provisionalReplies, metadataReader));
   }
 
   long getClusterId() {

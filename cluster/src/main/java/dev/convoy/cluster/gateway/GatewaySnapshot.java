@@ -10,8 +10,8 @@ import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +28,12 @@ final class GatewaySnapshot implements Snapshot {
    * The writes of the earlier statements.
    *
    * @param privateVersion negative and unique, so that no cache confuses this state with another
-   * @param readTokens by group id, for the shards that hold writes
+   * @param statementNumber that of the reader
    */
   record OwnWrites(
       long privateVersion,
-      Map<Integer, ReadToken> readTokens,
+      Participants participants,
+      int statementNumber,
       Set<Long> tableIds,
       CatalogContents contents,
       Set<Long> unusableIndexIds) {}
@@ -97,9 +98,31 @@ final class GatewaySnapshot implements Snapshot {
   @Override
   public byte[] getReadToken(int shardIndex) {
     int groupId = getShardMap().getGroupId(shardIndex);
-    ReadToken token = ownWrites == null ? null : ownWrites.readTokens().get(groupId);
-    return RecordCodec.encode(
-        new GroupReadToken(groupId, token != null ? token : metadata.createReadToken(groupId)));
+    ReadToken token =
+        ownWrites == null
+            ? metadata.createReadToken(groupId)
+            : ownWrites
+                .participants()
+                .createReadToken(metadata, groupId, ownWrites.statementNumber());
+    return RecordCodec.encode(new GroupReadToken(groupId, token));
+  }
+
+  @Override
+  public boolean hasOwnWrites() {
+    return ownWrites != null && !ownWrites.tableIds().isEmpty();
+  }
+
+  @Override
+  public void awaitOwnWrites(@Nullable Collection<Integer> shardIndexes, boolean includesIndexes) {
+    if (ownWrites != null) {
+      ownWrites
+          .participants()
+          .awaitBackgroundWrites(
+              groupId ->
+                  shardIndexes == null
+                      || shardIndexes.contains(getShardMap().getShardIndex(groupId)),
+              includesIndexes);
+    }
   }
 
   @Override

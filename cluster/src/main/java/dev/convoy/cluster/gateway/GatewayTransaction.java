@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import com.google.common.collect.Maps;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.TableLocks;
@@ -23,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /**
  * A transaction, which delegates to one class for each of its jobs. It gets an id, and becomes
@@ -105,13 +105,11 @@ final class GatewayTransaction implements Transaction {
   }
 
   private GatewaySnapshot.OwnWrites describeOwnWrites(Participants participants) {
+    participants.requireUnchangedEras();
     return new GatewaySnapshot.OwnWrites(
         -gateway.allocateIds(1),
-        Maps.toMap(
-            writes.listPreparedShardIds(),
-            shardId ->
-                participants.createReadToken(
-                    context.getMetadata(), shardId, context.getStatementNumber())),
+        participants,
+        context.getStatementNumber(),
         writes.getChangedTableIds(),
         schema.getSchema(),
         maintainedIndexes.listUnusableIds(context.getCommittedSchema(), gateway.getLatestSchema()));
@@ -123,15 +121,23 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void reinsertRows(TableDescriptor table, Batch rows) {
-    writes.reinsertRows(table, rows);
+  public void updateRows(TableDescriptor table, Batch addresses, Batch newRows) {
+    if (!IntStream.range(0, addresses.getRowCount()).allMatch(addresses.getVector(0)::isNull)) {
+      reads.checkDelete(table.tableId());
+    }
+    writes.updateRows(table, addresses, newRows);
+  }
+
+  @Override
+  public void setUsesBackgroundWrites(boolean isEnabled) {
+    writes.setUsesBackgroundWrites(isEnabled);
   }
 
   @Override
   public void deleteRows(TableDescriptor table, Batch keys) {
     reads.checkDelete(table.tableId());
     reads.checkAddedColumns(table.tableId());
-    writes.deleteRows(table, keys);
+    writes.replaceRows(table, keys, null);
   }
 
   /** Returns this transaction's id, for which other writers of the table then wait. */

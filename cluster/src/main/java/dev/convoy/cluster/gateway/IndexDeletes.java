@@ -11,8 +11,6 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.storage.RowIds;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
@@ -22,13 +20,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * Collects the rows to delete from an index, and finds their shards. A row that may be on several
- * shards, or on none, is looked up: a read is cheaper than a prepare on each of them.
+ * Collects the rows to delete from an index, and finds their shards. A row that is on one of two
+ * shards is deleted from both. One that the index may lack is looked up.
  */
 final class IndexDeletes {
   // A row id in a vector with spare capacity, in a lookup request, and in its reply.
@@ -43,30 +39,32 @@ final class IndexDeletes {
   private final boolean mayHavePredecessors;
   // Whether the index has a row for each deleted table row.
   private boolean isEveryRowPresent;
+  private Map<Integer, LongVector> repeatedIds = new TreeMap<>();
   private int rowCount;
 
   IndexDeletes(WriteContext context, IndexDescriptor index) {
     this.context = context;
     storage = index.storage();
     mayHavePredecessors = index.isReady();
-    isEveryRowPresent = index.predicateSql() == null && index.isReady();
+    isEveryRowPresent = index.hasKnownRows();
   }
 
   void expectMissingRows() {
     isEveryRowPresent = false;
   }
 
-  /** {@code addresses} has the row id, the key and the sort key of each row. */
-  void addRows(IndexRouter router, Batch addresses, IntUnaryOperator tableShardOfRow) {
+  /** {@code addresses} has the row id, the key, the sort key and the table shard of each row. */
+  void addRows(IndexRouter router, Batch addresses) {
+    long[] tableShards = ((LongVector) addresses.getVector(3).flatten()).getValues();
     long[] rowIds = ((LongVector) addresses.getVector(0).flatten()).getValues();
     FlatVector keys = addresses.getVector(1).flatten();
     FlatVector times = addresses.getVector(2).flatten();
     for (int row = 0; row < addresses.getRowCount(); row++) {
-      int[] shardIndexes =
-          router.listCandidateShards(keys, times, row, tableShardOfRow.applyAsInt(row));
+      int[] shardIndexes = router.listCandidateShards(keys, times, row, (int) tableShards[row]);
       for (int shardIndex : shardIndexes) {
-        if (isEveryRowPresent && shardIndexes.length == 1) {
-          getRowIds(locatedIds, shardIndex).appendLong(rowIds[row]);
+        if (isEveryRowPresent) {
+          getRowIds(shardIndex == shardIndexes[0] ? locatedIds : repeatedIds, shardIndex)
+              .appendLong(rowIds[row]);
         } else {
           lookups
               .computeIfAbsent(shardIndex, _ -> new Lookup())
@@ -81,8 +79,13 @@ final class IndexDeletes {
     return (long) BYTES_PER_ROW * rowCount;
   }
 
-  /** Empties this buffer. The result waits for the lookups, and returns the row ids by shard id. */
-  Supplier<Map<Integer, LongVector>> startLookups() {
+  /**
+   * Empties this buffer. The result waits for the lookups, and passes the deletes to {@code
+   * writer}.
+   */
+  Runnable startLookups(TableWriter writer) {
+    Map<Integer, LongVector> repeated = repeatedIds;
+    repeatedIds = new TreeMap<>();
     Map<Integer, LongVector> result = locatedIds;
     Map<Integer, RemoteScanService.Reader> readers = new TreeMap<>();
     lookups.forEach(
@@ -95,21 +98,18 @@ final class IndexDeletes {
                     .startScan(lookup.createScan(context.getShardMap().getGroupId(shardIndex)))));
     lookups.clear();
     locatedIds = new TreeMap<>();
-    int expectedRowCount = isEveryRowPresent ? rowCount : 0;
+
     rowCount = 0;
     return () -> {
       readers.forEach(
           (shardIndex, reader) ->
               reader.readRows(
                   found -> getRowIds(result, shardIndex).appendAll(found.getVector(0))));
-      if (result.values().stream().mapToInt(LongVector::getRowCount).sum() < expectedRowCount) {
-        throw new SqlException(
-            SqlState.DATA_CORRUPTED,
-            "index \""
-                + storage.name()
-                + "\" lacks rows of its table; drop it and create it again");
+      if (!repeated.isEmpty()) {
+        writer.makeDeletesOptional();
       }
-      return result;
+      result.forEach(writer::deleteRows);
+      repeated.forEach(writer::repeatDeletes);
     };
   }
 

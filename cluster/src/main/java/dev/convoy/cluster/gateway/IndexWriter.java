@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.primitives.Ints;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.index.IndexRouter;
@@ -15,16 +16,17 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.storage.RowChanges;
+import dev.convoy.storage.RowIds;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's writes to one index. Thread-safe. */
@@ -46,6 +48,15 @@ final class IndexWriter {
   private final TableWriter storage;
   private final IndexDeletes deletes;
   private final double storedRowCount;
+
+  /**
+   * The table columns of the index and of its predicate. The keys, which change least, are last.
+   */
+  private final int[] usedOrdinals;
+
+  /** The ids of the buffered table rows whose index rows stay. */
+  private final Set<Long> unchangedRowIds = ConcurrentHashMap.newKeySet();
+
   private final List<ShardRows> heldRows = new ArrayList<>();
   private final @Nullable KeySample sample;
   private volatile IndexRouter router;
@@ -62,6 +73,10 @@ final class IndexWriter {
     this.context = context;
     IndexDescriptor index = state.descriptor();
     projection = new IndexProjection(table, index, context.gateway().getPredicateBinder());
+    usedOrdinals =
+        Ints.concat(
+            Ints.toArray(index.tableOrdinals().reversed()),
+            index.hasCurrentPredicate() ? projection.listPredicateOrdinals() : new int[0]);
     storage = new TableWriter(context, index.storage(), (_, _) -> {});
     // The newest spread keys cover the rows that this transaction wrote under an older snapshot.
     router =
@@ -94,19 +109,64 @@ final class IndexWriter {
 
   /** Takes ownership of {@code tableRows}, which has the table's columns and the row ids. */
   void insertTableRows(Batch tableRows, int tableShardIndex) {
-    ShardRows rows = new ShardRows(projection.projectRows(tableRows), tableShardIndex);
+    ShardRows rows =
+        new ShardRows(projection.projectRows(removeUnchangedRows(tableRows)), tableShardIndex);
     sampleRows(rows).forEach(this::routeRows);
   }
 
   /**
    * Deletes the index rows of table rows, by way of {@link #locateDeletes}.
    *
-   * @param addresses the row ids, then the {@link IndexDescriptor#getRoutingOrdinals routing
-   *     columns}
+   * @param newRows the rows that replace them, or null. An index row that would not change stays.
    */
-  synchronized void deleteRows(Batch addresses, IntUnaryOperator tableShardOfRow) {
+  void deleteRows(AddressedRows oldRows, @Nullable Batch newRows) {
+    IndexDescriptor index = projection.index();
+    AddressedRows rows =
+        newRows != null && index.hasKnownRows() && oldRows.hasColumns(usedOrdinals)
+            ? removeUnchangedRows(oldRows, newRows)
+            : oldRows;
+    Batch routes = rows.selectRoutes(index.getRoutingOrdinals());
+    addDeletes(
+        index.hasCurrentPredicate() && routes.getRowCount() > 0
+            ? projection.filterRows(routes, rows.selectColumns(projection.listPredicateOrdinals()))
+            : routes);
+  }
 
-    deletes.addRows(router, addresses, tableShardOfRow);
+  private AddressedRows removeUnchangedRows(AddressedRows oldRows, Batch newRows) {
+    return oldRows.filterRows(
+        row -> {
+          long rowId = oldRows.getRowId(row);
+          boolean isUnchanged =
+              RowIds.hasSuccessor(rowId) && oldRows.hasEqualValues(row, newRows, usedOrdinals);
+          if (isUnchanged) {
+            unchangedRowIds.add(RowIds.getSuccessor(rowId));
+          }
+          return !isUnchanged;
+        });
+  }
+
+  private synchronized void addDeletes(Batch routes) {
+    deletes.addRows(router, routes);
+  }
+
+  /**
+   * Removes the statement's writes if they may wait until the commit. Call after {@link
+   * #locateDeletes}.
+   */
+  synchronized List<DeferredIndexWrites.ShardWrite> takeDeferrableWrites() {
+    if (!projection.index().hasKnownRows()) {
+      return List.of();
+    }
+    routeHeldRows();
+    return storage.takeSmallWrites();
+  }
+
+  private Batch removeUnchangedRows(Batch tableRows) {
+    if (unchangedRowIds.isEmpty()) {
+      return tableRows;
+    }
+    long[] rowIds = ((LongVector) tableRows.getVector(tableRows.getColumnCount() - 1)).getValues();
+    return AddressedRows.filterBatch(tableRows, row -> !unchangedRowIds.remove(rowIds[row]));
   }
 
   synchronized boolean isDeleteBufferFull() {
@@ -119,8 +179,7 @@ final class IndexWriter {
 
   /** Starts to locate the buffered deletes. The result waits for that, and then queues them. */
   synchronized Runnable locateDeletes() {
-    Supplier<Map<Integer, LongVector>> located = deletes.startLookups();
-    return () -> located.get().forEach(storage::deleteRows);
+    return deletes.startLookups(storage);
   }
 
   /** Inserts the table rows on {@code groupIds} that satisfy {@code filter} at {@code version}. */
@@ -165,7 +224,9 @@ final class IndexWriter {
         ordinals,
         Constant.TRUE,
         (addresses, shardIndex) -> {
-          deleteRows(addresses, _ -> shardIndex);
+          int[] shardIndexes = new int[addresses.getRowCount()];
+          Arrays.fill(shardIndexes, shardIndex);
+          addDeletes(AddressedRows.appendShards(addresses, shardIndexes));
           if (isDeleteBufferFull()) {
             locateDeletes().run();
           }
@@ -175,8 +236,12 @@ final class IndexWriter {
 
   /** Queues the buffered inserts and located deletes, and returns the totals. */
   synchronized CommitRequest.TableChange finish() {
-    releaseHeldRows().forEach(this::routeRows);
+    routeHeldRows();
     return storage.finish();
+  }
+
+  synchronized void routeHeldRows() {
+    releaseHeldRows().forEach(this::routeRows);
   }
 
   /**
@@ -259,6 +324,6 @@ final class IndexWriter {
   }
 
   private void routeRows(ShardRows rows) {
-    storage.insertRows(rows.rows(), router.routeRows(rows.rows(), rows.tableShardIndex()), true);
+    storage.insertRows(rows.rows(), router.routeRows(rows.rows(), rows.tableShardIndex()), null);
   }
 }

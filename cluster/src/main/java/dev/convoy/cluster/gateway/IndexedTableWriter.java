@@ -1,22 +1,30 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.vector.Batch;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One statement's writes to one table and to its indexes. Thread-safe. */
 final class IndexedTableWriter {
+  /** The next statement would probably read a shard of a larger write, and wait for it anyway. */
+  private static final int MAX_PIPELINED_ROW_COUNT = 8;
+
   private final WriteContext context;
   private final TableWriter table;
 
-  /** By the position of the first of their two routing columns in the address of a row. */
-  private final Map<Integer, IndexWriter> indexes = new TreeMap<>();
+  private final List<IndexWriter> indexes = new ArrayList<>();
+  private final Supplier<List<Integer>> addressOrdinals;
 
   private volatile boolean hasDeletes;
 
@@ -27,41 +35,54 @@ final class IndexedTableWriter {
       List<IndexState> allIndexes,
       Predicate<IndexState> isMaintained) {
     this.context = context;
-    for (int position = 0; position < allIndexes.size(); position++) {
-      if (isMaintained.test(allIndexes.get(position))) {
-        indexes.put(
-            2 + 2 * position,
-            new IndexWriter(context, descriptor, allIndexes.get(position), allIndexes.size()));
-      }
-    }
+    allIndexes.stream()
+        .filter(isMaintained)
+        .forEach(
+            index -> indexes.add(new IndexWriter(context, descriptor, index, allIndexes.size())));
+    addressOrdinals =
+        Suppliers.memoize(
+            () ->
+                RowAddress.listOrdinals(
+                    Lists.transform(allIndexes, IndexState::descriptor),
+                    index ->
+                        Ints.asList(
+                            new IndexProjection(
+                                    descriptor, index, context.gateway().getPredicateBinder())
+                                .listPredicateOrdinals()),
+                    true));
     // After the writers have read their spread keys: a dropped index has lost the newest ones.
-    indexes.values().removeIf(IndexWriter::isIndexDropped);
+    indexes.removeIf(IndexWriter::isIndexDropped);
     table =
         new TableWriter(
             context,
             descriptor,
             (rows, shardIndex) ->
-                indexes.values().forEach(index -> index.insertTableRows(rows, shardIndex)));
+                indexes.forEach(index -> index.insertTableRows(rows, shardIndex)));
   }
 
-  /** {@code areKeysNew} is false if this statement has deleted rows with the same primary keys. */
-  void insertRows(Batch rows, int shardKeyOrdinal, boolean areKeysNew) {
+  void insertRows(Batch rows, int shardKeyOrdinal) {
     context.awaitMemory();
-    table.insertRows(rows, table.computeShardIndexes(rows, shardKeyOrdinal), areKeysNew);
+    table.insertRows(rows, table.computeShardIndexes(rows, shardKeyOrdinal), null);
   }
 
-  /** See {@link Transaction#deleteRows}. */
-  void deleteRows(Batch addresses) {
+  /**
+   * Deletes rows and, unless it is null, replaces them by {@code newRows}, which have their keys.
+   */
+  void replaceRows(Batch addresses, @Nullable Batch newRows) {
     context.awaitMemory();
     hasDeletes = true;
     int[] shardIndexes = table.computeShardIndexes(addresses, 1);
     table.deleteRows(addresses.getVector(0), shardIndexes);
-    indexes.forEach(
-        (column, index) -> {
-          index.deleteRows(
-              addresses.selectColumns(new int[] {0, column, column + 1}), row -> shardIndexes[row]);
-        });
-    if (indexes.values().stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
+    if (!indexes.isEmpty()) {
+      AddressedRows oldRows =
+          new AddressedRows(
+              AddressedRows.appendShards(addresses, shardIndexes), addressOrdinals.get());
+      indexes.forEach(index -> index.deleteRows(oldRows, newRows));
+    }
+    if (newRows != null) {
+      table.insertRows(newRows, shardIndexes, addresses.getVector(0));
+    }
+    if (indexes.stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
       sendIndexDeletes();
     }
   }
@@ -72,26 +93,36 @@ final class IndexedTableWriter {
     table.checkRows(keys.getVector(0), table.computeShardIndexes(keys, 1));
   }
 
-  /** Queues everything that is buffered, and returns the totals of the table and of each index. */
-  List<CommitRequest.TableChange> finish() {
-    if (indexes.isEmpty()) {
-      return List.of(table.finish());
-    }
+  /**
+   * Queues everything that is buffered, and returns the totals of the table and of each index.
+   *
+   * @param usesBackgroundWrites whether small writes are pipelined or deferred
+   */
+  List<CommitRequest.TableChange> finish(boolean usesBackgroundWrites) {
     Participants participants = context.participants();
-    participants.combineWrites(
+    PrepareSender.combineWrites(
         () -> {
-          table.sendBuffers();
-          if (!hasDeletes && table.getEncodingFuture().isDone()) {
-            indexes.values().forEach(IndexWriter::finish);
+          table.sendLastBuffers(usesBackgroundWrites ? MAX_PIPELINED_ROW_COUNT : 0);
+          if (!usesBackgroundWrites && !hasDeletes && table.getEncodingFuture().isDone()) {
+            indexes.forEach(IndexWriter::finish);
           }
         });
     participants.await(table.getEncodingFuture());
-    if (hasDeletes) {
+    if (hasDeletes && !indexes.isEmpty()) {
       sendIndexDeletes();
     }
-    return Stream.concat(
-            Stream.of(table.finish()), indexes.values().stream().map(IndexWriter::finish))
-        .toList();
+    List<DeferredIndexWrites.ShardWrite> deferred =
+        usesBackgroundWrites
+            ? indexes.stream().flatMap(index -> index.takeDeferrableWrites().stream()).toList()
+            : List.of();
+    List<CommitRequest.TableChange> changes = new ArrayList<>(List.of(table.finish()));
+    indexes.forEach(IndexWriter::routeHeldRows);
+    PrepareSender.combineWrites(() -> indexes.forEach(index -> changes.add(index.finish())));
+    if (!deferred.isEmpty()) {
+      participants.await(participants.drain());
+      participants.deferWrites(deferred, context.metadata());
+    }
+    return changes;
   }
 
   /**
@@ -99,7 +130,7 @@ final class IndexedTableWriter {
    * table row's lock deletes its index rows, so indexes add no conflicts and no deadlocks.
    */
   private void sendIndexDeletes() {
-    List<Runnable> deletes = indexes.values().stream().map(IndexWriter::locateDeletes).toList();
+    List<Runnable> deletes = indexes.stream().map(IndexWriter::locateDeletes).toList();
     table.sendBuffers();
     context.participants().await(context.participants().drain());
     deletes.forEach(Runnable::run);

@@ -1,58 +1,52 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardReply;
-import dev.convoy.storage.CommandResult;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
+import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The shards that one transaction writes to. The writes to one table on a shard are prepared in
  * order, and all others proceed in parallel. The first failure stops all of them.
  *
- * <p>A write that meets a lock is sent again until the holder has finished.
+ * <p>A <em>background</em> write, pipelined or deferred, outlasts its statement. If it fails, so
+ * does the transaction, whatever its savepoints.
  */
 final class Participants {
-  private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(60);
-
-  private static final long MAX_BACKOFF_MILLIS = 50;
 
   private final Gateway gateway;
   private final TransactionId transaction;
   private final LockWaits waits;
   private final Map<Integer, Shard> shards = new TreeMap<>();
-  private final AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
   private final PendingRequests requests = new PendingRequests();
-
-  /**
-   * The channels that hold back this transaction's prepares; null outside {@link #combineWrites}.
-   */
-  private @Nullable Set<ShardChannel> deferringChannels;
+  private final PendingRequests backgroundRequests = new PendingRequests();
+  private final PrepareSender sender;
+  private final DeferredIndexWrites deferredWrites;
 
   private static final class Shard {
     final Map<Long, CompletableFuture<?>> lastWritesByTable = new HashMap<>();
+    final Map<Long, CompletableFuture<?>> backgroundWritesByTable = new HashMap<>();
     LogPosition position = LogPosition.START;
 
     /** The fingerprint of the accepted writes through each statement that has some. */
@@ -73,6 +67,17 @@ final class Participants {
           lastWritesByTable.values().toArray(CompletableFuture<?>[]::new));
     }
 
+    CompletableFuture<Void> getBackgroundFuture() {
+      return CompletableFuture.allOf(
+          backgroundWritesByTable.values().toArray(CompletableFuture<?>[]::new));
+    }
+
+    void addFingerprint(EncodedWrite write) {
+      fingerprints.put(
+          write.statementNumber(),
+          getFingerprint() + ReadSnapshot.hashWriteNumber(write.writeNumber()));
+    }
+
     void advanceTo(ShardReply.Applied entry) {
       hasChangedEra |= position.index() > 0 && position.getEra() != entry.position().getEra();
       position = position.max(entry.position());
@@ -84,6 +89,9 @@ final class Participants {
     this.waits = waits;
     this.gateway = gateway;
     this.transaction = transaction;
+    sender = new PrepareSender(gateway, transaction, waits);
+    deferredWrites =
+        new DeferredIndexWrites(this::scheduleDeferredWrites, gateway.getMetadataReader());
   }
 
   LockWaits getLockWaits() {
@@ -96,18 +104,28 @@ final class Participants {
 
   /** Queues {@code write} for a shard; the result completes with it once it is prepared. */
   CompletableFuture<EncodedWrite> enqueue(
-      int shardId, long tableId, int statementNumber, CompletableFuture<EncodedWrite> write) {
+      int shardId,
+      TableDescriptor table,
+      int statementNumber,
+      CompletableFuture<EncodedWrite> write) {
+    long tableId = table.tableId();
+    if (table.isIndexStorage()) {
+      deferredWrites.sendWrites();
+    }
     CompletableFuture<Void> done = new CompletableFuture<>();
     CompletableFuture<?> previous;
+    CompletableFuture<?> background;
     Shard shard;
     synchronized (this) {
       shard = shards.computeIfAbsent(shardId, _ -> new Shard());
       previous =
           Objects.requireNonNullElseGet(
               shard.lastWritesByTable.put(tableId, done), CompletableFuture::allOf);
+      background = shard.backgroundWritesByTable.getOrDefault(tableId, CompletableFuture.allOf());
       shard.lastSentStatement = statementNumber;
     }
     return previous
+        .thenCompose(_ -> watchFuture(background))
         .thenCompose(_ -> write)
         .thenCompose(encoded -> prepare(shardId, shard, encoded))
         .whenComplete(
@@ -119,33 +137,108 @@ final class Participants {
             });
   }
 
-  /**
-   * Runs {@code action}, and sends the small prepares that it queues for a shard in one log entry.
-   */
-  void combineWrites(Runnable action) {
-    Set<ShardChannel> channels = new HashSet<>();
-    setDeferringChannels(channels);
-    try {
-      action.run();
-    } finally {
-      setDeferringChannels(null);
-      channels.forEach(ShardChannel::sendDeferred);
+  /** Takes the index writes of a statement that holds its row locks, and has no write in flight. */
+  void deferWrites(List<DeferredIndexWrites.ShardWrite> writes, MetadataSnapshot metadata) {
+    if (writes.isEmpty()) {
+      return;
     }
-  }
-
-  private synchronized void setDeferringChannels(@Nullable Set<ShardChannel> channels) {
-    deferringChannels = channels;
-  }
-
-  private CompletableFuture<ShardChannel.Result> sendPrepare(
-      ShardChannel channel, ShardCommand prepare, CompletableFuture<?> cancellation) {
     synchronized (this) {
-      if (deferringChannels != null && ShardChannel.isSmall(prepare)) {
-        deferringChannels.add(channel);
-        return channel.defer(prepare);
-      }
+      writes.forEach(
+          entry ->
+              shards
+                  .computeIfAbsent(entry.shardId(), _ -> new Shard())
+                  .addFingerprint(entry.write()));
     }
-    return channel.send(prepare, cancellation);
+    // Bounds the memory of the writes that were sent earlier.
+    await(watchFuture(deferredWrites.getSentFuture()));
+    deferredWrites.addWrites(writes, metadata);
+  }
+
+  private synchronized Supplier<CompletableFuture<?>> scheduleDeferredWrites(
+      List<DeferredIndexWrites.ShardWrite> writes) {
+    List<Runnable> sends = new ArrayList<>();
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (DeferredIndexWrites.ShardWrite entry : writes) {
+      Shard shard = Objects.requireNonNull(shards.get(entry.shardId()));
+      shard.lastSentStatement = Math.max(shard.lastSentStatement, entry.write().statementNumber());
+      PendingRequests.Request request = backgroundRequests.startRequest();
+      results.add(addBackgroundWrite(shard, entry.write(), request));
+      sends.add(
+          () -> {
+            var _ =
+                sender.sendWrite(
+                    entry.shardId(),
+                    entry.write(),
+                    request,
+                    reply -> recordPosition(shard, reply.join()));
+          });
+    }
+    return () -> {
+      PrepareSender.combineWrites(() -> sends.forEach(Runnable::run));
+      return Futures.collectAll(results);
+    };
+  }
+
+  /** The result completes normally, after a failure of {@code request} has been recorded. */
+  private synchronized CompletableFuture<Void> addBackgroundWrite(
+      Shard shard, EncodedWrite write, PendingRequests.Request request) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    shard.backgroundWritesByTable.merge(
+        write.table().tableId(), done, (earlier, later) -> CompletableFuture.allOf(earlier, later));
+    var _ =
+        request
+            .getResult()
+            .whenComplete(
+                (_, cause) -> {
+                  if (cause != null) {
+                    failPermanently(SqlException.from(cause));
+                  }
+                  done.complete(null);
+                });
+    return done;
+  }
+
+  private void failPermanently(SqlException cause) {
+    SqlException permanent =
+        cause.getState() == SqlState.SERIALIZATION_FAILURE
+            ? SqlException.createConflict(
+                ConflictReason.TRANSACTION_INVALID, cause.getMessage(), cause)
+            : cause;
+    backgroundRequests.abandonRequests(permanent);
+    fail(permanent);
+  }
+
+  /**
+   * Waits for the background writes on the shards that {@code isIncluded} selects by id. With
+   * {@code includesIndexes}, it first sends the deferred ones.
+   */
+  void awaitBackgroundWrites(IntPredicate isIncluded, boolean includesIndexes) {
+    if (includesIndexes) {
+      deferredWrites.sendWrites();
+    }
+    await(watchFuture(getBackgroundFuture(isIncluded)));
+  }
+
+  void awaitAllBackgroundWrites() {
+    awaitBackgroundWrites(_ -> true, true);
+  }
+
+  private synchronized CompletableFuture<Void> getBackgroundFuture(IntPredicate isIncluded) {
+    return CompletableFuture.allOf(
+        shards.entrySet().stream()
+            .filter(entry -> isIncluded.test(entry.getKey()))
+            .map(entry -> entry.getValue().getBackgroundFuture())
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns a future that completes with {@code future}, unless a failure abandons it. */
+  private CompletableFuture<Void> watchFuture(CompletableFuture<?> future) {
+    if (future.isDone()) {
+      return CompletableFuture.allOf();
+    }
+    PendingRequests.Request request = requests.startRequest();
+    var _ = future.thenRun(() -> request.succeed(() -> {}));
+    return request.getResult();
   }
 
   /** Waits for writes. A cancellation stops them, and fails the transaction until a rollback. */
@@ -160,30 +253,15 @@ final class Participants {
 
   /** Makes the queued writes stop, and later calls throw {@code cause}, until a rollback. */
   void fail(SqlException cause) {
-    if (failure.compareAndSet(null, cause)) {
-      requests.abandonRequests(cause);
-    }
-  }
-
-  /** Returns a request that a later failure abandons. Throws an earlier failure. */
-  private PendingRequests.Request startRequest() {
-    PendingRequests.Request request = requests.startRequest();
-    SqlException cause = failure.get();
-    if (cause != null) {
-      request.fail(cause);
-      throw cause;
-    }
-    return request;
+    requests.abandonRequests(cause);
   }
 
   void checkFailure() {
-    SqlException cause = failure.get();
-    if (cause != null) {
-      throw cause;
-    }
+    backgroundRequests.checkFailure();
+    requests.checkFailure();
   }
 
-  /** Returns a future that completes normally once no write is in flight. */
+  /** Returns a future that completes normally once only background writes are in flight. */
   synchronized CompletableFuture<Void> drain() {
     CompletableFuture<Void> idle =
         CompletableFuture.allOf(
@@ -194,7 +272,7 @@ final class Participants {
     return idle.isDone() ? idle : idle.thenCompose(_ -> drain());
   }
 
-  /** Returns the shards that hold writes. Call after {@link #drain}. */
+  /** Returns the shards that hold writes. Call once no write is in flight or deferred. */
   synchronized List<CommitRequest.Participant> listPrepared() {
     requireUnchangedEras();
     return shards.entrySet().stream()
@@ -206,7 +284,7 @@ final class Participants {
         .toList();
   }
 
-  private void requireUnchangedEras() {
+  synchronized void requireUnchangedEras() {
     shards.forEach(
         (shardId, shard) -> {
           if (shard.hasChangedEra) {
@@ -242,25 +320,34 @@ final class Participants {
 
   /** Discards the writes of the statements in the inclusive range, and clears the failure. */
   void rollBack(int firstStatement, int lastStatement) {
-    cancelWrites();
+    fail(createRollbackFailure());
     Futures.await(drain());
     ShardCommand rollback = new ShardCommand.Rollback(transaction, firstStatement, lastStatement);
 
     // Cleared first, so that a cancellation ends the wait for the shards.
-    failure.set(null);
-    PendingRequests.Request request = startRequest();
-    Map<Shard, CompletableFuture<ShardChannel.Result>> replies = new HashMap<>();
+    requests.clearFailure();
+    deferredWrites.discardWrites(firstStatement);
+    // A rollback that overtook a background write would make that fail.
+    awaitBackgroundWrites(_ -> true, false);
+    PendingRequests.Request request = requests.startRequest();
+    Map<Shard, CompletableFuture<ShardReply.Applied>> replies = new HashMap<>();
     copyShards()
         .forEach(
             (shardId, shard) -> {
               if (shard.lastSentStatement >= firstStatement) {
-                replies.put(shard, gateway.getChannel(shardId).send(rollback, request.getResult()));
+                replies.put(
+                    shard,
+                    gateway
+                        .getChannel(shardId)
+                        .sendCommands(List.of(rollback), List.of(), request.getResult()));
               }
             });
+    // The position must cover the rollback, or a replica could show the discarded rows.
     Runnable recordReplies =
-        () ->
-            replies.forEach(
-                (shard, reply) -> recordRollback(shard, firstStatement, reply.join().entry()));
+        () -> {
+          replies.forEach((shard, reply) -> recordPosition(shard, reply.join()));
+          removeFingerprints(firstStatement);
+        };
     var _ =
         Futures.collectAll(List.copyOf(replies.values()))
             .whenComplete(
@@ -276,9 +363,12 @@ final class Participants {
 
   /** Discards all writes. The transaction must be unable to commit. */
   CompletableFuture<?> abort() {
-    cancelWrites();
+    failPermanently(createRollbackFailure());
+    deferredWrites.discardWrites(0);
+    deferredWrites.sendWrites();
     Stream<CompletableFuture<?>> aborts =
         copyShards().entrySet().stream()
+            .filter(entry -> entry.getValue().lastSentStatement > 0)
             .map(
                 entry ->
                     getIdleFuture(entry.getValue())
@@ -287,13 +377,12 @@ final class Participants {
   }
 
   private synchronized CompletableFuture<Void> getIdleFuture(Shard shard) {
-    return shard.getIdleFuture();
+    return CompletableFuture.allOf(shard.getIdleFuture(), shard.getBackgroundFuture());
   }
 
-  private void cancelWrites() {
-    fail(
-        new SqlException(
-            SqlState.IN_FAILED_SQL_TRANSACTION, "the transaction is being rolled back"));
+  private static SqlException createRollbackFailure() {
+    return new SqlException(
+        SqlState.IN_FAILED_SQL_TRANSACTION, "the transaction is being rolled back");
   }
 
   private synchronized Map<Integer, Shard> copyShards() {
@@ -301,112 +390,40 @@ final class Participants {
   }
 
   private CompletableFuture<EncodedWrite> prepare(int shardId, Shard shard, EncodedWrite write) {
-    PendingRequests.Request request = startRequest();
-    ShardChannel channel = gateway.getChannel(shardId);
-    Attempts attempts = new Attempts(channel, shard, write, request);
-    List<CompletableFuture<ShardReply.Applied>> chunks =
-        IntStream.range(0, write.countChunks())
-            .mapToObj(
-                index ->
-                    channel
-                        .sendChunk(() -> write.createChunk(transaction, index), request.getResult())
-                        .whenComplete((_, cause) -> attempts.failIfPresent(cause)))
-            .toList();
-    var _ = Futures.collectAll(chunks).thenRun(() -> attempts.sendUnlessFailed(null));
-    return request.getResult().whenComplete((_, _) -> attempts.finishWait()).thenApply(_ -> write);
+    checkFailure();
+    return sender
+        .sendWrite(
+            shardId, write, requests.startRequest(), reply -> recordPrepare(shard, write, reply))
+        .thenApply(_ -> write);
   }
 
-  private synchronized void recordPrepare(
-      Shard shard, EncodedWrite write, ShardReply.Applied entry) {
-    shard.fingerprints.put(
-        write.statementNumber(),
-        shard.getFingerprint() + ReadSnapshot.hashWriteNumber(write.writeNumber()));
+  private void recordPrepare(
+      Shard shard, EncodedWrite write, CompletableFuture<ShardReply.Applied> reply) {
+    synchronized (this) {
+      shard.addFingerprint(write);
+    }
+    if (reply.state() == Future.State.SUCCESS) {
+      recordPosition(shard, reply.resultNow());
+      return;
+    }
+    PendingRequests.Request request = backgroundRequests.startRequest();
+    var _ = addBackgroundWrite(shard, write, request);
+    var _ =
+        reply.whenComplete(
+            (entry, cause) -> {
+              if (cause == null) {
+                request.succeed(() -> recordPosition(shard, entry));
+              } else {
+                request.fail(cause);
+              }
+            });
+  }
+
+  private synchronized void removeFingerprints(int firstStatement) {
+    shards.values().forEach(shard -> shard.fingerprints.tailMap(firstStatement).clear());
+  }
+
+  private synchronized void recordPosition(Shard shard, ShardReply.Applied entry) {
     shard.advanceTo(entry);
-  }
-
-  /** The position must cover the rollback, or a replica could show the discarded rows. */
-  private synchronized void recordRollback(
-      Shard shard, int firstStatement, ShardReply.Applied entry) {
-    shard.fingerprints.tailMap(firstStatement).clear();
-    shard.advanceTo(entry);
-  }
-
-  /** Sends one prepare until it is no longer blocked. */
-  private final class Attempts {
-    private final ShardChannel channel;
-    private final Shard shard;
-    private final EncodedWrite write;
-    private final PendingRequests.Request request;
-    private volatile long firstBlockedNanos;
-    private long backoffMillis;
-
-    Attempts(
-        ShardChannel channel, Shard shard, EncodedWrite write, PendingRequests.Request request) {
-      this.channel = channel;
-      this.shard = shard;
-      this.write = write;
-      this.request = request;
-    }
-
-    void finishWait() {
-      waits.finishWait(this, firstBlockedNanos);
-    }
-
-    void failIfPresent(@Nullable Throwable cause) {
-      if (cause != null) {
-        request.fail(cause);
-      }
-    }
-
-    void sendUnlessFailed(@Nullable Throwable cause) {
-
-      failIfPresent(cause == null ? failure.get() : cause);
-      if (!request.getResult().isDone()) {
-        var _ =
-            sendPrepare(channel, write.createPrepare(transaction), request.getResult())
-                .thenAccept(this::handleReply)
-                .whenComplete((_, rejection) -> failIfPresent(rejection));
-      }
-    }
-
-    private void handleReply(ShardChannel.Result reply) {
-      if (request.getResult().isDone()) {
-        return;
-      }
-      switch (reply.result()) {
-        case CommandResult.Accepted _ ->
-            request.succeed(() -> recordPrepare(shard, write, reply.entry()));
-        case CommandResult.Failed failed -> throw failed.toException();
-        case CommandResult.Conflict _ -> throw SqlException.createConcurrentUpdate(null);
-        case CommandResult.Blocked(TransactionId holder) -> retryLater(holder);
-      }
-    }
-
-    /** The next attempt carries new metadata, and so the holder's outcome if there is one. */
-    private void retryLater(TransactionId holder) {
-      if (backoffMillis == 0) {
-        firstBlockedNanos = System.nanoTime();
-      } else if (waits.hasWaitExpired(firstBlockedNanos, DEFAULT_LOCK_TIMEOUT)) {
-        throw createConflict(
-            "a row of \"" + write.table().name() + "\" that another transaction has locked");
-      }
-      if (gateway.getDeadlockBreaker().reportWait(transaction, holder, firstBlockedNanos)) {
-        throw DeadlockBreaker.createFailure(write.table().name());
-      }
-      waits.setWait(this, new LockStatus.Wait(null, List.of(holder)));
-      if (request.getResult().isDone()) {
-        finishWait();
-      }
-      backoffMillis = Math.clamp(2 * backoffMillis, 1, MAX_BACKOFF_MILLIS);
-      var _ =
-          Futures.delay(backoffMillis)
-              .thenCompose(_ -> gateway.readMetadata())
-              .whenComplete((_, cause) -> sendUnlessFailed(cause));
-    }
-
-    private static SqlException createConflict(String cause) {
-      return new SqlException(
-          SqlState.SERIALIZATION_FAILURE, "could not serialize access due to " + cause);
-    }
   }
 }

@@ -1,10 +1,13 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.types.SqlException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The prepares and rollbacks of one transaction that await a reply. Thread-safe. */
 final class PendingRequests {
@@ -15,6 +18,7 @@ final class PendingRequests {
   private static final long ABANDONMENT_DELAY_MILLIS = 500;
 
   private final Set<Request> requests = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
 
   /** Only the first call of {@link #succeed} or {@link #fail} has an effect. */
   final class Request {
@@ -32,6 +36,15 @@ final class PendingRequests {
       }
     }
 
+    /** Returns whether the request may be sent. Ends it after a failure of any other. */
+    boolean mayContinue() {
+      SqlException cause = failure.get();
+      if (cause != null) {
+        fail(cause);
+      }
+      return requests.contains(this);
+    }
+
     void fail(Throwable cause) {
       if (requests.remove(this)) {
         result.completeExceptionally(cause);
@@ -39,14 +52,33 @@ final class PendingRequests {
     }
   }
 
+  /** Returns a request that a later failure abandons. After an earlier one, it has failed. */
   Request startRequest() {
     Request request = new Request();
     requests.add(request);
+    var _ = request.mayContinue();
     return request;
   }
 
-  /** Fails the current requests with {@code cause}, unless they end within a short time. */
-  void abandonRequests(Throwable cause) {
+  void checkFailure() {
+    SqlException cause = failure.get();
+    if (cause != null) {
+      throw cause;
+    }
+  }
+
+  void clearFailure() {
+    failure.set(null);
+  }
+
+  /**
+   * Fails later requests with the first {@code cause}, and the current ones unless they end within
+   * a short time.
+   */
+  void abandonRequests(SqlException cause) {
+    if (!failure.compareAndSet(null, cause)) {
+      return;
+    }
     List<Request> current = List.copyOf(requests);
     if (!current.isEmpty()) {
       var _ =

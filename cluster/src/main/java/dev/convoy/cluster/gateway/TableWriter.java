@@ -5,16 +5,21 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.storage.ReadSnapshot;
+import dev.convoy.storage.RowIds;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.Vector;
+import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +34,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One statement's writes to one table. It buffers them per shard; a full buffer is encoded in the
@@ -49,6 +55,9 @@ final class TableWriter {
   /** Smaller buffers are encoded faster than another thread wakes. */
   private static final long MAX_INLINE_BYTES = 32 << 10;
 
+  /** A larger write locks its whole table in the queue of its leader, and is not deferred. */
+  private static final int MAX_LOCK_COUNT = 4096;
+
   private final Gateway gateway;
   private final Participants participants;
   private final WriteMemory.Account memory;
@@ -67,6 +76,8 @@ final class TableWriter {
   /** By shard id; a replicated table uses only 0. */
   private final Map<Integer, Buffer> buffers = new ConcurrentHashMap<>();
 
+  private volatile boolean hasSentRows;
+  private volatile boolean isDeleteOptional;
   private final LongAdder insertedRowCount = new LongAdder();
   private final LongAdder deletedRowCount = new LongAdder();
 
@@ -101,12 +112,14 @@ final class TableWriter {
         : ShardFunction.getShards(batch.getVector(shardKeyIndex), shardMap.shardCount());
   }
 
-  /** {@code areKeysNew} is false if this statement has deleted rows with the same primary keys. */
-  void insertRows(Batch rows, int[] shardIndexes, boolean areKeysNew) {
+  /**
+   * {@code replacedIds} has the id of the deleted row with the same keys, or NULL, for each row.
+   */
+  void insertRows(Batch rows, int[] shardIndexes, @Nullable Vector replacedIds) {
     routeRows(
         shardIndexes,
         (buffer, indexes, offset, count) ->
-            buffer.addRows(rows, indexes, offset, count, areKeysNew));
+            buffer.addRows(rows, indexes, offset, count, replacedIds));
     insertedRowCount.add(rows.getRowCount());
   }
 
@@ -123,6 +136,17 @@ final class TableWriter {
     deleteRows(rowIds, shardIndexes);
   }
 
+  /** Repeats the deletes of index rows on a further shard. Each row is on only one of the two. */
+  void repeatDeletes(int shardIndex, Vector rowIds) {
+    deleteRows(shardIndex, rowIds);
+    deletedRowCount.add(-rowIds.getRowCount());
+  }
+
+  /** Lets the shards skip the deletes, from now on, of rows that they lack. */
+  void makeDeletesOptional() {
+    isDeleteOptional = true;
+  }
+
   /** Queues the check that no other transaction has deleted these rows. */
   void checkRows(Vector rowIds, int[] shardIndexes) {
     routeRows(
@@ -132,7 +156,35 @@ final class TableWriter {
 
   /** Queues everything that is buffered. */
   void sendBuffers() {
-    buffers.values().forEach(buffer -> buffer.send(false));
+    buffers.values().forEach(buffer -> buffer.send(false, false));
+  }
+
+  /**
+   * As {@link #sendBuffers}, and pipelines the prepares of a statement with at most {@code
+   * maxRowCount} rows.
+   */
+  void sendLastBuffers(int maxRowCount) {
+    boolean isPipelined =
+        !hasSentRows
+            && !isReplicated()
+            && Math.max(insertedRowCount.sum(), deletedRowCount.sum()) <= maxRowCount;
+    buffers.values().forEach(buffer -> buffer.send(false, isPipelined));
+  }
+
+  /** Encodes and removes the buffered writes, if they are all of the statement's, and small. */
+  List<DeferredIndexWrites.ShardWrite> takeSmallWrites() {
+    if (hasSentRows
+        || insertedRowCount.sum() + deletedRowCount.sum() > MAX_LOCK_COUNT
+        || buffers.values().stream()
+            .anyMatch(buffer -> buffer.byteCount > WriteMemory.SMALL_WRITE_BYTES)) {
+      return List.of();
+    }
+    return buffers.values().stream()
+        .map(
+            buffer ->
+                new DeferredIndexWrites.ShardWrite(
+                    shardMap.getGroupId(buffer.shardIndex), buffer.takeWrite(false, false).get()))
+        .toList();
   }
 
   /** Returns a future that is done once the listener has all rows that were queued so far. */
@@ -168,14 +220,40 @@ final class TableWriter {
     }
   }
 
+  /** An inserted row locks its primary key or, in an index, its id. */
+  private LockSet computeLocks(Batch rows, long[] deletedIds) {
+    int rowCount = table.isIndexStorage() || !table.primaryKey().isEmpty() ? rows.getRowCount() : 0;
+    if (rowCount + deletedIds.length > MAX_LOCK_COUNT) {
+      return new LockSet(table.tableId(), null);
+    }
+    long[] keys = new long[rowCount + deletedIds.length];
+    for (int ordinal : table.primaryKey()) {
+      FlatVector column = rows.getVector(ordinal).flatten();
+      for (int row = 0; row < rowCount; row++) {
+        keys[row] = VectorHasher.combineHashes(keys[row], VectorHasher.hashRow(column, row));
+      }
+    }
+    if (table.isIndexStorage()) {
+      long[] insertedIds =
+          ((LongVector) rows.getVector(rows.getColumnCount() - 1).flatten()).getValues();
+      for (int row = 0; row < rowCount; row++) {
+        keys[row] = RowIds.getOriginal(insertedIds[row]);
+      }
+    }
+    for (int i = 0; i < deletedIds.length; i++) {
+      keys[rowCount + i] = RowIds.getOriginal(deletedIds[i]);
+    }
+    Arrays.sort(keys);
+    return new LockSet(table.tableId(), keys);
+  }
+
   private boolean isReplicated() {
     return table.distribution() == TableDistribution.REPLICATED;
   }
 
   private CompletableFuture<?> enqueue(int shardIndex, CompletableFuture<EncodedWrite> write) {
     CompletableFuture<EncodedWrite> prepared =
-        participants.enqueue(
-            shardMap.getGroupId(shardIndex), table.tableId(), statementNumber, write);
+        participants.enqueue(shardMap.getGroupId(shardIndex), table, statementNumber, write);
     if (!isReplicated()) {
       return prepared;
     }
@@ -187,7 +265,7 @@ final class TableWriter {
                     other == 0
                         ? prepared
                         : participants.enqueue(
-                            shardMap.getGroupId(other), table.tableId(), statementNumber, prepared))
+                            shardMap.getGroupId(other), table, statementNumber, prepared))
             .toList());
   }
 
@@ -198,21 +276,33 @@ final class TableWriter {
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
     private long byteCount;
-    private boolean hasNewKeys;
+    private @Nullable LongVector replacedIds;
 
     Buffer(int shardIndex) {
       this.shardIndex = shardIndex;
     }
 
     synchronized void addRows(
-        Batch batch, int[] indexes, int offset, int count, boolean areKeysNew) {
+        Batch batch, int[] indexes, int offset, int count, @Nullable Vector replaced) {
       if (rows.getRowCount() + count > PayloadEncoder.MAX_ROW_COUNT) {
-        send(true);
+        send(true, false);
       }
-      hasNewKeys |= areKeysNew;
+      if (replaced != null) {
+        padReplacedIds().appendSelected(replaced, indexes, offset, count);
+      }
 
       rows.appendSelected(batch, indexes, offset, count);
       sendIfFull();
+    }
+
+    private LongVector padReplacedIds() {
+      if (replacedIds == null) {
+        replacedIds = new LongVector(SqlType.BIGINT);
+      }
+      while (replacedIds.getRowCount() < rows.getRowCount()) {
+        replacedIds.appendValue(null);
+      }
+      return replacedIds;
     }
 
     /** Skewed keys fill few buffers, which may then be larger. Many indexes make all smaller. */
@@ -237,14 +327,17 @@ final class TableWriter {
     }
 
     private void sendIfFull() {
-      long newByteCount = rows.getRetainedBytes() + (long) Long.BYTES * countRowIds();
+      long newByteCount =
+          rows.getRetainedBytes()
+              + (long) Long.BYTES
+                  * (countRowIds() + (replacedIds == null ? 0 : rows.getRowCount()));
       memory.addBufferedBytes(newByteCount - byteCount);
       byteCount = newByteCount;
       if (byteCount >= getMaxBytes()
           || Math.max(byteCount, rows.getUnpackedBytes()) + droppedRowBytes * rows.getRowCount()
               >= MAX_BUFFER_BYTES
           || countRowIds() >= MAX_DELETED_ROW_COUNT) {
-        send(true);
+        send(true, false);
       }
     }
 
@@ -256,58 +349,81 @@ final class TableWriter {
       byte[] payload =
           PayloadEncoder.encodeRows(
               table, batch, gateway.allocateIds(batch.getRowCount()), rowIds, isFull);
-      rowListener.accept(batch.appendColumns(new Batch(batch.getRowCount(), rowIds)), shardIndex);
+      rowListener.accept(
+          batch
+              .selectColumns(IntStream.range(0, rowTypes.size()).toArray())
+              .appendColumns(new Batch(batch.getRowCount(), rowIds)),
+          shardIndex);
       return payload;
     }
 
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
-    synchronized void send(boolean isFull) {
+    synchronized void send(boolean isFull, boolean isPipelined) {
       if (rows.getRowCount() == 0 && countRowIds() == 0) {
         return;
       }
-      PackedRows sentRows = rows;
-      long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
-
-      long[] checkedIds =
-          Arrays.stream(checkedRowIds.getValues(), 0, checkedRowIds.getRowCount())
-              .distinct()
-              .toArray();
-      int rowIdCount = countRowIds();
-      int writeNumber = lastWriteNumber.incrementAndGet();
-      boolean isReinserted = !hasNewKeys && rows.getRowCount() > 0;
+      hasSentRows = true;
       AtomicLong heldBytes = new AtomicLong(byteCount);
-      memory.addBufferedBytes(-byteCount);
+      Executor executor = byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor;
       memory.addInFlightBytes(byteCount);
-      Supplier<EncodedWrite> encoder =
-          () -> {
-            participants.checkFailure();
-            byte[] payload =
-                sentRows.getRowCount() == 0
-                    ? new byte[0]
-                    : encodeRows(sentRows.unpackRows(), isFull);
-            if (isReinserted) {
-              PayloadEncoder.markReinserted(payload);
-            }
-            // Each shard's request is a copy of the payload, and another is in its connection.
-            long encodedBytes =
-                (payload.length + (long) Long.BYTES * rowIdCount)
-                    * (isReplicated() ? 2L * shardMap.shardCount() : 3);
-            memory.addInFlightBytes(encodedBytes - heldBytes.getAndSet(encodedBytes));
-            return new EncodedWrite(
-                table, statementNumber, writeNumber, rowIds, payload, checkedIds);
-          };
+      Supplier<EncodedWrite> encoder = takeWrite(isFull, isPipelined);
       CompletableFuture<EncodedWrite> write =
           CompletableFuture.supplyAsync(
-              encoder, byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor);
+              () -> {
+                EncodedWrite encoded = encoder.get();
+                // Each shard's request is a copy of the payload, and another is in its connection.
+                long encodedBytes =
+                    encoded.estimateBytes() * (isReplicated() ? 2L * shardMap.shardCount() : 3);
+                memory.addInFlightBytes(encodedBytes - heldBytes.getAndSet(encodedBytes));
+                return encoded;
+              },
+              executor);
       var _ = encodings.updateAndGet(earlier -> CompletableFuture.allOf(earlier, write));
       var _ =
           CompletableFuture.allOf(write, enqueue(shardIndex, write))
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
+    }
+
+    /** Empties this buffer. The result encodes what it had. */
+    synchronized Supplier<EncodedWrite> takeWrite(boolean isFull, boolean isPipelined) {
+      PackedRows sentRows = rows;
+      LongVector replaced = replacedIds == null ? null : padReplacedIds();
+      long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
+      long[] checkedIds =
+          checkedRowIds.getRowCount() == 0
+              ? new long[0]
+              : Arrays.stream(checkedRowIds.getValues(), 0, checkedRowIds.getRowCount())
+                  .distinct()
+                  .toArray();
+      int writeNumber =
+          lastWriteNumber.incrementAndGet()
+              + (table.isIndexStorage() ? ReadSnapshot.FIRST_INDEX_WRITE_NUMBER : 0);
+      memory.addBufferedBytes(-byteCount);
       rows = new PackedRows(rowTypes);
+      replacedIds = null;
       deletedRowIds.clear();
       checkedRowIds.clear();
-      hasNewKeys = false;
       byteCount = 0;
+      return () -> {
+        participants.checkFailure();
+        Batch batch = sentRows.unpackRows();
+        byte[] payload =
+            batch.getRowCount() == 0
+                ? new byte[0]
+                : encodeRows(
+                    replaced == null ? batch : PayloadEncoder.appendColumns(batch, replaced),
+                    isFull);
+        return new EncodedWrite(
+            table,
+            statementNumber,
+            writeNumber,
+            rowIds,
+            payload,
+            checkedIds,
+            isDeleteOptional,
+            computeLocks(batch, rowIds),
+            isPipelined && checkedIds.length == 0);
+      };
     }
   }
 }

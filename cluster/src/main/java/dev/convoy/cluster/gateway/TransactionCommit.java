@@ -48,6 +48,7 @@ final class TransactionCommit {
   }
 
   private long sendCommit(Participants participants) {
+    participants.awaitAllBackgroundWrites();
     CommitRequest request =
         new CommitRequest(
             participants.getTransaction(),

@@ -8,14 +8,17 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.Vector;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one transaction inserts and deletes. */
@@ -36,6 +39,7 @@ final class TransactionWrites {
 
   private final Set<Long> reservedTableIds = new HashSet<>();
   private volatile @Nullable Long shardMapVersion;
+  private boolean usesBackgroundWrites;
 
   /** The names of the written tables that other transactions can drop, by table id. */
   private final Map<Long, String> committedTableNames = new ConcurrentHashMap<>();
@@ -57,17 +61,39 @@ final class TransactionWrites {
 
   void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
-      getWriter(table).insertRows(rows, table.shardKey(), true);
+      getWriter(table).insertRows(rows, table.shardKey());
     }
   }
 
-  void reinsertRows(TableDescriptor table, Batch rows) {
-    if (rows.getRowCount() > 0) {
-      getWriter(table).insertRows(rows, table.shardKey(), false);
-    }
+  /** See {@link Transaction#updateRows}. */
+  void updateRows(TableDescriptor table, Batch addresses, Batch newRows) {
+    Vector rowIds = addresses.getVector(0);
+    // Without a primary key, a row may move to another shard.
+    IntPredicate keepsKeys =
+        row ->
+            !rowIds.isNull(row)
+                && (table.shardKey() < 0
+                    || table.primaryKey().contains(table.shardKey())
+                    || Objects.deepEquals(
+                        addresses.getVector(1).getValue(row),
+                        newRows.getVector(table.shardKey()).getValue(row)));
+    replaceRows(
+        table,
+        AddressedRows.filterBatch(addresses, keepsKeys),
+        AddressedRows.filterBatch(newRows, keepsKeys));
+    replaceRows(
+        table,
+        AddressedRows.filterBatch(addresses, row -> !rowIds.isNull(row) && !keepsKeys.test(row)),
+        null);
+    insertRows(table, AddressedRows.filterBatch(newRows, keepsKeys.negate()));
   }
 
-  void deleteRows(TableDescriptor table, Batch keys) {
+  void setUsesBackgroundWrites(boolean isEnabled) {
+    usesBackgroundWrites = isEnabled;
+  }
+
+  /** See {@link IndexedTableWriter#replaceRows}. */
+  void replaceRows(TableDescriptor table, Batch keys, @Nullable Batch newRows) {
     if (keys.getRowCount() > 0) {
       // A transaction that may hold locks in the table does not wait, or it could cause a deadlock.
       if (!tableChanges.containsKey(table.tableId())
@@ -81,7 +107,7 @@ final class TransactionWrites {
                 () -> keys.getVector(1),
                 context.getParticipants());
       }
-      getWriter(table).deleteRows(keys);
+      getWriter(table).replaceRows(keys, newRows);
     }
   }
 
@@ -168,7 +194,9 @@ final class TransactionWrites {
     Participants participants = context.findParticipants().orElse(null);
     if (participants != null) {
       participants.checkFailure();
-      writers.values().forEach(writer -> writer.finish().forEach(this::recordChange));
+      writers
+          .values()
+          .forEach(writer -> writer.finish(usesBackgroundWrites).forEach(this::recordChange));
       writers.clear();
       participants.await(participants.drain());
       memory.releaseShare();

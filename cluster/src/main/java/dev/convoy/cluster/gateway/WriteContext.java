@@ -36,6 +36,7 @@ record WriteContext(
 
   /** Returns the token for what the statement reads: its snapshot and the earlier statements. */
   ReadToken createReadToken(int groupId) {
+    participants.awaitAllBackgroundWrites();
     return participants.createReadToken(metadata, groupId, statementNumber);
   }
 

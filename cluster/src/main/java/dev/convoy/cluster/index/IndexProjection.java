@@ -51,17 +51,32 @@ public record IndexProjection(
                     index.tableOrdinals().stream().mapToInt(Integer::intValue),
                     IntStream.range(table.columns().size(), rows.getColumnCount()))
                 .toArray());
-    if (index.predicateSql() == null) {
-      return projected;
-    }
-    Expression predicate = getPredicate();
-    List<Column> inputColumns = List.copyOf(Expressions.getColumns(predicate));
+    return index.predicateSql() == null
+        ? projected
+        : filterRows(projected, rows.selectColumns(listPredicateOrdinals()));
+  }
+
+  /** Returns the table columns that the predicate reads, in ascending order. */
+  public int[] listPredicateOrdinals() {
+    return Expressions.getColumns(getPredicate()).stream()
+        .mapToInt(column -> column.id() - 1)
+        .sorted()
+        .toArray();
+  }
+
+  /**
+   * Returns a copy of the {@code rows} whose {@linkplain #listPredicateOrdinals predicate columns}
+   * in {@code input} satisfy the predicate.
+   */
+  public Batch filterRows(Batch rows, Batch input) {
+    List<Column> inputColumns =
+        IntStream.of(listPredicateOrdinals())
+            .mapToObj(ordinal -> RemoteScan.createColumn(table, ordinal))
+            .toList();
     CompiledFilter filter =
-        ExpressionCompiler.compileFilter(predicate, inputColumns, EvaluationContext.DEFAULT);
-    Batch input =
-        rows.selectColumns(inputColumns.stream().mapToInt(listColumns()::indexOf).toArray());
+        ExpressionCompiler.compileFilter(getPredicate(), inputColumns, EvaluationContext.DEFAULT);
     BatchBuilder slice = new BatchBuilder(input.getTypes());
-    BatchBuilder selected = new BatchBuilder(projected.getTypes());
+    BatchBuilder selected = new BatchBuilder(rows.getTypes());
     int[] matches = new int[Math.min(rows.getRowCount(), Batch.MAX_ROW_COUNT)];
     for (int offset = 0; offset < rows.getRowCount(); offset += matches.length) {
       slice.clear();
@@ -70,7 +85,7 @@ public record IndexProjection(
       for (int i = 0; i < count; i++) {
         matches[i] += offset;
       }
-      selected.appendSelected(projected, matches, 0, count);
+      selected.appendSelected(rows, matches, 0, count);
     }
     return selected.toBatch();
   }

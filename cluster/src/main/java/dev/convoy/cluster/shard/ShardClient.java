@@ -46,6 +46,16 @@ public final class ShardClient {
 
   private record Admission(int groupId, CompletableFuture<Void> future) {}
 
+  /**
+   * How an entry is sent.
+   *
+   * @param locks what the entry's prepares lock in tables
+   * @param previewId if not 0, asks for a {@linkplain ProvisionalReplies provisional reply} to the
+   *     entry's only prepare
+   * @param cancellation once it is done, a large entry is no longer queued or repeated
+   */
+  public record Options(List<LockSet> locks, long previewId, CompletableFuture<?> cancellation) {}
+
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
     leaders.relayEndpoints(
@@ -59,28 +69,25 @@ public final class ShardClient {
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */
   public CompletableFuture<ShardReply.Applied> append(int groupId, ShardEntry entry) {
-    return append(groupId, entry, new CompletableFuture<>());
+    return append(groupId, entry, new Options(List.of(), 0, new CompletableFuture<>()));
   }
 
-  /**
-   * As {@link #append(int, ShardEntry)}, but a large entry is no longer queued or repeated once
-   * {@code cancellation} is done.
-   */
   public CompletableFuture<ShardReply.Applied> append(
-      int groupId, ShardEntry entry, CompletableFuture<?> cancellation) {
+      int groupId, ShardEntry entry, Options options) {
     boolean hasInserts =
         entry.commands().stream().anyMatch(command -> countPayloadBytes(command) > 0);
     byte[] bytes = RecordCodec.encodeSharing(entry);
     CompletableFuture<ShardReply> appended =
         bytes.length > MAX_CONTROL_BYTES
-            ? appendLarge(groupId, hasInserts, bytes.length, () -> bytes, cancellation)
+            ? appendLarge(groupId, hasInserts, bytes.length, () -> bytes, options)
             : leaders.callQueued(
                 groupId,
                 TIMEOUT,
                 attempt ->
                     attempt.send(
                         ShardProtocol.APPEND,
-                        new ShardProtocol.Append(groupId, 0, hasInserts, bytes),
+                        new ShardProtocol.Append(
+                            groupId, 0, hasInserts, bytes, options.locks(), options.previewId()),
                         REPLY_TIMEOUT));
     return appended.thenApply(reply -> requireApplied(groupId, reply));
   }
@@ -93,7 +100,12 @@ public final class ShardClient {
       int groupId, Supplier<ShardCommand> chunk, CompletableFuture<?> cancellation) {
     Supplier<byte[]> entry =
         () -> RecordCodec.encode(new ShardEntry(Resolution.NONE, List.of(), List.of(chunk.get())));
-    return appendLarge(groupId, true, ShardCommand.MAX_CHUNK_BYTES, entry, cancellation)
+    return appendLarge(
+            groupId,
+            true,
+            ShardCommand.MAX_CHUNK_BYTES,
+            entry,
+            new Options(List.of(), 0, cancellation))
         .thenApply(reply -> requireApplied(groupId, reply));
   }
 
@@ -106,11 +118,8 @@ public final class ShardClient {
 
   /** Waits for room on this node and then on the leader, so that overload cannot cause resends. */
   private CompletableFuture<ShardReply> appendLarge(
-      int groupId,
-      boolean hasInserts,
-      int byteCount,
-      Supplier<byte[]> entry,
-      CompletableFuture<?> cancellation) {
+      int groupId, boolean hasInserts, int byteCount, Supplier<byte[]> entry, Options options) {
+    CompletableFuture<?> cancellation = options.cancellation();
     long ticketId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     ByteWindow shardWindow =
         shardWindows.computeIfAbsent(groupId, _ -> new ByteWindow(WINDOW_BYTES));
@@ -123,7 +132,9 @@ public final class ShardClient {
             _ ->
                 sendLarge(
                     new ShardProtocol.Reserve(groupId, ticketId, byteCount),
-                    () -> new ShardProtocol.Append(groupId, ticketId, hasInserts, entry.get()),
+                    () ->
+                        new ShardProtocol.Append(
+                            groupId, ticketId, hasInserts, entry.get(), options.locks(), 0),
                     cancellation))
         .whenComplete((_, _) -> shardWindow.release(ticketId));
   }

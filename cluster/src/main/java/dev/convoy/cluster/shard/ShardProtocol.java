@@ -27,13 +27,25 @@ final class ShardProtocol {
   static final Endpoint<ListTables, TableList> LIST_TABLES =
       new Endpoint<>("shard.listTables", TrafficClass.BULK, ListTables.class, TableList.class);
 
+  static final Endpoint<ProvisionalReply, Void> PROVISIONAL_REPLY =
+      Endpoint.createOneWay("shard.provisionalReply", TrafficClass.CONTROL, ProvisionalReply.class);
+
   private ShardProtocol() {}
 
   /**
    * {@code entry} is an encoded {@link ShardEntry}; {@code ticketId} is 0 without a reservation.
    */
   @Tag("Append")
-  record Append(int groupId, long ticketId, boolean hasInserts, byte[] entry) {}
+  record Append(
+      int groupId,
+      long ticketId,
+      boolean hasInserts,
+      byte[] entry,
+      List<LockSet> locks,
+      long previewId) {}
+
+  @Tag("ProvisionalReply")
+  record ProvisionalReply(long previewId) {}
 
   /** Asks for room for a large entry. The reply comes when the leader has it. */
   @Tag("Reserve")

@@ -42,6 +42,7 @@ public final class ShardService {
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
+  private final Map<Integer, ProposalQueue> queues = new ConcurrentHashMap<>();
   private final ReplicaWriteMemory writeMemory;
   private final PendingLossCheck pendingLossCheck;
   private final int localNodeId;
@@ -66,9 +67,9 @@ public final class ShardService {
     this.localNodeId = transport.getLocalNodeId();
     this.transport = transport;
     diskSpace = new DiskSpace(directory);
-    transport.registerHandler(ShardProtocol.APPEND, (_, request) -> append(request));
+    transport.registerHandler(ShardProtocol.APPEND, this::append);
     transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
-    transport.registerHandler(ShardProtocol.BULK_APPEND, (_, request) -> appendReserved(request));
+    transport.registerHandler(ShardProtocol.BULK_APPEND, this::appendReserved);
     transport.registerHandler(
         ShardProtocol.MEASURE,
         (_, request) -> {
@@ -267,12 +268,12 @@ public final class ShardService {
         .thenApply(_ -> new ShardProtocol.Reserved());
   }
 
-  private CompletableFuture<ShardReply> appendReserved(ShardProtocol.Append request) {
+  private CompletableFuture<ShardReply> appendReserved(int senderId, ShardProtocol.Append request) {
     ByteWindow window = getWindow(request.groupId());
     long ticketId = request.ticketId();
     window.markInUse(ticketId);
     return CompletableFuture.completedFuture(request)
-        .thenCompose(this::append)
+        .thenCompose(_ -> append(senderId, request))
         .whenComplete((_, _) -> window.release(ticketId));
   }
 
@@ -286,28 +287,57 @@ public final class ShardService {
   }
 
   /** Delays an entry with rows while compaction is behind. */
-  private CompletableFuture<ShardReply> append(ShardProtocol.Append request) {
+  private CompletableFuture<ShardReply> append(int senderId, ShardProtocol.Append request) {
     Duration delay =
         getLeader(request.groupId())
             .getState()
             .getStore()
             .computeWriteDelay(request.entry().length);
     return delay.isZero() || !request.hasInserts()
-        ? appendNow(request)
+        ? appendNow(senderId, request)
         : CompletableFuture.completedFuture(request)
             .thenComposeAsync(
-                this::appendNow,
+                _ -> appendNow(senderId, request),
                 CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS));
   }
 
-  private CompletableFuture<ShardReply> appendNow(ShardProtocol.Append request) {
+  private CompletableFuture<ShardReply> appendNow(int senderId, ShardProtocol.Append request) {
     RunningReplica<ShardState> leader = getLeader(request.groupId());
     if (request.hasInserts()) {
       requireDiskSpace(request.groupId(), leader);
     }
     writeMemory.checkEntry(leader.getState().getStore(), request.entry());
     return pendingLossCheck.proposeEntry(
-        request, () -> leader.propose(request.entry(), ShardReply.class));
+        request, () -> submitEntry(senderId, request, leader.getState()));
+  }
+
+  private CompletableFuture<ShardReply> submitEntry(
+      int senderId, ShardProtocol.Append request, ShardState state) {
+    ProposalQueue.Submission submission =
+        queues
+            .computeIfAbsent(
+                request.groupId(),
+                groupId ->
+                    new ProposalQueue(command -> getLeader(groupId).propose(command, Object.class)))
+            .submit(request.entry(), request.locks());
+    if (request.previewId() != 0 && submission.isIndependent()) {
+      Runnable preview =
+          () -> {
+            if (state.isAcceptable(request.entry()) && !submission.reply().isDone()) {
+              transport.send(
+                  senderId,
+                  ShardProtocol.PROVISIONAL_REPLY,
+                  new ShardProtocol.ProvisionalReply(request.previewId()));
+            }
+          };
+      // It may block, as a local session may and an event loop may not.
+      if (Thread.currentThread().isVirtual()) {
+        preview.run();
+      } else {
+        Thread.startVirtualThread(preview);
+      }
+    }
+    return submission.reply();
   }
 
   /** A full minority of followers may fall behind; a full majority would stop the shard. */

@@ -102,8 +102,24 @@ public final class ShardState implements ReplicatedState {
         "shard " + groupId + " lacks committed writes: a majority of its replicas lost their data");
   }
 
+  /** Returns true only if the applied state would accept the only prepare of {@code entry}. */
+  boolean isAcceptable(byte[] entry) {
+    return RecordCodec.decode(entry, ShardEntry.class).commands().getFirst()
+            instanceof ShardCommand.Prepare prepare
+        && store.isAcceptable(prepare);
+  }
+
   @Override
-  public ShardReply apply(byte[] command, LogPosition position) {
+  public Object apply(byte[] command, LogPosition position) {
+    return RecordCodec.isEncodingOf(command, EntryGroup.class)
+        ? new EntryGroup.Replies(
+            RecordCodec.decode(command, EntryGroup.class).entries().stream()
+                .map(entry -> applyEntry(entry, position))
+                .toList())
+        : applyEntry(command, position);
+  }
+
+  public ShardReply applyEntry(byte[] command, LogPosition position) {
     Optional<LegacyShardLog.ShardEntry> legacyEntry = LegacyShardLog.tryDecodeEntry(command);
     if (legacyEntry.isPresent()) {
       return LegacyShardLog.replayEntry(legacyEntry.get(), store)

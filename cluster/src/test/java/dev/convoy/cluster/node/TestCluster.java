@@ -22,7 +22,9 @@ import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.cluster.shard.ShardState;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.storage.replica.ReplicaStore;
@@ -135,8 +137,12 @@ final class TestCluster implements AutoCloseable {
   }
 
   ReplicaStore getStore(int nodeId, int shardIndex) {
+    return getReplica(nodeId, shardIndex).getState().getStore();
+  }
+
+  RunningReplica<ShardState> getReplica(int nodeId, int shardIndex) {
     var shards = (ShardService) Extractors.byName("shardService").apply(getNode(nodeId));
-    return shards.getRunningReplicas().get(shardIndex).getState().getStore();
+    return shards.getRunningReplicas().get(shardIndex);
   }
 
   NodeResources getResources(int nodeId) {

@@ -60,7 +60,7 @@ final class ShardStateTest {
 
   private ShardReply apply(
       Resolution resolution, List<TransactionId> finished, ShardCommand... commands) {
-    return state.apply(
+    return state.applyEntry(
         RecordCodec.encode(new ShardEntry(resolution, finished, List.of(commands))),
         LogPosition.START);
   }

@@ -163,7 +163,7 @@ final class UpgradedShardTest {
         command instanceof LegacyCommand legacy
             ? createLegacyEntry(resolution, false, List.of(), legacy)
             : new ShardEntry(resolution, List.of(), List.of((ShardCommand) command));
-    return state.apply(RecordCodec.encode(entry), LogPosition.START);
+    return state.applyEntry(RecordCodec.encode(entry), LogPosition.START);
   }
 
   static Record createLegacyEntry(

@@ -4,6 +4,7 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
@@ -47,9 +48,8 @@ public sealed interface BoundStatement
    * columns:
    *
    * <ol>
-   *   <li>if {@code deletesRows}: the id of the row to delete (NULL: none) and its shard-key value
-   *       (NULL in a replicated table), then its {@link IndexDescriptor#getRoutingOrdinals routing
-   *       columns} for each index of the table;
+   *   <li>if {@code deletesRows}: the {@link RowAddress} of the row to delete, whose id is NULL if
+   *       there is none;
    *   <li>unless the kind is DELETE: the row to insert, in the table's column types. NOT NULL is
    *       not yet checked;
    *   <li>if the kind is MERGE: whether that row is inserted;

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.optimizer.binder.WriteSetBinder.Form;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Column;
@@ -89,7 +90,7 @@ final class KeyedSetBinder extends WriteSetBinder {
     return writes.createWrite(
         form.kind(),
         builder,
-        writes.getRowAddress(scan),
+        writes.getRowAddress(scan, isUpdate),
         isUpdate ? row : List.of(),
         writes.createNamespace(writes.targetName, row),
         form.returning(),

@@ -88,7 +88,7 @@ final class MergeBinder {
     return writes.createWrite(
         BoundStatement.WriteKind.MERGE,
         builder,
-        writes.getRowAddress(scan),
+        writes.getRowAddress(scan, true),
         row,
         Namespace.EMPTY,
         List.of(),

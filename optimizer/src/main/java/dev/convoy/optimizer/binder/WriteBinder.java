@@ -7,7 +7,6 @@ import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
-import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
@@ -165,7 +164,7 @@ final class WriteBinder {
     return createWrite(
         BoundStatement.WriteKind.INSERT,
         builder,
-        updatesRows ? getRowAddress(existing) : getRowKey(existing),
+        updatesRows ? getRowAddress(existing, true) : getRowKey(existing),
         row,
         createNamespace(targetName, row),
         returning,
@@ -395,7 +394,7 @@ final class WriteBinder {
     return createWrite(
         BoundStatement.WriteKind.UPDATE,
         builder,
-        getRowAddress(scan),
+        getRowAddress(scan, true),
         newRow,
         createNamespace(targetName, newRow).concatenate(others),
         update.returning(),
@@ -414,7 +413,7 @@ final class WriteBinder {
     return createWrite(
         BoundStatement.WriteKind.DELETE,
         new PlanBuilder(context, source.plan()),
-        getRowAddress(scan),
+        getRowAddress(scan, false),
         List.of(),
         source.namespace(),
         delete.returning(),
@@ -482,11 +481,10 @@ final class WriteBinder {
   }
 
   /** Returns the values that locate a row in the table and in each of its indexes. */
-  List<Expression> getRowAddress(Scan scan) {
+  List<Expression> getRowAddress(Scan scan, boolean isUpdate) {
     List<Expression> address = new ArrayList<>(getRowKey(scan));
-    for (IndexDescriptor index : context.catalog.getIndexes(table.tableId())) {
-      index.getRoutingOrdinals().forEach(ordinal -> address.add(scan.columns().get(ordinal)));
-    }
+    RowAddressBinder.listOrdinals(table, context.catalog.getIndexes(table.tableId()), isUpdate)
+        .forEach(ordinal -> address.add(scan.columns().get(ordinal)));
     return address;
   }
 

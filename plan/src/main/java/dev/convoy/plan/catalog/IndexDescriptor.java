@@ -3,6 +3,7 @@ package dev.convoy.plan.catalog;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,16 @@ public record IndexDescriptor(
   /** Returns the table columns that decide the shard of an index row: the key and the sort key. */
   public List<Integer> getRoutingOrdinals() {
     return List.of(tableOrdinals.getFirst(), tableOrdinals.get(storage.sortKey().getFirst()));
+  }
+
+  /** Returns whether this is a partial index whose predicate still selects exactly its rows. */
+  public boolean hasCurrentPredicate() {
+    return predicateSql != null && Objects.equals(predicateVersion, PREDICATE_VERSION);
+  }
+
+  /** Returns whether the values of a table row decide if the index has it. */
+  public boolean hasKnownRows() {
+    return isReady && (predicateSql == null || hasCurrentPredicate());
   }
 
   public IndexDescriptor withStorage(long newTableId, TableDescriptor newStorage) {

@@ -115,6 +115,22 @@ public final class Canceller {
     checkCancellation();
   }
 
+  /**
+   * Runs {@code action} as between {@link #watchWrites} and {@link #finishWrites}. Calls may nest.
+   */
+  public void runWatchingWrites(Transaction writer, Runnable action) {
+    boolean wasWatching;
+    synchronized (this) {
+      wasWatching = transaction != null;
+      transaction = writer;
+    }
+    checkCancellation();
+    action.run();
+    if (!wasWatching) {
+      finishWrites();
+    }
+  }
+
   /** Returns null unless the running command is cancelled. */
   public @Nullable SqlException getReason() {
     return reason;

@@ -228,6 +228,7 @@ final class TransactionState {
         return OptionalLong.empty();
       }
       temporaryTables.prepareCommit(transaction);
+      activity.getCanceller().watchWrites(transaction);
       OptionalLong version = transaction.commit();
       temporaryTables.finishCommit();
       return version;

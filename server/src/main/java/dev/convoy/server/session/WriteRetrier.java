@@ -54,6 +54,7 @@ record WriteRetrier(
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
+      context.transaction().setUsesBackgroundWrites(!isAutocommit);
       ConflictReason reason;
       long previousLockWaitNanos = context.transaction().getLockWaitNanos();
       try (var _ = context.snapshot()) {

@@ -90,6 +90,7 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
     Map<Integer, CompletableFuture<TableReader>> readers = new TreeMap<>();
     for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
       if (partitioner.getRowCount(shardIndex) > 0) {
+        OwnWriteBarrier.awaitWrites(context, List.of(shardIndex), false);
         readers.put(shardIndex, openLocalReplica(shardIndex));
       }
     }

@@ -265,6 +265,7 @@ public final class QueryRunner {
 
   private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
+    OwnWriteBarrier.awaitWrites(context, plan.getCurrent().plan());
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
     boolean isCacheEnabled = context.settings().isEnabled(Setting.ENABLE_CACHE);
     // A system table is computed once, so that all of its scans agree.

@@ -78,16 +78,27 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
         consumeWrittenRows(
             write,
             batch -> {
-              if (write.deletesRows()) {
+              boolean replacesRows =
+                  write.deletesRows()
+                      && write.keepsPrimaryKey()
+                      && write.kind() != BoundStatement.WriteKind.DELETE;
+              if (write.deletesRows() && !replacesRows) {
                 deleteRows(table, batch.selectColumns(keyColumns));
               }
-              if (write.kind() == BoundStatement.WriteKind.UPDATE) {
-                if (write.keepsPrimaryKey()) {
-                  reinsertRows(table, batch.selectColumns(rowColumns));
-                } else {
-                  // A later batch can delete the row that holds a new key.
-                  updatedRows.addRows(batch.selectColumns(rowColumns));
+              if (replacesRows) {
+                Batch written = batch;
+                if (write.kind() == BoundStatement.WriteKind.MERGE) {
+                  IntPredicate isInserted =
+                      row -> Boolean.TRUE.equals(batch.getVector(rowEnd).getValue(row));
+                  deleteRows(
+                      table, selectRows(batch.selectColumns(keyColumns), isInserted.negate()));
+                  written = selectRows(batch, isInserted);
                 }
+                updateRows(
+                    table, written.selectColumns(keyColumns), written.selectColumns(rowColumns));
+              } else if (write.kind() == BoundStatement.WriteKind.UPDATE) {
+                // A later batch can delete the row that holds a new key.
+                updatedRows.addRows(batch.selectColumns(rowColumns));
               } else if (write.hasConflictClause() && !write.keepsPrimaryKey()) {
                 // The duplicate of an assigned key is no conflict, so UpsertChecks must not see it.
                 IntPredicate isNew = batch.getVector(0)::isNull;
@@ -96,11 +107,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
               } else if (write.kind() == BoundStatement.WriteKind.MERGE) {
                 Vector flags = batch.getVector(rowEnd);
                 IntPredicate isInserted = row -> Boolean.TRUE.equals(flags.getValue(row));
-                if (write.keepsPrimaryKey()) {
-                  insertSelectedRows(table, batch.selectColumns(rowColumns), isInserted);
-                } else {
-                  updatedRows.addRows(selectRows(batch.selectColumns(rowColumns), isInserted));
-                }
+                updatedRows.addRows(selectRows(batch.selectColumns(rowColumns), isInserted));
               } else if (write.kind() != BoundStatement.WriteKind.DELETE) {
                 insertRows(table, batch.selectColumns(rowColumns));
               }
@@ -260,9 +267,10 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     return new RowSelector(batch.getTypes()).selectRows(batch, rows, rows.length);
   }
 
-  private void reinsertRows(TableDescriptor table, Batch rows) {
+  private void updateRows(TableDescriptor table, Batch addresses, Batch rows) {
+    prepareToWrite();
     checkRows(table, rows);
-    context.transaction().reinsertRows(table, rows);
+    context.transaction().updateRows(table, addresses, rows);
   }
 
   private void checkRows(TableDescriptor table, Batch rows) {

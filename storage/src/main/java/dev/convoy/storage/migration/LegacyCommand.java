@@ -40,7 +40,8 @@ public sealed interface LegacyCommand {
           deletedRowIds,
           chunkCount,
           payload,
-          requireNonNullElse(checkedRowIds, new long[0]));
+          requireNonNullElse(checkedRowIds, new long[0]),
+          false);
     }
   }
 

@@ -17,6 +17,7 @@ import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.write.PreparePreview;
 import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
@@ -114,6 +115,18 @@ public final class ReplicaStore implements AutoCloseable {
       runner.startLoggedCompaction(recentByteLimit);
     }
     return result;
+  }
+
+  /** See {@link PreparePreview#isAcceptable}. */
+  public boolean isAcceptable(ShardCommand.Prepare prepare) {
+    synchronized (commandLock) {
+      try {
+        return !isClosed && PreparePreview.isAcceptable(state, prepare);
+      } catch (SqlException _) {
+        // Applying the prepare reports the corrupt block.
+        return false;
+      }
+    }
   }
 
   private ReplicaState getOpenState() {

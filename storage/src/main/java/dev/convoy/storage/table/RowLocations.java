@@ -24,10 +24,16 @@ public record RowLocations(int[] recentRows, List<SegmentRows> segmentRows, int 
    * an index, a row that is absent or deleted is sought under the predecessors of its id.
    */
   public static RowLocations find(StoredTable table, long[] rowIds, TransactionId transaction) {
+    return find(table, rowIds, transaction, false);
+  }
+
+  /** With {@code areOptional}, absent rows and those with a committed delete are left out. */
+  public static RowLocations find(
+      StoredTable table, long[] rowIds, TransactionId transaction, boolean areOptional) {
     long[] sortedIds = SearchKeys.ofValues(rowIds).getValues();
     boolean followsPredecessors =
         table.getDescriptor().isIndexStorage() && RowIds.isSuccessor(sortedIds[0]);
-    RowSearch search = new RowSearch(table, transaction, followsPredecessors);
+    RowSearch search = new RowSearch(table, transaction, followsPredecessors || areOptional);
     long[] missingIds = search.addRows(sortedIds);
     // No row may be found for two of the ids.
     LongPredicate hasFreePredecessor =
@@ -36,8 +42,15 @@ public record RowLocations(int[] recentRows, List<SegmentRows> segmentRows, int 
                 && Arrays.binarySearch(sortedIds, RowIds.getPredecessor(rowId)) < 0;
     while (followsPredecessors
         && missingIds.length > 0
-        && Arrays.stream(missingIds).allMatch(hasFreePredecessor)) {
-      missingIds = search.addRows(Arrays.stream(missingIds).map(RowIds::getPredecessor).toArray());
+        && (areOptional
+            ? Arrays.stream(missingIds).anyMatch(hasFreePredecessor)
+            : Arrays.stream(missingIds).allMatch(hasFreePredecessor))) {
+      missingIds =
+          search.addRows(
+              Arrays.stream(missingIds)
+                  .filter(hasFreePredecessor)
+                  .map(RowIds::getPredecessor)
+                  .toArray());
     }
     return search.getLocations();
   }

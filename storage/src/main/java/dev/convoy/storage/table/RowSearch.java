@@ -32,7 +32,7 @@ final class RowSearch {
 
   /**
    * @param ignoresDeletedRows whether a row with a committed delete counts as absent, as it does
-   *     after its compaction
+   *     after its compaction. So does one that {@code transaction} has deleted.
    */
   RowSearch(StoredTable table, TransactionId transaction, boolean ignoresDeletedRows) {
     recent = table.getRecentRows();
@@ -69,8 +69,8 @@ final class RowSearch {
         recentRows.build().toArray(), List.copyOf(segmentRowsById.values()), rowCount);
   }
 
-  private static boolean isCommitted(@Nullable WriteStamp delete) {
-    return delete != null && delete.isCommitted();
+  private boolean isCommittedOrOwn(@Nullable WriteStamp delete) {
+    return delete != null && !delete.isPendingElsewhere(transaction);
   }
 
   private void addRecentRows(
@@ -78,7 +78,7 @@ final class RowSearch {
     for (int row : candidates) {
       if (isInsertIncluded.test(recent.getInsertStamp(row))
           && Arrays.binarySearch(rowIds, recent.getRowId(row)) >= 0
-          && !(ignoresDeletedRows && isCommitted(recent.findDeleteStamp(row)))) {
+          && !(ignoresDeletedRows && isCommittedOrOwn(recent.findDeleteStamp(row)))) {
         recentRows.add(row);
         foundIds.appendLong(recent.getRowId(row));
       }
@@ -119,7 +119,7 @@ final class RowSearch {
             : Arrays.copyOf(earlier.positions(), count + matchCount);
     for (int match = 0; match < matchCount; match++) {
       int position = indexReader.getFoundPosition(match);
-      if (!(ignoresDeletedRows && isCommitted(stored.marks().findStamp(position)))) {
+      if (!(ignoresDeletedRows && isCommittedOrOwn(stored.marks().findStamp(position)))) {
         positions[count++] = position;
         foundIds.appendLong(indexReader.getFoundKey(match));
       }

@@ -52,6 +52,15 @@ final class ConflictChecks {
           ? rejectRepeatedDelete(table)
           : new CommandResult.Conflict();
     }
+    return checkLocks(table, locations, transaction, onLock);
+  }
+
+  /** As {@link #checkDeletes}, for the rows that were found. */
+  static CommandResult checkLocks(
+      StoredTable table,
+      RowLocations locations,
+      TransactionId transaction,
+      Function<WriteStamp, CommandResult> onLock) {
     CommandResult result = CommandResult.ACCEPTED;
     for (Iterator<RowLocations.RowStamps> rows = locations.streamStamps(table).iterator();
         rows.hasNext(); ) {

@@ -1,5 +1,6 @@
 package dev.convoy.storage.write;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlException;
@@ -24,7 +25,8 @@ final class OwnWritesScan implements BatchSource {
   }
 
   /** Returns the stamp that an abort decides first. Raises 40001 unless all writes are pending. */
-  static WriteStamp findFirstStamp(ReadSnapshot snapshot, @Nullable TransactionState transaction) {
+  static @Nullable WriteStamp findFirstStamp(
+      ReadSnapshot snapshot, TableDescriptor table, @Nullable TransactionState transaction) {
     WriteStamp firstStamp = null;
     long fingerprint = 0;
     for (Map.Entry<Integer, WriteStamp> write :
@@ -36,7 +38,7 @@ final class OwnWritesScan implements BatchSource {
         fingerprint += ReadSnapshot.hashWriteNumber(write.getKey());
       }
     }
-    if (firstStamp == null || fingerprint != snapshot.writeFingerprint()) {
+    if (!snapshot.matchesFingerprint(fingerprint, table)) {
       throw createAbortedError();
     }
     return firstStamp;

@@ -5,6 +5,7 @@ import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.RowIds;
 import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.table.DeleteMarks;
@@ -204,10 +205,12 @@ final class PrepareExecution {
     if (rowIds.length == 0) {
       return CommandResult.ACCEPTED;
     }
-    RowLocations locations = RowLocations.find(table, rowIds, prepare.transaction());
+    TransactionId writer = prepare.transaction();
+    RowLocations locations = RowLocations.find(table, rowIds, writer, prepare.isDeleteOptional());
     CommandResult result =
-        ConflictChecks.checkDeletes(
-            table, rowIds, locations, prepare.transaction(), this::handleLock);
+        prepare.isDeleteOptional()
+            ? ConflictChecks.checkLocks(table, locations, writer, this::handleLock)
+            : ConflictChecks.checkDeletes(table, rowIds, locations, writer, this::handleLock);
     if (result instanceof CommandResult.Accepted) {
       table.markDeleted(locations, stamp, state.getMarkHorizon());
     }
@@ -251,7 +254,7 @@ final class PrepareExecution {
   }
 
   /** The key of a successor needs no check: the delete of its predecessor has locked it. */
-  private static Batch selectNewKeys(Batch keys, Vector rowIds) {
+  static Batch selectNewKeys(Batch keys, Vector rowIds) {
     long[] ids = ((LongVector) rowIds.flatten()).getValues();
     int[] rows =
         IntStream.range(0, keys.getRowCount())

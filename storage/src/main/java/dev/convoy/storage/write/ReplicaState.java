@@ -375,7 +375,9 @@ public final class ReplicaState {
   public BatchSource startScan(ReadSnapshot snapshot, ScanRequest request, ScanTask task) {
     TransactionId own = snapshot.transaction();
     WriteStamp firstOwnStamp =
-        own == null ? null : OwnWritesScan.findFirstStamp(snapshot, transactions.get(own));
+        own == null
+            ? null
+            : OwnWritesScan.findFirstStamp(snapshot, request.table(), transactions.get(own));
     ScanFilter filter = new ScanFilter(request);
     while (true) {
       long initialResolvedVersion = resolvedVersion;

@@ -138,6 +138,17 @@ public final class RecordCodec {
     return rawType.isPrimitive() ? codec : createNullable(codec);
   }
 
+  private static Codec getComponentCodec(RecordComponent component) {
+    if (!component.isAnnotationPresent(Interned.class)) {
+      return getCodec(component.getGenericType());
+    }
+    InternedValues values = new InternedValues(component.getType());
+    return adapt(
+        Object.class,
+        (output, value) -> output.writeByteArray(values.encodeValue(value)),
+        input -> values.decodeValue(input.readByteArray()));
+  }
+
   /** Defers the lookup of a class, so that recursive types terminate. */
   private static Codec getCodec(Type type) {
     if (type instanceof Class<?> rawType && (rawType.isRecord() || rawType.isInterface())) {
@@ -350,10 +361,7 @@ public final class RecordCodec {
               : null;
       accessors =
           Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
-      codecs =
-          Arrays.stream(components)
-              .map(component -> getCodec(component.getGenericType()))
-              .toArray(Codec[]::new);
+      codecs = Arrays.stream(components).map(RecordCodec::getComponentCodec).toArray(Codec[]::new);
       try {
         constructor =
             type.getDeclaredConstructor(
