@@ -6,7 +6,6 @@ import com.google.common.collect.Sets;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.testing.Resources;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.types.Tag;
@@ -41,6 +40,13 @@ class StoredLayoutTest {
   private static final Set<String> PLAN_PACKAGES =
       Set.of("dev.convoy.plan.node", "dev.convoy.plan.expression");
 
+  /** The records that messages carry as bytes. */
+  private static final List<String> PLAN_PAYLOAD_NAMES =
+      List.of(
+          "dev.convoy.distributed.worker.AttemptStart$Program",
+          "dev.convoy.distributed.cache.InputChecker$Inputs",
+          "dev.convoy.server.statement.RemotePlan");
+
   /** Never change or remove one of these. A release moves the unreleased layouts here. */
   private final List<String> releasedLayouts =
       Resources.readText("/stored-layouts.txt").lines().toList();
@@ -54,7 +60,7 @@ class StoredLayoutTest {
   private Set<String> nonPlanLayouts;
 
   @BeforeAll
-  void collectLayouts() {
+  void collectLayouts() throws ClassNotFoundException {
     for (JavaClass imported :
         new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -71,8 +77,9 @@ class StoredLayoutTest {
     nonPlanTypes = Set.copyOf(visitedTypes);
     nonPlanLayouts = Set.copyOf(layouts);
     visitsPlans = true;
-    // Messages carry a plan as bytes.
-    deferredPlanTypes.add(PhysicalPlan.class);
+    for (String name : PLAN_PAYLOAD_NAMES) {
+      deferredPlanTypes.add(Class.forName(name));
+    }
     deferredPlanTypes.forEach(this::visitType);
   }
 
