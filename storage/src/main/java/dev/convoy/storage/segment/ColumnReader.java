@@ -451,9 +451,16 @@ public final class ColumnReader {
       int count = selection.getPieceStart(piece + 1) - start;
       int block = selection.getBlock(piece);
       int blockRowCount = getSegment().getBlockRowCount(block);
-      if (format == ColumnFormat.UUID
-          && getNullCount(block) == 0
-          && count * RANDOM_READ_COST < blockRowCount) {
+      boolean readsSingleRows =
+          getNullCount(block) == 0
+              && count * RANDOM_READ_COST < blockRowCount
+              && decodedValuesBlock != block;
+      if (readsSingleRows && values instanceof TextVector text) {
+        blockCodes.reset(blockRowCount);
+        decodedBlock = -1;
+        UncodedBlocks.appendTexts(
+            codec, loadBlock(block), blockCodes, selection.getRows(), start, count, text);
+      } else if (readsSingleRows && format == ColumnFormat.UUID) {
         UncodedBlocks.appendUuids(
             codec, loadBlock(block), blockRowCount, selection.getRows(), start, count, values);
       } else {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
@@ -58,6 +59,26 @@ final class UncodedBlocks {
     IntToLongFunction lowHalves = codec.readLazily(input, blockRowCount);
     for (int i = start; i < start + count; i++) {
       uuids.appendValue(new UUID(highHalves.applyAsLong(rows[i]), lowHalves.applyAsLong(rows[i])));
+    }
+  }
+
+  /** As {@link #appendUuids}, for text. {@code scratch} has the row count of the block. */
+  static void appendTexts(
+      LongBlockCodec codec,
+      ByteReader input,
+      LongVector scratch,
+      int[] rows,
+      int start,
+      int count,
+      TextVector text) {
+    long[] lengths = scratch.getValues();
+    codec.read(input, lengths, scratch.getRowCount());
+    long offset = input.getPosition();
+    for (int i = start, row = 0; i < start + count; i++) {
+      for (int end = rows[i]; row < end; row++) {
+        offset += lengths[row];
+      }
+      text.appendBytes(input.getBuffer(), (int) offset, (int) lengths[row]);
     }
   }
 

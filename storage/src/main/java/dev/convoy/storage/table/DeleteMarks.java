@@ -31,6 +31,10 @@ public final class DeleteMarks {
   // A compression copies at most this many bytes of layers for each mark added since the last.
   private static final int COPIED_BYTES_PER_MARK = 64;
 
+  private static final int MARKS_PER_FILTER_WORD = 4;
+  private static final int MAX_FILTER_WORD_COUNT = 2048;
+  private static final long[] NO_FILTER = new long[0];
+
   public static final DeleteMarks NONE = new DeleteMarks(List.of(), List.of(), MIN_LAYER_SIZE);
 
   private final List<MarkRun> runs;
@@ -38,16 +42,25 @@ public final class DeleteMarks {
   // The number of further marks after which a compression is due.
   private final long uncompressedCapacity;
   private final long heapBytes;
+  // Empty, or a bit for each marked position, modulo the size. Later instances share it, and set
+  // further bits.
+  private final long[] filterWords;
 
   public record Layer(WriteStamp stamp, RoaringBitmap positions) {}
 
   public record Mark(int position, WriteStamp stamp) {}
 
   private DeleteMarks(List<MarkRun> runs, List<Layer> layers, long uncompressedCapacity) {
+    this(runs, layers, uncompressedCapacity, NO_FILTER);
+  }
+
+  private DeleteMarks(
+      List<MarkRun> runs, List<Layer> layers, long uncompressedCapacity, long[] filterWords) {
+    this.filterWords = filterWords;
     this.runs = List.copyOf(runs);
     this.layers = List.copyOf(layers);
     this.uncompressedCapacity = uncompressedCapacity;
-    long byteCount = estimateLayerBytes(layers);
+    long byteCount = estimateLayerBytes(layers) + (long) Long.BYTES * filterWords.length;
     for (MarkRun run : runs) {
       byteCount += run.estimateHeapBytes();
     }
@@ -103,6 +116,10 @@ public final class DeleteMarks {
   }
 
   public @Nullable WriteStamp findStamp(int position) {
+    if (filterWords.length > 0
+        && (filterWords[getWordIndex(filterWords, position)] & (1L << position)) == 0) {
+      return null;
+    }
     for (Layer layer : layers) {
       if (!layer.stamp().isAborted() && layer.positions().contains(position)) {
         return layer.stamp();
@@ -180,10 +197,17 @@ public final class DeleteMarks {
     // The new marks join no other layer yet, because their prepare may still be rejected.
     DeleteMarks old = uncompressedCapacity <= 0 ? compress(horizon) : this;
     long capacity = old.uncompressedCapacity - newPositions.length;
+    long[] words =
+        uncompressedCapacity <= 0 && newPositions.length < MIN_LAYER_SIZE
+            ? growFilter()
+            : filterWords;
+    for (int i = 0; i < newPositions.length && words.length > 0; i++) {
+      setFilterBit(words, newPositions[i]);
+    }
     if (newPositions.length >= getMinLayerSize(old.layers.size() + 1)) {
       List<Layer> newLayers = new ArrayList<>(old.layers);
       newLayers.add(optimizeLayer(new Layer(stamp, RoaringBitmap.bitmapOf(newPositions))));
-      return new DeleteMarks(old.runs, newLayers, capacity);
+      return new DeleteMarks(old.runs, newLayers, capacity, words);
     }
     MarkRun.Builder builder = new MarkRun.Builder(newPositions.length);
     for (int position : newPositions) {
@@ -196,11 +220,36 @@ public final class DeleteMarks {
       run = newRuns.removeLast().mergeWith(run);
     }
     newRuns.add(run);
-    return new DeleteMarks(newRuns, old.layers, capacity);
+    return new DeleteMarks(newRuns, old.layers, capacity, words);
   }
 
   private static int getMinLayerSize(int layerCount) {
     return layerCount <= MAX_SMALL_LAYER_COUNT ? MIN_LAYER_SIZE : MIN_LARGE_LAYER_SIZE;
+  }
+
+  /**
+   * Returns the filter, or a larger one if the marks have outgrown it. It spares changes by key
+   * most searches.
+   */
+  private long[] growFilter() {
+    int wordCount =
+        Math.min(
+            MAX_FILTER_WORD_COUNT,
+            Integer.highestOneBit(countMarks(DeleteFilter.NOT_ABORTED) / MARKS_PER_FILTER_WORD));
+    if (wordCount <= filterWords.length) {
+      return filterWords;
+    }
+    long[] words = new long[wordCount];
+    forEachPosition(DeleteFilter.NOT_ABORTED, position -> setFilterBit(words, position));
+    return words;
+  }
+
+  private static void setFilterBit(long[] words, int position) {
+    words[getWordIndex(words, position)] |= 1L << position;
+  }
+
+  private static int getWordIndex(long[] words, int position) {
+    return (position / Long.SIZE) & (words.length - 1);
   }
 
   /**

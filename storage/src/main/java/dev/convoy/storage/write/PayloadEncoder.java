@@ -228,11 +228,14 @@ public final class PayloadEncoder {
 
   public static Batch readRowList(byte[] bytes, List<SqlType> types) {
     ByteReader input = new ByteReader(bytes);
-    int rowCount = input.readVarInt();
+    int rowCount = input.readLength();
     FlatVector[] vectors = types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
+    for (FlatVector vector : vectors) {
+      vector.reserveRows(rowCount);
+    }
     for (int row = 0; row < rowCount; row++) {
       for (FlatVector vector : vectors) {
-        vector.appendValue(BoxedValueCodec.read(input));
+        BoxedValueCodec.readInto(input, vector);
       }
     }
     return new Batch(rowCount, vectors);

@@ -4,6 +4,9 @@ import dev.convoy.types.Interval;
 import dev.convoy.types.PaddedText;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.TextVector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -77,6 +80,19 @@ public final class BoxedValueCodec {
 
   public static @Nullable Object read(ByteReader input) {
     return readTagged(input.readByte(), input);
+  }
+
+  /** Reads a value and appends it to {@code vector}. The most frequent kinds are not boxed. */
+  public static void readInto(ByteReader input, FlatVector vector) {
+    int tag = input.readByte();
+    if (tag == LONG && vector instanceof LongVector longs) {
+      longs.appendLong(input.readVarLong());
+    } else if (tag == STRING && vector instanceof TextVector text) {
+      int length = input.readLength();
+      text.appendBytes(input.getBuffer(), input.skip(length), length);
+    } else {
+      vector.appendValue(readTagged(tag, input));
+    }
   }
 
   static @Nullable Object readTagged(int tag, ByteReader input) {
