@@ -12,8 +12,11 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.segment.KeyBank;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -23,6 +26,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -145,5 +149,46 @@ class KeyLookupTest {
       }
       assertThat(shard.store.getStoredBytes()).as("size after a merge").isNotEqualTo(loadedBytes);
     }
+  }
+
+  @Test
+  void findsRandomKeysThroughBanksWhoseSlotsAreReused(@TempDir Path directory) {
+    KeyKind kind = KeyKind.RANDOM_UUID;
+    TableDescriptor table =
+        createTable(
+            List.of(0), List.of(1), kind.getType(), SqlType.DATE, SqlType.INTEGER, SqlType.BIGINT);
+    long initialBytes = KeyBank.getTotalBytes();
+    Random random = new Random(1);
+    try (TestShard shard = new TestShard(directory)) {
+      shard.store.raiseClusterVersion(ClusterVersion.LATEST);
+      for (int start = 0; start < ROW_COUNT; start += 600) {
+        shard.write(
+            table, createRows(start, start + 600, number -> kind.createKeyedRow(number, 0)));
+      }
+      long loadedBytes = KeyBank.getTotalBytes();
+      assertThat(loadedBytes).isGreaterThan(initialBytes);
+      for (int segmentId = 0; segmentId < 100; segmentId++) {
+        shard.apply(
+            new ShardCommand.Compact(segmentId, table.tableId(), new long[] {segmentId}, 0, 2));
+        shard.runBackgroundTasks();
+        List<List<Object>> rows =
+            random
+                .ints(0, ROW_COUNT)
+                .distinct()
+                .limit(100)
+                .mapToObj(number -> kind.createKeyedRow(number, 0))
+                .toList();
+        Batch keys =
+            new Batch(
+                rows.size(),
+                FlatVector.of(kind.getType(), rows.stream().map(List::getFirst).toList()));
+        assertSameRows(
+            shard.scan(ScanRequest.createKeyLookup(table, List.of(0, 1, 2, 3), keys)), rows);
+        assertThat(shard.prepare(shard.begin(), table, rows.subList(0, 1)).toString())
+            .contains("already exists");
+      }
+      assertThat(KeyBank.getTotalBytes()).isEqualTo(loadedBytes);
+    }
+    assertThat(KeyBank.getTotalBytes()).isEqualTo(initialBytes);
   }
 }

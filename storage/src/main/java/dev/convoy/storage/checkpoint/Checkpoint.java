@@ -190,8 +190,12 @@ public final class Checkpoint implements AutoCloseable {
   }
 
   private long getReference(@Nullable WriteStamp stamp) {
-    return stamp == null
-        ? Outcome.ABORTED
+    if (stamp == null) {
+      return Outcome.ABORTED;
+    }
+    // Most stamps of marks are temporary objects, whose first identity hash is slow.
+    return stamp.getTransaction().equals(WriteStamp.MERGED.getTransaction())
+        ? stamp.getVersion()
         : pendingReferences.getOrDefault(stamp, stamp.getVersion());
   }
 

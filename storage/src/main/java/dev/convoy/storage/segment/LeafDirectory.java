@@ -1,6 +1,8 @@
 package dev.convoy.storage.segment;
 
 import dev.convoy.types.io.ByteReader;
+import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -64,5 +66,19 @@ final class LeafDirectory {
 
   Chunk getChunk(int leaf) {
     return Chunk.ofBounds(entries[2 * leaf], entries[2 * leaf + 2]);
+  }
+
+  void forEachKey(Segment segment, LongConsumer visitor) {
+    segment
+        .prefetch(List.of(Chunk.ofBounds(entries[0], entries[entries.length - 1])))
+        .await(Runnable::run);
+    for (int leaf = 0; leaf < getLeafCount(); leaf++) {
+      ByteReader input = new ByteReader(segment.readChunk(getChunk(leaf)));
+      int keyCount = input.readVarInt();
+      PackedLongs.View keys = PackedLongs.readView(input, keyCount);
+      for (int i = 0; i < keyCount; i++) {
+        visitor.accept(keys.getValue(i));
+      }
+    }
   }
 }

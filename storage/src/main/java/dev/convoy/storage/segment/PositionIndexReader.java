@@ -31,7 +31,10 @@ public final class PositionIndexReader {
       return null;
     }
     boolean isHashed = index.hashBits() > 0;
-    long[] sorted = isHashed ? keys.getHashes() : keys.getValues();
+    long[] sorted = isHashed ? segment.selectHashes(index, keys) : keys.getValues();
+    if (sorted.length == 0) {
+      return new int[0];
+    }
     ColumnHeader column = segment.getColumn(storedOrdinal);
     int first = isHashed ? 0 : Arrays.binarySearch(sorted, column.minimum());
     int start = first < 0 ? -first - 1 : first;

@@ -1,15 +1,24 @@
 package dev.convoy.storage.segment;
 
+import com.google.common.primitives.Longs;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Non-NULL keys to look up in many segments. They are sorted on first use. Not thread-safe. */
 public final class SearchKeys {
+  // All segments become due for a bank at once, and a lookup may hold up a log.
+  private static final int MAX_FILLED_ROW_COUNT = 1 << 15;
+
   private final FlatVector keys;
+  private final Map<KeyBank, KeyBank.Matches> matchesByBank = new HashMap<>();
+  private int segmentCount;
+  private int filledRowCount;
   private long @Nullable [] values;
   private long @Nullable [] hashes;
 
@@ -51,6 +60,38 @@ public final class SearchKeys {
   long[] getHashes() {
     hashes = hashes == null ? sortDistinct(hashRows(keys)) : hashes;
     return hashes;
+  }
+
+  /** Returns those of {@link #getHashes} that the filter in {@code slot} may contain. */
+  long[] selectHashes(KeyBank.Slot slot) {
+    long[] all = getHashes();
+    KeyBank.Matches matches = matchesByBank.get(slot.bank());
+    if (matches == null || matches.fillNumber() < slot.fillNumber()) {
+      matches = slot.bank().findMatches(all);
+      matchesByBank.put(slot.bank(), matches);
+    }
+    long[] selected = new long[0];
+    int count = 0;
+    for (int i = 0; i < all.length; i++) {
+      if ((matches.bits()[i] & slot.bit()) != 0) {
+        selected = Longs.ensureCapacity(selected, count + 1, count);
+        selected[count++] = all[i];
+      }
+    }
+    return Arrays.copyOf(selected, count);
+  }
+
+  /** Counts a search in a hashed tree, and returns the number so far. */
+  int countSegment() {
+    return ++segmentCount;
+  }
+
+  boolean mayFillSlot() {
+    return filledRowCount < MAX_FILLED_ROW_COUNT;
+  }
+
+  void countFilledRows(int rowCount) {
+    filledRowCount += rowCount;
   }
 
   private static long[] sortDistinct(long[] numbers) {

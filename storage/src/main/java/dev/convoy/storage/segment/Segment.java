@@ -1,5 +1,7 @@
 package dev.convoy.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -53,6 +55,7 @@ public final class Segment implements AutoCloseable {
   private final long orderMinimum;
   private final long orderMaximum;
   private final ValueSet rowIdRanges;
+  private final @Nullable BankedKeys bankedKeys;
   private final long minimumRowId;
   private final boolean hasConsecutiveRowIds;
   private volatile @Nullable SegmentHeader header;
@@ -89,6 +92,12 @@ public final class Segment implements AutoCloseable {
     orderMinimum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).minimum();
     orderMaximum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).maximum();
     rowIdRanges = decoded.rowIdRanges();
+    bankedKeys =
+        decoded.positionIndexes().stream()
+            .filter(index -> index.hashBits() > 0)
+            .findFirst()
+            .map(index -> new BankedKeys(directory, index))
+            .orElse(null);
     minimumRowId = decoded.getColumn(ROW_ID_ORDINAL).minimum();
     // A writer of position indexes omits only those of ascending columns.
     hasConsecutiveRowIds =
@@ -329,6 +338,11 @@ public final class Segment implements AutoCloseable {
     return null;
   }
 
+  /** See {@link BankedKeys#selectHashes}. */
+  long[] selectHashes(PositionIndex hashedIndex, SearchKeys keys) {
+    return requireNonNull(bankedKeys).selectHashes(this, hashedIndex, keys);
+  }
+
   public List<Inversions> getInversions() {
     return getHeader().inversions();
   }
@@ -448,6 +462,9 @@ public final class Segment implements AutoCloseable {
   public void close() {
     synchronized (this) {
       isClosed = true;
+    }
+    if (bankedKeys != null) {
+      bankedKeys.leaveBank();
     }
     if (tryRelease()) {
       OpenSegments.PROCESS.remove(this);

@@ -41,6 +41,7 @@ public final class DeleteMarks {
   private final List<Layer> layers;
   // The number of further marks after which a compression is due.
   private final long uncompressedCapacity;
+  private final long layerBytes;
   private final long heapBytes;
   // Empty, or a bit for each marked position, modulo the size. Later instances share it, and set
   // further bits.
@@ -51,16 +52,21 @@ public final class DeleteMarks {
   public record Mark(int position, WriteStamp stamp) {}
 
   private DeleteMarks(List<MarkRun> runs, List<Layer> layers, long uncompressedCapacity) {
-    this(runs, layers, uncompressedCapacity, NO_FILTER);
+    this(runs, layers, estimateLayerBytes(layers), uncompressedCapacity, NO_FILTER);
   }
 
   private DeleteMarks(
-      List<MarkRun> runs, List<Layer> layers, long uncompressedCapacity, long[] filterWords) {
+      List<MarkRun> runs,
+      List<Layer> layers,
+      long layerBytes,
+      long uncompressedCapacity,
+      long[] filterWords) {
+    this.layerBytes = layerBytes;
     this.filterWords = filterWords;
     this.runs = List.copyOf(runs);
     this.layers = List.copyOf(layers);
     this.uncompressedCapacity = uncompressedCapacity;
-    long byteCount = estimateLayerBytes(layers) + (long) Long.BYTES * filterWords.length;
+    long byteCount = layerBytes + (long) Long.BYTES * filterWords.length;
     for (MarkRun run : runs) {
       byteCount += run.estimateHeapBytes();
     }
@@ -197,17 +203,14 @@ public final class DeleteMarks {
     // The new marks join no other layer yet, because their prepare may still be rejected.
     DeleteMarks old = uncompressedCapacity <= 0 ? compress(horizon) : this;
     long capacity = old.uncompressedCapacity - newPositions.length;
-    long[] words =
-        uncompressedCapacity <= 0 && newPositions.length < MIN_LAYER_SIZE
-            ? growFilter()
-            : filterWords;
+    long[] words = uncompressedCapacity <= 0 ? growFilter() : filterWords;
     for (int i = 0; i < newPositions.length && words.length > 0; i++) {
       setFilterBit(words, newPositions[i]);
     }
     if (newPositions.length >= getMinLayerSize(old.layers.size() + 1)) {
       List<Layer> newLayers = new ArrayList<>(old.layers);
       newLayers.add(optimizeLayer(new Layer(stamp, RoaringBitmap.bitmapOf(newPositions))));
-      return new DeleteMarks(old.runs, newLayers, capacity, words);
+      return new DeleteMarks(old.runs, newLayers, estimateLayerBytes(newLayers), capacity, words);
     }
     MarkRun.Builder builder = new MarkRun.Builder(newPositions.length);
     for (int position : newPositions) {
@@ -220,7 +223,7 @@ public final class DeleteMarks {
       run = newRuns.removeLast().mergeWith(run);
     }
     newRuns.add(run);
-    return new DeleteMarks(newRuns, old.layers, capacity, words);
+    return new DeleteMarks(newRuns, old.layers, old.layerBytes, capacity, words);
   }
 
   private static int getMinLayerSize(int layerCount) {
@@ -228,15 +231,18 @@ public final class DeleteMarks {
   }
 
   /**
-   * Returns the filter, or a larger one if the marks have outgrown it. It spares changes by key
-   * most searches.
+   * Returns the filter, or a larger one if the committed marks have outgrown it. It spares changes
+   * by key most searches.
    */
   private long[] growFilter() {
     int wordCount =
         Math.min(
             MAX_FILTER_WORD_COUNT,
-            Integer.highestOneBit(countMarks(DeleteFilter.NOT_ABORTED) / MARKS_PER_FILTER_WORD));
-    if (wordCount <= filterWords.length) {
+            Integer.highestOneBit(
+                countMarks(DeleteFilter.selectThrough(WriteStamp.PENDING))
+                    / MARKS_PER_FILTER_WORD));
+    boolean hasSmallDeletes = runs.stream().mapToInt(MarkRun::getSize).sum() >= MIN_LAYER_SIZE;
+    if (!hasSmallDeletes || wordCount <= filterWords.length) {
       return filterWords;
     }
     long[] words = new long[wordCount];
