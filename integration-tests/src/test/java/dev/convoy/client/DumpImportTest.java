@@ -166,7 +166,7 @@ class DumpImportTest {
   static Stream<Arguments> listUnclearDumps() {
     String rows = "COPY public.dumped (note) FROM stdin;\nx\n\\.\n";
     return Stream.of(
-        Arguments.of(rows.replace("public", "archive"), "\"archive.dumped\" does not exist"),
+        Arguments.of(rows.replace("public", "absent"), "\"absent.dumped\" does not exist"),
         Arguments.of("\\connect a\n" + rows + "\\connect b\n" + rows, "of database b both have"),
         Arguments.of(
             "SET search_path = a, pg_catalog;\nINSERT INTO dumped VALUES ('x');\nSET search_path = b, pg_catalog;\nINSERT INTO dumped VALUES ('x');\n",

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.plan.catalog.RelationReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -54,7 +55,7 @@ final class StoredFormatTest {
       Accounts accounts =
           new Accounts(
               cluster, snapshot.getCatalog().findTable("public", "accounts").orElseThrow());
-      assertThat(snapshot.getCatalog().findView("public", "balances")).isPresent();
+      assertThat(snapshot.getCatalog().findView("public", "balances")).isPresent(); assertThat(snapshot.getCatalog().findView("public", "balances").orElseThrow().references()).containsExactly(RelationReference.of(snapshot.getCatalog().findRelation("public", "accounts").orElseThrow()));
       assertThat(
               snapshot
                   .getCatalog()
@@ -208,7 +209,7 @@ final class StoredFormatTest {
               new RelationDescriptor.View(
                   id,
                   new ViewDescriptor(
-                      "public", "balances", List.of("balance"), "SELECT balance FROM accounts"),
+                      "public", "balances", List.of("balance"), "SELECT balance FROM accounts").withReferences(List.of(RelationReference.of(transaction.readLatestSchema().findRelation(accounts.table().tableId()).orElseThrow()))),
                   List.of(
                       new RelationDescriptor.Dependency(accounts.table().tableId(), List.of(2)))));
       transaction.putEntry(CatalogMap.ROLES, "ann", Role.create("ann", 1));
