@@ -41,7 +41,8 @@ class DumpImportTest {
 
   @AfterEach
   void dropTables() throws SQLException {
-    client.execute("DROP TABLE IF EXISTS dumped, dumped_lane, dumped_delay CASCADE; DROP SCHEMA IF EXISTS archive CASCADE");
+    client.execute(
+        "DROP TABLE IF EXISTS dumped, dumped_lane, dumped_delay CASCADE; DROP SCHEMA IF EXISTS archive CASCADE");
     client.close();
   }
 

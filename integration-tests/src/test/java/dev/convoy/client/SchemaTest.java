@@ -108,7 +108,9 @@ final class SchemaTest {
         clerk.assertFails("42501", sql);
       }
       clerk.execute(
-          "DROP TABLE foreign_rows; CREATE MATERIALIZED VIEW clerk.copy AS TABLE parcels");
+          "DROP TABLE foreign_rows; CREATE MATERIALIZED VIEW clerk.copy AS SELECT DISTINCT current_user FROM parcels");
+      administrator.execute("REFRESH MATERIALIZED VIEW clerk.copy");
+      assertThat(clerk.queryValue("TABLE copy")).isEqualTo("clerk");
       administrator.execute("REVOKE SELECT ON depot.parcels FROM clerk");
       administrator.assertFails("42501", "REFRESH MATERIALIZED VIEW clerk.copy");
     }

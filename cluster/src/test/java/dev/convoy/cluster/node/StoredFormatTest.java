@@ -1,6 +1,5 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.plan.catalog.RelationReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -14,6 +13,7 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RelationReference;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -55,7 +55,11 @@ final class StoredFormatTest {
       Accounts accounts =
           new Accounts(
               cluster, snapshot.getCatalog().findTable("public", "accounts").orElseThrow());
-      assertThat(snapshot.getCatalog().findView("public", "balances")).isPresent(); assertThat(snapshot.getCatalog().findView("public", "balances").orElseThrow().references()).containsExactly(RelationReference.of(snapshot.getCatalog().findRelation("public", "accounts").orElseThrow()));
+      assertThat(snapshot.getCatalog().findView("public", "balances")).isPresent();
+      assertThat(snapshot.getCatalog().findView("public", "balances").orElseThrow().references())
+          .containsExactly(
+              RelationReference.of(
+                  snapshot.getCatalog().findRelation("public", "accounts").orElseThrow()));
       assertThat(
               snapshot
                   .getCatalog()
@@ -209,7 +213,14 @@ final class StoredFormatTest {
               new RelationDescriptor.View(
                   id,
                   new ViewDescriptor(
-                      "public", "balances", List.of("balance"), "SELECT balance FROM accounts").withReferences(List.of(RelationReference.of(transaction.readLatestSchema().findRelation(accounts.table().tableId()).orElseThrow()))),
+                          "public", "balances", List.of("balance"), "SELECT balance FROM accounts")
+                      .withReferences(
+                          List.of(
+                              RelationReference.of(
+                                  transaction
+                                      .readLatestSchema()
+                                      .findRelation(accounts.table().tableId())
+                                      .orElseThrow()))),
                   List.of(
                       new RelationDescriptor.Dependency(accounts.table().tableId(), List.of(2)))));
       transaction.putEntry(CatalogMap.ROLES, "ann", Role.create("ann", 1));

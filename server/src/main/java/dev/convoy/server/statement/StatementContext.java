@@ -101,7 +101,15 @@ public record StatementContext(
           damageChecker.handleRead(schema, name, enclosingView);
           readNames.add(new CatalogContents.Name(schema, name));
         };
-    BoundStatement bound = callBinding(() -> createBinder().bind(statement, parameters, listener));
+    BoundStatement bound =
+        callBinding(
+            () ->
+                new Binder(
+                        getCatalog(),
+                        getSearchPath(),
+                        evaluation,
+                        OwnerFunctions.selectFunctions(this, statement))
+                    .bind(statement, parameters, listener));
     checkChanges(statement, parameters, bound);
     return bound;
   }
