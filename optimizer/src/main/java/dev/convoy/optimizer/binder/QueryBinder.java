@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Iterables;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.expression.Column;
@@ -110,7 +111,7 @@ final class QueryBinder {
     List<PlanNode> branches = new ArrayList<>();
     for (List<Expression> row : rows) {
       Cancellation.checkCancellation();
-      if (row.stream().noneMatch(context.deferredValues::containsDeferredValue)) {
+      if (!Iterables.any(row, context.deferredValues::containsDeferredValue)) {
         plainRows.add(row);
         continue;
       }

@@ -48,7 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteBinder {
   private static final int MIN_JOINED_KEY_COUNT = 2;
 
-  private final BindingContext context;
+  private static final int MAX_INSPECTED_ROW_COUNT = 16;
+
+private final BindingContext context;
   private final CommonTables commonTables;
   final Scope scope;
   final TableDescriptor table;
@@ -182,7 +184,8 @@ final class WriteBinder {
    * proposed, and so raises 23502.
    */
   private List<Column> computeNullChecks(PlanBuilder builder, List<Column> row) {
-    Set<Column> nonNullColumns = context.properties.getNonNullColumns(builder.getPlan());
+    // Testing the vectors of a long VALUES list is faster than inspecting its constants.
+Set<Column> nonNullColumns = builder.getPlan() instanceof Values values && values.rows().size() > MAX_INSPECTED_ROW_COUNT ? Set.of() : context.properties.getNonNullColumns(builder.getPlan());
     List<Expression> checks = new ArrayList<>();
     for (int ordinal = 0; ordinal < row.size(); ordinal++) {
       ColumnDescriptor column = table.columns().get(ordinal);

@@ -83,17 +83,9 @@ final class PipelineLookahead {
    */
   @Nullable Portal tryCreatePortal(Message message, PreparedQuery query) {
     Binding binding = bindingsByMessage.get(message);
-    return binding != null
-            && IntStream.range(0, query.getParameterCount())
-                .allMatch(
-                    index ->
-                        binding
-                            .parameters()
-                            .get(index)
-                            .type()
-                            .equals(query.getParameterType(index)))
-        ? new Portal(query, binding.parameters(), binding.binaryColumns())
-        : null;
+    if (binding == null) { return null; }
+for (int index = 0; index < query.getParameterCount(); index++) { if (!binding.parameters().get(index).type().equals(query.getParameterType(index))) { return null; } }
+return new Portal(query, binding.parameters(), binding.binaryColumns());
   }
 
   /**

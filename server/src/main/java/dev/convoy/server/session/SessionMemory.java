@@ -64,7 +64,7 @@ final class SessionMemory implements AutoCloseable {
   }
 
   private static long estimateParameterBytes(List<Constant> parameters) {
-    return parameters.stream().mapToLong(parameter -> estimateValueBytes(parameter.value())).sum();
+    long byteCount = 0; for (Constant parameter : parameters) { byteCount += estimateValueBytes(parameter.value()); } return byteCount;
   }
 
   /** Accounts for a named statement, a cursor, a savepoint or a commit action, or raises 53200. */
