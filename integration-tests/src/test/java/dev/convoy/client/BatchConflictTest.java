@@ -1,5 +1,8 @@
 package dev.convoy.client;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,4 +140,17 @@ class BatchConflictTest {
       return LongStream.of(statement.executeLargeBatch()).sum();
     }
   }
+
+
+@Test
+void reportsADuplicateKeyForItsStatementInABulkLoad() throws Exception {
+  int rowCount = 100_000;
+  try (PipelineClient pipeline = new PipelineClient(cluster.getSqlPort(1), "convoy"); ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    Future<List<String>> replies = executor.submit(pipeline::readReplies);
+    pipeline.sendParse("", "INSERT INTO batch_loads VALUES ($1)", List.of(0));
+    for (int index = 0; index < rowCount + 5000; index++) { pipeline.sendExecution("", List.of(index == rowCount ? 2 : 1_000_000_000 + index)); }
+    pipeline.sendSync();
+    assertThat(replies.get().indexOf("E 23505")).isEqualTo(rowCount);
+  }
+}
 }

@@ -69,9 +69,9 @@ final class PipelineClient implements AutoCloseable {
    * Returns the rows, command tags and SQLSTATEs since the last call, and the transaction status.
    */
   List<String> synchronize() throws IOException {
-    sendMessage('S', _ -> {});
-    return readReplies();
-  }
+    sendSync(); return readReplies(); }
+
+void sendSync() throws IOException { sendMessage('S', _ -> {}); output.flush(); }
 
   @Override
   public void close() throws IOException {
@@ -97,7 +97,7 @@ final class PipelineClient implements AutoCloseable {
     output.write(bytes);
   }
 
-  private List<String> readReplies() throws IOException {
+  List<String> readReplies() throws IOException {
     output.flush();
     List<String> replies = new ArrayList<>();
     for (char type = 0; type != 'Z'; ) {

@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.cluster.Cluster;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -49,7 +50,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final MessageReader reader;
   private final CommandWatcher watcher;
   private final MessageWriter writer;
-  private final Session session;
+  private final Session session; private final Cluster cluster;
   private final MessageMemory messageMemory;
   private final SessionScheduler scheduler;
   private final MessageDecoder decoder;
@@ -74,7 +75,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     this.reader = reader;
 
     this.writer = writer;
-    scheduler = node.sessionScheduler();
+    scheduler = node.sessionScheduler(); cluster = node.cluster();
     messageMemory = new MessageMemory(node.sessionMemory().resources().createReservation());
     session = new Session(node, activity, settings, this);
     watcher = new CommandWatcher(reader, writer, session);
@@ -372,15 +373,13 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
             : switch (peekNextType()) {
               case 'S' -> Successor.SYNC;
               case 'B', 'P' ->
-                  pipelineByteCount < MIN_BULK_LOAD_BYTES
-                      ? Successor.STATEMENT
-                      : Successor.BULK_STATEMENT;
+                  Successor.STATEMENT;
               default -> Successor.UNKNOWN;
             };
     watcher.setInputInUse(true);
     portal.setFollowingWrites(
         lookahead.predictFollowingWrites(
-            successor.isStatement() && portal.getQuery().isRowWrite()));
+            successor == Successor.STATEMENT && portal.getQuery().isRowWrite(), this::getLookaheadScale));
     watcher.setInputInUse(false);
     try {
       runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, successor, false);
@@ -392,12 +391,13 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     pendingParse = null;
   }
 
-  private void runPortal(
+  /** A transaction can hold only a limited amount of small writes, so each write set of a bulk load must give every shard a whole segment. */
+private int getLookaheadScale() { return pipelineByteCount < MIN_BULK_LOAD_BYTES ? 1 : Math.max(1, cluster.getKnownMembers().shards().size()); }
+
+private void runPortal(
       Portal portal, long maxRowCount, Successor successor, boolean sendsDescription)
       throws IOException {
-    if (reader.pollNewInput()) {
-      session.recordNewInput();
-    }
+    
     session.startCommand();
     try {
       switch (session.startPortal(portal, successor)) {

@@ -23,7 +23,7 @@ final class MessageReader {
   private static final Duration CANCELLATION_POLL_PERIOD = Duration.ofMillis(200);
 
   private final Socket socket;
-  private final YieldingInput socketInput;
+  
   private final InputBuffer buffer;
   private final DataInputStream input;
   private int remainingCopyBytes;
@@ -49,8 +49,7 @@ final class MessageReader {
 
   MessageReader(Socket socket) throws IOException {
     this.socket = socket;
-    socketInput = new YieldingInput(socket.getInputStream());
-    buffer = new InputBuffer(socketInput);
+    buffer = new InputBuffer(new YieldingInput(socket.getInputStream()));
     input = new DataInputStream(buffer);
   }
 
@@ -102,10 +101,7 @@ final class MessageReader {
     }
   }
 
-  /** Returns whether bytes have been taken from the socket since the last call. */
-  boolean pollNewInput() {
-    return socketInput.pollNewInput();
-  }
+  
 
   /** Limits the time for which a read waits; 0 for no limit. */
   void setTimeout(long timeoutMillis) throws IOException {

@@ -1,5 +1,7 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.types.HeapShare;
+import com.google.common.primitives.Ints;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.runtime.SessionScheduler;
@@ -16,6 +18,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PipelineLookahead {
   private static final int MAX_BYTE_COUNT = 512 << 10;
-  private static final int MAX_MESSAGE_COUNT = 8192;
+  private static final int MAX_SCALED_BYTE_COUNT = Math.clamp(HeapShare.POOL.getBytes() / 192, MAX_BYTE_COUNT, 32 << 20);
+
+// Counts the objects that even an empty message becomes.
+private static final int MESSAGE_OVERHEAD_BYTES = 32;
 
   /** The fields of a Bind message that follow the names. */
   private record Binding(List<Constant> parameters, List<Boolean> binaryColumns) {}
@@ -90,13 +96,13 @@ return new Portal(query, binding.parameters(), binding.binaryColumns());
 
   /**
    * Call once for each Execute message. Returns the writes of the Execute messages that directly
-   * follow it. Waits for further messages only if {@code canReadAhead}.
+   * follow it. Waits for further messages only if {@code canReadAhead}, and then reads {@code scale} times the usual amount.
    */
-  List<Portal> predictFollowingWrites(boolean canReadAhead) throws IOException {
+  List<Portal> predictFollowingWrites(boolean canReadAhead, IntSupplier scale) throws IOException {
     if (messages.isEmpty()) {
       discardPredictions();
       if (canReadAhead) {
-        readMessages();
+        readMessages(Math.min(MAX_SCALED_BYTE_COUNT, (long) MAX_BYTE_COUNT * scale.getAsInt()));
       }
     } else {
       nextWriteIndex++;
@@ -114,14 +120,11 @@ return new Portal(query, binding.parameters(), binding.binaryColumns());
   }
 
   /** A client awaits no reply before it has sent Sync or Flush, so the next message will come. */
-  private void readMessages() throws IOException {
-    int byteCount = 0;
-    while (messages.size() < MAX_MESSAGE_COUNT && "PBDE".indexOf(reader.peekType()) >= 0) {
-      byteCount += reader.peekBodyLength();
-      if (byteCount > MAX_BYTE_COUNT || !memory.tryReserveBody(byteCount)) {
+  private void readMessages(long maxByteCount) throws IOException { int byteCount = 0; while ( "PBDE".indexOf(reader.peekType()) >= 0) {
+      byteCount = Ints.saturatedCast((long) byteCount + MESSAGE_OVERHEAD_BYTES + reader.peekBodyLength()); if (byteCount > maxByteCount || !memory.tryReserveBody(byteCount)) {
         return;
       }
-      messages.addLast(reader.readMessage(MAX_BYTE_COUNT));
+      messages.addLast(reader.readMessage(MAX_SCALED_BYTE_COUNT));
       if (!tryPredictMessage(messages.getLast().duplicate())) {
         return;
       }

@@ -13,7 +13,7 @@ final class YieldingInput extends FilterInputStream {
   private static final int SKIP_BUFFER_BYTES = 64 << 10;
 
   private int byteCountSinceYield;
-  private volatile boolean hasNewInput;
+  
 
   YieldingInput(InputStream source) {
     super(source);
@@ -23,7 +23,7 @@ final class YieldingInput extends FilterInputStream {
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields is always unmounted.
   public int read(byte[] target, int offset, int length) throws IOException {
     int count = super.read(target, offset, length);
-    hasNewInput = true;
+    
     byteCountSinceYield += count;
     if (byteCountSinceYield >= BYTES_PER_YIELD) {
       byteCountSinceYield = 0;
@@ -32,12 +32,7 @@ final class YieldingInput extends FilterInputStream {
     return count;
   }
 
-  /** Returns whether there was a read since the last call. */
-  boolean pollNewInput() {
-    boolean hadNewInput = hasNewInput;
-    hasNewInput = false;
-    return hadNewInput;
-  }
+  
 
   @Override
   public long skip(long byteCount) throws IOException {

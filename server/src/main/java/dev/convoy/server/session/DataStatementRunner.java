@@ -36,7 +36,6 @@ final class DataStatementRunner {
   private final ClientChannel client;
   private final TransactionState transactions;
   private final StatementContexts contexts;
-  private final InsertBatch batch;
   private final WriteRetrier retrier;
   private final PreparedWrites preparedWrites;
   // The index that the current statement has created.
@@ -48,7 +47,6 @@ final class DataStatementRunner {
       ClientChannel client,
       TransactionState transactions,
       StatementContexts contexts,
-      InsertBatch batch,
       WriteRetrier retrier,
       PreparedWrites preparedWrites) {
     this.preparedWrites = preparedWrites;
@@ -57,14 +55,12 @@ final class DataStatementRunner {
     this.client = client;
     this.transactions = transactions;
     this.contexts = contexts;
-    this.batch = batch;
     this.retrier = retrier;
   }
 
   /** Runs a read. Its snapshot stays open until its rows are closed. */
   StatementResult.Rows runRead(
       StatementTrace trace, Function<StatementContext, StatementResult.Rows> read) {
-    batch.flushBatch(trace);
     StatementContext context = contexts.openContext(trace);
     try {
       StatementResult.Rows rows = read.apply(context);
@@ -99,12 +95,7 @@ final class DataStatementRunner {
               (StatementResult.Rows)
                   runBound(context.bindStatement(statement, parameters), context));
     }
-    if (statement instanceof Statement.Insert insert && batch.accepts(insert, successor)) {
-      StatementResult result = batch.bufferInsert(insert, parameters, trace, successor);
-      if (result != null) {
-        return result;
-      }
-    }
+    
     if (statement instanceof Statement.LockTable
         && successor == Successor.SYNC
         && transactions.isImplicitAndUnused()) {

@@ -56,7 +56,6 @@ public final class Session implements AutoCloseable {
   private final SessionObjects objects;
   private final TransactionState transactions;
   private final StatementContexts contexts;
-  private final InsertBatch batch;
   private final WriteRetrier retrier;
   private final DataStatementRunner dataRunner;
   private final ControlStatementRunner controlRunner;
@@ -80,8 +79,7 @@ public final class Session implements AutoCloseable {
             memory,
             new TemporaryTables(activity.getTemporarySchema()));
     contexts = new StatementContexts(node, activity, client, transactions);
-    batch = new InsertBatch(node, activity, transactions, contexts);
-    retrier = new WriteRetrier(activity, transactions, contexts, batch);
+    retrier = new WriteRetrier(activity, transactions, contexts);
     dataRunner =
         new DataStatementRunner(
             node,
@@ -89,7 +87,6 @@ public final class Session implements AutoCloseable {
             client,
             transactions,
             contexts,
-            batch,
             retrier,
             new PreparedWrites(memory));
     controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
@@ -265,13 +262,7 @@ public final class Session implements AutoCloseable {
     objects.deactivatePortals(false);
   }
 
-  /**
-   * Call when input has arrived, which the client may have sent after any commit so far. Pipelined
-   * statements then look for schema and privilege changes again.
-   */
-  public void recordNewInput() {
-    batch.expireBatchCatalog();
-  }
+  
 
   /** Commits the implicit transaction, if there is one. */
   public void synchronize() {
@@ -293,9 +284,7 @@ public final class Session implements AutoCloseable {
   }
 
   private void commitImplicitTransaction() {
-    if (batch.isInBatch()) {
-      var _ = callInCommand("", () -> runCommand("INSERT", () -> batch.flushBatch(null)));
-    }
+    
     if (getTransactionStatus() == TransactionStatus.IDLE) {
       OptionalLong version = transactions.commit();
       StatementTrace trace = activity.getPreviousTrace();
@@ -315,7 +304,6 @@ public final class Session implements AutoCloseable {
 
   public void handleFailure(SqlException failure) {
     activity.failRunningTrace(failure);
-    batch.discardBatch(failure);
     writeSets.discardResults();
     objects.deactivatePortals(true);
     objects.closePortal("");
@@ -384,10 +372,8 @@ public final class Session implements AutoCloseable {
   }
 
   private StatementResult runStatement(Portal portal, StatementTrace trace, Successor successor) {
-    if (!(requireNonNull(portal.getQuery().getParsed()).statement() instanceof Statement.Insert)) {
-      batch.flushBatch(trace);
-    }
-    StatementResult setResult = writeSets.tryRunInSet(portal, trace, successor);
+    
+    StatementResult setResult = writeSets.tryRunInSet(portal, trace);
     if (setResult != null) {
       return setResult;
     }

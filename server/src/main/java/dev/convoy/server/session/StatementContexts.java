@@ -21,9 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Function;
 
-/**
- * Takes the snapshots of a session's statements. The caller first flushes the {@link InsertBatch}.
- */
+/** Takes the snapshots of a session's statements. */
 record StatementContexts(
     NodeServices node,
     SessionActivity activity,

@@ -8,14 +8,5 @@ public enum Successor {
   SYNC,
   /** Another statement, before any reply is awaited. */
   STATEMENT,
-  /**
-   * As {@link #STATEMENT}, in a pipeline of several megabytes: a later statement may report the
-   * errors of buffered inserts.
-   */
-  BULK_STATEMENT,
-  UNKNOWN;
-
-  public boolean isStatement() {
-    return this == STATEMENT || this == BULK_STATEMENT;
-  }
+  UNKNOWN
 }

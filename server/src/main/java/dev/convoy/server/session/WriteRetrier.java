@@ -23,8 +23,7 @@ import java.util.function.Function;
 record WriteRetrier(
     SessionActivity activity,
     TransactionState transactions,
-    StatementContexts contexts,
-    InsertBatch batch) {
+    StatementContexts contexts) {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;
@@ -46,7 +45,6 @@ record WriteRetrier(
     if (!(statement instanceof Statement.Analyze || statement instanceof Statement.LockTable)) {
       contexts.checkNotReadOnly();
     }
-    batch.flushBatch(trace);
     Transaction.Savepoint savepoint =
         canRetry && !transactions.isRepeatableRead()
             ? transactions.getTransaction().createSavepoint()

@@ -68,15 +68,12 @@ final class WriteSetRunner {
   }
 
   /** Returns the result of {@code portal}, or null if its statement must run by itself. */
-  @Nullable StatementResult tryRunInSet(Portal portal, StatementTrace trace, Successor successor) {
+  @Nullable StatementResult tryRunInSet(Portal portal, StatementTrace trace) {
     List<Portal> followingWrites = portal.removeFollowingWrites();
     if (followingWrites.isEmpty()) {
       resetLimits();
     } else if (outcomes.isEmpty()
-        && !retrier
-            .batch()
-            .accepts(
-                preparedRunner.getExecutableStatement(portal.getQuery()).statement(), successor)
+        
         && remainingBackoffCount-- <= 0) {
       runLargestSets(Iterables.concat(List.of(portal), followingWrites), trace);
     }
@@ -110,7 +107,6 @@ final class WriteSetRunner {
         candidates.members().size() > 1;
         candidates = selectCandidates(portals)) {
       contexts.checkNotReadOnly();
-      retrier.batch().flushBatch(trace);
       Transaction.Savepoint savepoint = transactions.getTransaction().createSavepoint();
       try {
         runWithRetries(candidates, trace);

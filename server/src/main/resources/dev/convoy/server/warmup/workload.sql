@@ -38,5 +38,5 @@ SELECT count(*) FROM events e WHERE e.day BETWEEN :day - 4 AND :day
   AND EXISTS (SELECT 1 FROM events o WHERE o.code = e.code AND o.id <> e.id AND o.day BETWEEN :day - 8 AND :day);
 INSERT INTO notes VALUES (:key, -:round, :key, :day, NULL, 1.5, 'open'), (:key + 2000, -:round, 1, :day, :day, 20, 'done');
 UPDATE events SET ended_at = started_at + INTERVAL '1 hour', state = 'done' WHERE id = :key * 53;
-INSERT INTO notes VALUES (:key, -:round, 1, :day, :day, 2.5, 'done'), (:key, 0, 1, :day, NULL, 1, 'open'), (:key + 1, 0, 1, :day, NULL, 1, 'open'), (:key + 2, 0, 1, :day, NULL, 1, 'open') ON CONFLICT (event_id, id) DO UPDATE SET closed_on = excluded.closed_on, amount = excluded.amount, state = excluded.state;
+INSERT INTO notes VALUES (:key, -:round, 1, :day, :day, 2.5, 'done'), (:key, 1, 1, :day, NULL, 1, 'open'), (:key + 1, 1, 1, :day, NULL, 1, 'open'), (:key + 2, 1, 1, :day, NULL, 1, 'open') ON CONFLICT (event_id, id) DO UPDATE SET closed_on = excluded.closed_on, amount = excluded.amount, state = excluded.state;
 DELETE FROM notes WHERE event_id = :key * 47 AND id > 0;
