@@ -153,4 +153,16 @@ void reportsADuplicateKeyForItsStatementInABulkLoad() throws Exception {
     assertThat(replies.get().indexOf("E 23505")).isEqualTo(rowCount);
   }
 }
+
+
+/** The statements of one set share their timestamp. */
+@Test
+void runsRepeatedKeysAndConflictParametersInOneSet() throws Exception {
+  try (PipelineClient pipeline = new PipelineClient(cluster.getSqlPort(1), "convoy")) {
+    pipeline.sendParse("", "INSERT INTO batch_loads AS t VALUES ($1, 0) ON CONFLICT (id) DO UPDATE SET n = 100 * t.n + $2 RETURNING statement_timestamp()", List.of(0, 0));
+    for (int index = 0; index < 12; index++) { pipeline.sendExecution("", List.of(3 + index % 3, index)); }
+    assertThat(pipeline.synchronize().stream().filter(reply -> reply.startsWith("D")).distinct()).hasSize(1);
+    assertThat(client.queryRows("SELECT n FROM batch_loads WHERE id > 2 ORDER BY id")).containsExactly("30609", "40710", "50811");
+  }
+}
 }

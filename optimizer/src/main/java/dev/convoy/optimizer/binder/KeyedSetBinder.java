@@ -36,13 +36,13 @@ final class KeyedSetBinder extends WriteSetBinder {
   }
 
   @Override
-  boolean tryBindStatement(Statement statement) {
+  Membership bindStatement(Statement statement) {
     return statement instanceof Statement.Update update
-        ? tryBindChange(update.where(), update.assignments())
-        : tryBindChange(((Statement.Delete) statement).where(), List.of());
+        ? bindChange(update.where(), update.assignments())
+        : bindChange(((Statement.Delete) statement).where(), List.of());
   }
 
-  private boolean tryBindChange(@Nullable Term where, List<Statement.SetClause> assignments) {
+  private Membership bindChange(@Nullable Term where, List<Statement.SetClause> assignments) {
     List<Expression> conjuncts =
         new ArrayList<>(
             Expressions.getConjuncts(
@@ -53,11 +53,7 @@ final class KeyedSetBinder extends WriteSetBinder {
         || !isSelfContained(conjuncts)
         || !isSelfContained(newRow)
         || !writes.keepsPrimaryKey(scan, newRow)
-        || !keys.tryAddKey(key)) {
-      return false;
-    }
-    changes.add(new Change(key, Expressions.createConjunction(conjuncts), newRow));
-    return true;
+        ) { return Membership.REFUSED; } Membership membership = keys.addKey(key); if (membership == Membership.ADDED) { changes.add(new Change(key, Expressions.createConjunction(conjuncts), newRow)); } return membership;
   }
 
   @Override
@@ -71,12 +67,7 @@ final class KeyedSetBinder extends WriteSetBinder {
     Expression condition =
         values.mergeExpressions(changes.stream().map(Change::condition).toList());
     List<Expression> newValues =
-        IntStream.range(0, oldRow.size())
-            .mapToObj(
-                ordinal ->
-                    values.mergeExpressions(
-                        changes.stream().map(change -> change.newRow().get(ordinal)).toList()))
-            .toList();
+        values.mergeRows(changes.stream().map(Change::newRow).toList());
     PlanBuilder builder =
         new PlanBuilder(
             context,

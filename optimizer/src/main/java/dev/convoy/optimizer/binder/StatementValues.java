@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import java.util.Arrays;
+import com.google.common.collect.Lists;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
@@ -67,15 +69,12 @@ final class StatementValues {
     return selectTemplate(templates);
   }
 
-  Values createPlan() {
-    return new Values(
-        List.copyOf(valuesByColumn.keySet()),
-        IntStream.range(0, statementCount)
-            .mapToObj(
-                index ->
-                    valuesByColumn.values().stream().map(values -> values.apply(index)).toList())
-            .toList());
-  }
+  /** As {@link #mergeExpressions}, for each column of {@code rows}. */
+List<Expression> mergeRows(List<List<Expression>> rows) { return IntStream.range(0, rows.getFirst().size()).mapToObj(ordinal -> mergeExpressions(Lists.transform(rows, row -> row.get(ordinal)))).toList(); }
+
+Values createPlan() {
+List<IntFunction<Expression>> columnValues = List.copyOf(valuesByColumn.values());
+return new Values(List.copyOf(valuesByColumn.keySet()), IntStream.range(0, statementCount).mapToObj(index -> { Expression[] row = new Expression[columnValues.size()]; Arrays.setAll(row, column -> columnValues.get(column).apply(index)); return List.of(row); }).toList()); }
 
   /** Replaces constants of {@code expression} by columns, and puts them into {@code constants}. */
   private Expression createTemplate(

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import java.util.function.BiFunction;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
@@ -80,18 +81,18 @@ private final BindingContext context;
   }
 
   BoundStatement.Write bindInsert(Statement.Insert insert) {
-    return bindInsert(bindInsertSource(insert), insert.onConflict(), insert.returning());
+    return bindInsert(bindInsertSource(insert), insert.onConflict(), insert.returning(), null);
   }
 
-  /** {@code source} has whole rows in the table's column types. */
+  /** {@code source} has whole rows in the table's column types. An {@code actionBinder} replaces {@link #bindConflictAction}. */
   BoundStatement.Write bindInsert(
-      Relation source, Statement.@Nullable OnConflict onConflict, List<SelectItem> returning) {
+      Relation source, Statement.@Nullable OnConflict onConflict, List<SelectItem> returning, @Nullable BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
     PlanBuilder builder = new PlanBuilder(context, source.plan());
     List<Column> row = computeRow(builder, source.values());
 
     if (onConflict != null && hasConflictKey(onConflict)) {
       return bindUpsert(
-          returning, onConflict, builder, row, source.order(), hasDistinctConstantKeys(source));
+          returning, onConflict, builder, row, source.order(), hasDistinctConstantKeys(source), actionBinder != null ? actionBinder : (existingRow, proposedRow) -> bindConflictAction(onConflict, existingRow, proposedRow));
     }
     return createWrite(
         BoundStatement.WriteKind.INSERT,
@@ -113,7 +114,7 @@ private final BindingContext context;
       PlanBuilder builder,
       List<Column> proposedRow,
       List<SortKey> order,
-      boolean hasDistinctKeys) {
+      boolean hasDistinctKeys, BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
     List<Column> nullChecks = computeNullChecks(builder, proposedRow);
     Scan existing = FromBinder.createScan(context, table, true);
     List<Column> key = table.primaryKey().stream().map(proposedRow::get).toList();
@@ -131,14 +132,9 @@ private final BindingContext context;
         hasDistinctKeys || context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
     builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
     Expression isNew = new IsNull(existing.columns().getLast());
-    Scope conflictScope =
-        scope.withNamespace(
-            createNamespace(targetName, getRow(existing))
-                .concatenate(createNamespace("excluded", proposedRow)));
-    List<Expression> updatedRow =
-        target.bindAssignments(conflictScope, onConflict.assignments(), getRow(existing));
-    Expression condition =
-        updatesRows ? bindConflictCondition(conflictScope, onConflict, isNew) : isNew;
+    ConflictAction action = actionBinder.apply(getRow(existing), proposedRow);
+List<Expression> updatedRow = action.updatedRow();
+Expression condition = !updatesRows ? isNew : onConflict.where() == null ? Constant.TRUE : new Case(List.of(isNew, Constant.TRUE, action.condition()));
     Expression writeTest =
         hasUniqueKey || !updatesRows
             ? condition
@@ -360,19 +356,12 @@ Set<Column> nonNullColumns = builder.getPlan() instanceof Values values && value
             written));
   }
 
-  /** Returns whether a proposed row is inserted or updates the existing row. */
-  private static Expression bindConflictCondition(
-      Scope conflictScope, Statement.OnConflict onConflict, Expression isNew) {
-    return onConflict.where() == null
-        ? Constant.TRUE
-        : new Case(
-            List.of(
-                isNew,
-                Constant.TRUE,
-                conflictScope
-                    .enterClause(Clause.WHERE)
-                    .bindCondition("WHERE", onConflict.where())));
-  }
+  /** The SET and WHERE clauses of ON CONFLICT. */
+record ConflictAction(List<Expression> updatedRow, Expression condition) {}
+
+ConflictAction bindConflictAction(Statement.OnConflict onConflict, List<Column> existingRow, List<Column> proposedRow) {
+Scope conflictScope = scope.withNamespace(createNamespace(targetName, existingRow).concatenate(createNamespace("excluded", proposedRow)));
+return new ConflictAction(target.bindAssignments(conflictScope, onConflict.assignments(), existingRow), conflictScope.enterClause(Clause.WHERE).bindCondition("WHERE", onConflict.where())); }
 
   BoundStatement.Write bindUpdate(Statement.Update update) {
     Scan scan = FromBinder.createScan(context, table, true);

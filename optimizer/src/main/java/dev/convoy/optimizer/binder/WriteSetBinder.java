@@ -54,7 +54,14 @@ public abstract class WriteSetBinder {
     }
   }
 
-  final BindingContext context;
+  /** The result of {@link #addStatement}. */
+public enum Membership { ADDED,
+/** The statement repeats a key of an earlier one, added or not, and belongs to a later set. */
+DEFERRED,
+/** The statement is invalid, or may not commute with others. No further one may be added. */
+REFUSED }
+
+final BindingContext context;
   final Form form;
   final WriteBinder writes;
   final PrimaryKeySet keys;
@@ -68,7 +75,7 @@ public abstract class WriteSetBinder {
     keys = new PrimaryKeySet(context, writes.table);
     isFormSelfContained =
         SyntaxTrees.streamNodes(form, Record.class)
-            .noneMatch(node -> node instanceof Query || node instanceof Term.Parameter);
+            .noneMatch(Query.class::isInstance) && !hasParameter(form.returning());
   }
 
   static WriteSetBinder create(BindingContext context, Form form) {
@@ -81,25 +88,15 @@ public abstract class WriteSetBinder {
     return statementCount;
   }
 
-  /**
-   * Adds {@code statement}, which has this set's form. Returns false, and leaves the set as it was,
-   * if it is invalid or may not commute with the others. No statement may be added after that.
-   */
-  public final boolean tryAddStatement(Statement statement, List<Constant> parameters) {
-    context.parameters.setValues(parameters);
-    try {
-      if (!isFormSelfContained || !tryBindStatement(statement)) {
-        return false;
-      }
-    } catch (SqlException _) {
-      // The statement raises the error again when it runs by itself.
-      return false;
-    } finally {
-      context.sideEffectCount = 0;
-    }
-    statementCount++;
-    return true;
-  }
+  /** Tries to add {@code statement}, which has this set's form. */
+public final Membership addStatement(Statement statement, List<Constant> parameters) {
+context.parameters.setValues(parameters);
+try { Membership membership = isFormSelfContained ? bindStatement(statement) : Membership.REFUSED; statementCount += membership == Membership.ADDED ? 1 : 0; return membership;
+} catch (SqlException _) {
+// The statement raises the error again when it runs by itself.
+return Membership.REFUSED; } finally { context.sideEffectCount = 0; } }
+
+static boolean hasParameter(@Nullable Object clause) { return SyntaxTrees.streamNodes(clause, Term.Parameter.class).findAny().isPresent(); }
 
   /**
    * Returns the write of all added statements. Its last RETURNING value is an additional one: the
@@ -107,7 +104,7 @@ public abstract class WriteSetBinder {
    */
   public abstract BoundStatement.Write createWrite();
 
-  abstract boolean tryBindStatement(Statement statement);
+  abstract Membership bindStatement(Statement statement);
 
   /** Returns whether the current statement's {@code values} have no subquery and no side effect. */
   final boolean isSelfContained(List<Expression> values) {

@@ -26,7 +26,9 @@ final class ChunkReader {
     quotes = new ByteSearch(options.quote(), options.quote(), options.escape(), options.escape());
   }
 
-  /** Fills {@code chunk}, or returns false at the end of the input. */
+  boolean isAtEnd() { return isAtEnd; }
+
+/** Fills {@code chunk}, or returns false at the end of the input. */
   boolean readChunk(Chunk chunk) throws IOException {
     if (isAtEnd) {
       return false;

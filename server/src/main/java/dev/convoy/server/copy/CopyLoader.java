@@ -80,16 +80,13 @@ public final class CopyLoader {
   private long loadText(ChunkReader reader, QueryResources query) throws IOException {
     int maxTaskCount = Math.min(MAX_PARALLELISM, resources.getCoreCount()) + 1;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      while (true) {
-        boolean canReuse =
+      while (!reader.isAtEnd()) { boolean canReuse =
             !tasks.isEmpty()
                 && (tasks.size() == maxTaskCount || tasks.getFirst().rowCount().isDone());
         ChunkParser parser =
             canReuse ? finishOldestTask() : new ChunkParser(copy, options, objectNames, context);
         if (!readChunk(reader, parser.getChunk())) {
-          finishAllTasks();
-          return rowCount;
-        }
+          break; }
         tasks.add(
             new ChunkTask(
                 parser,
@@ -100,8 +97,7 @@ public final class CopyLoader {
           finishAllTasks();
         }
       }
-    } catch (CopyException exception) {
-      throw exception.toSqlException(copy.table().name(), lineCount);
+    finishAllTasks(); return rowCount; } catch (CopyException exception) { throw exception.toSqlException(copy.table().name(), lineCount);
     }
   }
 
