@@ -1,8 +1,5 @@
 package dev.convoy.client;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +10,9 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -141,28 +141,36 @@ class BatchConflictTest {
     }
   }
 
-
-@Test
-void reportsADuplicateKeyForItsStatementInABulkLoad() throws Exception {
-  int rowCount = 100_000;
-  try (PipelineClient pipeline = new PipelineClient(cluster.getSqlPort(1), "convoy"); ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-    Future<List<String>> replies = executor.submit(pipeline::readReplies);
-    pipeline.sendParse("", "INSERT INTO batch_loads VALUES ($1)", List.of(0));
-    for (int index = 0; index < rowCount + 5000; index++) { pipeline.sendExecution("", List.of(index == rowCount ? 2 : 1_000_000_000 + index)); }
-    pipeline.sendSync();
-    assertThat(replies.get().indexOf("E 23505")).isEqualTo(rowCount);
+  @Test
+  void reportsADuplicateKeyForItsStatementInABulkLoad() throws Exception {
+    int rowCount = 100_000;
+    try (PipelineClient pipeline = new PipelineClient(cluster.getSqlPort(1), "convoy");
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<List<String>> replies = executor.submit(pipeline::readReplies);
+      pipeline.sendParse("", "INSERT INTO batch_loads VALUES ($1)", List.of(0));
+      for (int index = 0; index < rowCount + 5000; index++) {
+        pipeline.sendExecution("", List.of(index == rowCount ? 2 : 1_000_000_000 + index));
+      }
+      pipeline.sendSync();
+      assertThat(replies.get().indexOf("E 23505")).isEqualTo(rowCount);
+    }
   }
-}
 
-
-/** The statements of one set share their timestamp. */
-@Test
-void runsRepeatedKeysAndConflictParametersInOneSet() throws Exception {
-  try (PipelineClient pipeline = new PipelineClient(cluster.getSqlPort(1), "convoy")) {
-    pipeline.sendParse("", "INSERT INTO batch_loads AS t VALUES ($1, 0) ON CONFLICT (id) DO UPDATE SET n = 100 * t.n + $2 RETURNING statement_timestamp()", List.of(0, 0));
-    for (int index = 0; index < 12; index++) { pipeline.sendExecution("", List.of(3 + index % 3, index)); }
-    assertThat(pipeline.synchronize().stream().filter(reply -> reply.startsWith("D")).distinct()).hasSize(1);
-    assertThat(client.queryRows("SELECT n FROM batch_loads WHERE id > 2 ORDER BY id")).containsExactly("30609", "40710", "50811");
+  /** The statements of one set share their timestamp. */
+  @Test
+  void runsRepeatedKeysAndConflictParametersInOneSet() throws Exception {
+    try (PipelineClient pipeline = new PipelineClient(cluster.getSqlPort(1), "convoy")) {
+      pipeline.sendParse(
+          "",
+          "INSERT INTO batch_loads AS t VALUES ($1, 0) ON CONFLICT (id) DO UPDATE SET n = 100 * t.n + $2 RETURNING statement_timestamp()",
+          List.of(0, 0));
+      for (int index = 0; index < 12; index++) {
+        pipeline.sendExecution("", List.of(3 + index % 3, index));
+      }
+      assertThat(pipeline.synchronize().stream().filter(reply -> reply.startsWith("D")).distinct())
+          .hasSize(1);
+      assertThat(client.queryRows("SELECT n FROM batch_loads WHERE id > 2 ORDER BY id"))
+          .containsExactly("30609", "40710", "50811");
+    }
   }
-}
 }

@@ -69,9 +69,14 @@ final class PipelineClient implements AutoCloseable {
    * Returns the rows, command tags and SQLSTATEs since the last call, and the transaction status.
    */
   List<String> synchronize() throws IOException {
-    sendSync(); return readReplies(); }
+    sendSync();
+    return readReplies();
+  }
 
-void sendSync() throws IOException { sendMessage('S', _ -> {}); output.flush(); }
+  void sendSync() throws IOException {
+    sendMessage('S', _ -> {});
+    output.flush();
+  }
 
   @Override
   public void close() throws IOException {

@@ -204,4 +204,64 @@ final class LocalWriteTest {
           .containsExactly("4 2 3");
     }
   }
+
+  /** A temporary table moves from the session's memory to its shards, and back. */
+  @Test
+  void keepsTemporaryRowsAtEverySize() throws IOException, SQLException {
+    String changes =
+        """
+      INSERT INTO moved SELECT i, 'a' FROM generate_series(10, 20000) i
+      INSERT INTO moved SELECT i, 'a' FROM generate_series(3, 20000) i
+      INSERT INTO moved SELECT i, repeat('b', 1000) FROM generate_series(5000, 3, -1) i
+      INSERT INTO moved SELECT i, repeat('c', 1000) FROM generate_series(5000, 2, -1) i ON CONFLICT (id) DO UPDATE SET name = 'd'
+      UPDATE moved SET name = repeat('e', 1000000), id = id + 10
+      UPDATE moved SET id = 1
+      ALTER TABLE moved ADD extra integer DEFAULT 5
+      ALTER TABLE moved ADD flag boolean DEFAULT (random() < 2)
+      ALTER TABLE moved ALTER name SET NOT NULL
+      ALTER TABLE moved DROP name
+      TRUNCATE moved
+      DROP TABLE moved""";
+    String digest = "SELECT count(*), sum(id), sum(length(m::text)) FROM moved m";
+    try (Connection convoy = cluster.connect(1);
+        Connection postgres = ReferenceServer.getShared().connect()) {
+      for (String change : changes.lines().toList()) {
+        for (String sql :
+            List.of(
+                "CREATE TEMPORARY TABLE moved (id integer PRIMARY KEY, name text)",
+                "INSERT INTO moved VALUES (1, NULL), (2, 'x'), (3, 'y')",
+                "BEGIN",
+                "SAVEPOINT s",
+                change,
+                digest,
+                "ROLLBACK TO s",
+                digest,
+                "DECLARE c CURSOR FOR TABLE moved",
+                "DELETE FROM moved",
+                "FETCH ALL c",
+                "ROLLBACK",
+                change,
+                digest,
+                "TRUNCATE moved",
+                "INSERT INTO moved VALUES (3)",
+                digest,
+                "DISCARD TEMP")) {
+          compareOutcomes(convoy, postgres, sql, 0);
+        }
+      }
+    }
+  }
+
+  @Test
+  void replicatesNoRowOfASmallTemporaryTable() throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect(1))) {
+      client.execute("CREATE TEMPORARY TABLE small (id integer)");
+      client.execute("INSERT INTO small VALUES (1)");
+      assertThat(
+              QueryOutcome.execute(
+                      client.connection(), "SELECT count(commit_version) FROM convoy.last_query")
+                  .rows())
+          .containsExactly("0");
+    }
+  }
 }

@@ -10,7 +10,9 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,25 @@ final class TransactionSchema {
 
   /** Returns the steps that the commit log checks and applies. */
   List<SchemaChange> listCommitChanges() {
-    return schemaChanges.listCommitSteps();
+    return dropsOnlyOwnEmptyTables() ? List.of() : schemaChanges.listCommitSteps();
+  }
+
+  /**
+   * Such changes, as those of ON COMMIT DROP, would only invalidate the cached plans of all nodes.
+   */
+  private boolean dropsOnlyOwnEmptyTables() {
+    Set<Long> createdIds = new HashSet<>();
+    return schemaChanges.getChanges().stream()
+            .allMatch(
+                change ->
+                    switch (change) {
+                      case SchemaChange.CreateTable(TableDescriptor table) ->
+                          createdIds.add(table.tableId()) && !isTableWritten.test(table.tableId());
+                      case SchemaChange.DropTable(TableDescriptor table) ->
+                          createdIds.remove(table.tableId());
+                      default -> false;
+                    })
+        && createdIds.isEmpty();
   }
 
   /** Returns {@code committedSchema} with the changes. Throws 40001 if a precondition fails. */

@@ -309,4 +309,18 @@ final class TransactionTest {
       return true;
     }
   }
+
+  @Test
+  void keepsTheCatalogAfterDroppingItsOwnEmptyTable() {
+    try (Snapshot before = cluster.getNode(1).acquireSnapshot();
+        Transaction transaction =
+            cluster.getNode(1).beginTransaction(IsolationLevel.READ_COMMITTED)) {
+      transaction.dropTable(
+          transaction.createTable(Accounts.describeTable("transient", TableDistribution.SHARDED)));
+      transaction.commit();
+      try (Snapshot after = cluster.getNode(1).acquireSnapshot()) {
+        assertThat(after.getContents()).isSameAs(before.getContents());
+      }
+    }
+  }
 }

@@ -266,11 +266,15 @@ final class FromBinder {
       ordinals.add(columns.size());
       columns.add(context.ids.createColumn(column.name(), column.type()));
     }
+    TableDescriptor scanned = context.catalog.getScannedTable(table);
     if (withRowId) {
-      ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
+      ordinals.add(
+          scanned.columns().size() > columns.size()
+              ? columns.size()
+              : TableDescriptor.ROW_ID_ORDINAL);
       columns.add(context.ids.createColumn("row_id", SqlType.BIGINT));
     }
-    return new Scan(table, List.copyOf(columns), List.copyOf(ordinals));
+    return new Scan(scanned, List.copyOf(columns), List.copyOf(ordinals));
   }
 
   private Relation expandView(QualifiedName name, ViewDescriptor view) {

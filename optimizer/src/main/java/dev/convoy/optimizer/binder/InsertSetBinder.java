@@ -1,24 +1,24 @@
 package dev.convoy.optimizer.binder;
 
-import java.util.function.BiFunction;
-import java.util.Collections;
-import dev.convoy.plan.expression.Expressions;
-import dev.convoy.optimizer.binder.WriteSetBinder.Form;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import com.google.common.collect.Lists;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import dev.convoy.optimizer.binder.WriteSetBinder.Form;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +30,18 @@ final class InsertSetBinder extends WriteSetBinder {
   private final List<List<Expression>> rows = new ArrayList<>();
   private List<Integer> ordinals = List.of();
 
-private final boolean hasActionParameter;
-// If so, the action of each row. It reads the next two in place of the columns of the join.
-private final List<WriteBinder.ConflictAction> actions = new ArrayList<>();
-private final List<Column> existingRow; private final List<Column> proposedRow;
+  private final boolean hasActionParameter;
+  // If so, the action of each row. It reads the next two in place of the columns of the join.
+  private final List<WriteBinder.ConflictAction> actions = new ArrayList<>();
+  private final List<Column> existingRow;
+  private final List<Column> proposedRow;
 
   InsertSetBinder(BindingContext context, Form form) {
     super(context, form);
-hasActionParameter = hasParameter(form.onConflict());
-List<Integer> allOrdinals = writes.target.getOrdinals(List.of());
-existingRow = writes.createValueColumns(allOrdinals); proposedRow = writes.createValueColumns(allOrdinals);
+    hasActionParameter = hasParameter(form.onConflict());
+    List<Integer> allOrdinals = writes.target.getOrdinals(List.of());
+    existingRow = writes.createValueColumns(allOrdinals);
+    proposedRow = writes.createValueColumns(allOrdinals);
   }
 
   /** Returns null unless the source of {@code insert} is VALUES without further clauses. */
@@ -60,60 +62,97 @@ existingRow = writes.createValueColumns(allOrdinals); proposedRow = writes.creat
       ordinals =
           WriteBinder.selectOrdinals(
               form.columnNames(), writes.target.getOrdinals(form.columnNames()), columnCount);
-    } else if (columnCount != ordinals.size()) { return Membership.REFUSED;
+    } else if (columnCount != ordinals.size()) {
+      return Membership.REFUSED;
     }
     List<List<Expression>> newRows = new ArrayList<>();
     for (List<Term> terms : values.rows()) {
       List<Expression> row = writes.bindValueRow(terms, ordinals);
-      if (!isSelfContained(row) ) { return Membership.REFUSED;
+      if (!isSelfContained(row)) {
+        return Membership.REFUSED;
       }
       row.add(StatementValues.createIndexConstant(getStatementCount()));
       newRows.add(List.copyOf(row));
     }
     Membership membership = form.onConflict() == null ? Membership.ADDED : addKeys(newRows);
-if (membership == Membership.REFUSED || (hasActionParameter && !tryAddAction(membership == Membership.ADDED ? newRows.size() : 0))) { return Membership.REFUSED; }
-if (membership == Membership.ADDED) { rows.addAll(newRows); }
-return membership; }
+    if (membership == Membership.REFUSED
+        || (hasActionParameter
+            && !tryAddAction(membership == Membership.ADDED ? newRows.size() : 0))) {
+      return Membership.REFUSED;
+    }
+    if (membership == Membership.ADDED) {
+      rows.addAll(newRows);
+    }
+    return membership;
+  }
 
-private boolean tryAddAction(int rowCount) {
-WriteBinder.ConflictAction action = writes.bindConflictAction(requireNonNull(form.onConflict()), existingRow, proposedRow);
-boolean isValid = isSelfContained(action.updatedRow()) && isSelfContained(List.of(action.condition()));
-if (isValid) { actions.addAll(Collections.nCopies(rowCount, action)); }
-return isValid; }
+  private boolean tryAddAction(int rowCount) {
+    WriteBinder.ConflictAction action =
+        writes.bindConflictAction(requireNonNull(form.onConflict()), existingRow, proposedRow);
+    boolean isValid =
+        isSelfContained(action.updatedRow()) && isSelfContained(List.of(action.condition()));
+    if (isValid) {
+      actions.addAll(Collections.nCopies(rowCount, action));
+    }
+    return isValid;
+  }
 
-private Membership addKeys(List<List<Expression>> newRows) {
-List<Integer> keyOrdinals = writes.table.primaryKey();
-if (!ordinals.containsAll(keyOrdinals)) { return Membership.REFUSED; }
-PrimaryKeySet ownKeys = new PrimaryKeySet(context, writes.table);
-boolean areKeysNew = true;
-for (List<Expression> row : newRows) {
-List<Expression> key = Lists.transform(keyOrdinals, ordinal -> row.get(ordinals.indexOf(ordinal)));
-if (!ownKeys.tryAddKey(key)) { return Membership.REFUSED; }
-areKeysNew &= keys.tryAddKey(key); }
-return areKeysNew ? Membership.ADDED : Membership.DEFERRED; }
+  private Membership addKeys(List<List<Expression>> newRows) {
+    List<Integer> keyOrdinals = writes.table.primaryKey();
+    if (!ordinals.containsAll(keyOrdinals)) {
+      return Membership.REFUSED;
+    }
+    PrimaryKeySet ownKeys = new PrimaryKeySet(context, writes.table);
+    boolean areKeysNew = true;
+    for (List<Expression> row : newRows) {
+      List<Expression> key =
+          Lists.transform(keyOrdinals, ordinal -> row.get(ordinals.indexOf(ordinal)));
+      if (!ownKeys.tryAddKey(key)) {
+        return Membership.REFUSED;
+      }
+      areKeysNew &= keys.tryAddKey(key);
+    }
+    return areKeysNew ? Membership.ADDED : Membership.DEFERRED;
+  }
 
-private BiFunction<List<Column>, List<Column>, WriteBinder.ConflictAction> mergeActions(StatementValues values) {
-List<Expression> updatedRow = values.mergeRows(actions.stream().map(WriteBinder.ConflictAction::updatedRow).toList());
-Expression condition = values.mergeExpressions(actions.stream().map(WriteBinder.ConflictAction::condition).toList());
-return (joinedExistingRow, joinedProposedRow) -> {
-Map<Column, Expression> joinedColumns = new HashMap<>();
-for (int ordinal = 0; ordinal < existingRow.size(); ordinal++) { joinedColumns.put(existingRow.get(ordinal), joinedExistingRow.get(ordinal)); joinedColumns.put(proposedRow.get(ordinal), joinedProposedRow.get(ordinal)); }
-return new WriteBinder.ConflictAction(updatedRow.stream().map(value -> Expressions.substitute(value, joinedColumns)).toList(), Expressions.substitute(condition, joinedColumns)); }; }
+  private BiFunction<List<Column>, List<Column>, WriteBinder.ConflictAction> mergeActions(
+      StatementValues values) {
+    List<Expression> updatedRow =
+        values.mergeRows(actions.stream().map(WriteBinder.ConflictAction::updatedRow).toList());
+    Expression condition =
+        values.mergeExpressions(
+            actions.stream().map(WriteBinder.ConflictAction::condition).toList());
+    return (joinedExistingRow, joinedProposedRow) -> {
+      Map<Column, Expression> joinedColumns = new HashMap<>();
+      for (int ordinal = 0; ordinal < existingRow.size(); ordinal++) {
+        joinedColumns.put(existingRow.get(ordinal), joinedExistingRow.get(ordinal));
+        joinedColumns.put(proposedRow.get(ordinal), joinedProposedRow.get(ordinal));
+      }
+      return new WriteBinder.ConflictAction(
+          updatedRow.stream().map(value -> Expressions.substitute(value, joinedColumns)).toList(),
+          Expressions.substitute(condition, joinedColumns));
+    };
+  }
 
   @Override
   public BoundStatement.Write createWrite() {
     List<Column> columns = writes.createValueColumns(ordinals);
     StatementValues values = new StatementValues(context, rows.size());
-List<Column> sourceColumns = ImmutableLists.concatenate(columns, List.of(writes.createStatementIndex()));
-IntStream.range(0, sourceColumns.size()).forEach(index -> values.addColumn(sourceColumns.get(index), row -> rows.get(row).get(index)));
-var actionBinder = hasActionParameter ? mergeActions(values) : null;
-Values source = values.createPlan();
+    List<Column> sourceColumns =
+        ImmutableLists.concatenate(columns, List.of(writes.createStatementIndex()));
+    IntStream.range(0, sourceColumns.size())
+        .forEach(
+            index -> values.addColumn(sourceColumns.get(index), row -> rows.get(row).get(index)));
+    var actionBinder = hasActionParameter ? mergeActions(values) : null;
+    Values source = values.createPlan();
     return writes.bindInsert(
         new Relation(
             source,
             List.of(),
             writes.target.completeRow(ordinals, List.copyOf(columns)),
             List.of()),
-        form.onConflict(), form.returning(), actionBinder);
+        form.onConflict(),
+        form.returning(),
+        actionBinder);
   }
 }

@@ -52,8 +52,14 @@ final class KeyedSetBinder extends WriteSetBinder {
     if (key == null
         || !isSelfContained(conjuncts)
         || !isSelfContained(newRow)
-        || !writes.keepsPrimaryKey(scan, newRow)
-        ) { return Membership.REFUSED; } Membership membership = keys.addKey(key); if (membership == Membership.ADDED) { changes.add(new Change(key, Expressions.createConjunction(conjuncts), newRow)); } return membership;
+        || !writes.keepsPrimaryKey(scan, newRow)) {
+      return Membership.REFUSED;
+    }
+    Membership membership = keys.addKey(key);
+    if (membership == Membership.ADDED) {
+      changes.add(new Change(key, Expressions.createConjunction(conjuncts), newRow));
+    }
+    return membership;
   }
 
   @Override
@@ -66,8 +72,7 @@ final class KeyedSetBinder extends WriteSetBinder {
             part -> values.addColumn(key.get(part), index -> changes.get(index).key().get(part)));
     Expression condition =
         values.mergeExpressions(changes.stream().map(Change::condition).toList());
-    List<Expression> newValues =
-        values.mergeRows(changes.stream().map(Change::newRow).toList());
+    List<Expression> newValues = values.mergeRows(changes.stream().map(Change::newRow).toList());
     PlanBuilder builder =
         new PlanBuilder(
             context,

@@ -28,12 +28,22 @@ final class PrimaryKeySet {
   }
 
   /** Returns false unless {@code key} is new, and consists of constants other than NULL. */
-boolean tryAddKey(List<? extends Expression> key) { return addKey(key) == WriteSetBinder.Membership.ADDED; }
+  boolean tryAddKey(List<? extends Expression> key) {
+    return addKey(key) == WriteSetBinder.Membership.ADDED;
+  }
 
-WriteSetBinder.Membership addKey(List<? extends Expression> key) {
-List<Object> values = new ArrayList<>(key.size());
-for (Expression part : key) { if (!(part instanceof Constant(_, Object value)) || value == null) { return WriteSetBinder.Membership.REFUSED; } values.add(value); }
-return values.isEmpty() ? WriteSetBinder.Membership.REFUSED : keys.add(values) ? WriteSetBinder.Membership.ADDED : WriteSetBinder.Membership.DEFERRED; }
+  WriteSetBinder.Membership addKey(List<? extends Expression> key) {
+    List<Object> values = new ArrayList<>(key.size());
+    for (Expression part : key) {
+      if (!(part instanceof Constant(_, Object value)) || value == null) {
+        return WriteSetBinder.Membership.REFUSED;
+      }
+      values.add(value);
+    }
+    return values.isEmpty()
+        ? WriteSetBinder.Membership.REFUSED
+        : keys.add(values) ? WriteSetBinder.Membership.ADDED : WriteSetBinder.Membership.DEFERRED;
+  }
 
   /**
    * Removes an equality with a constant for each key column of {@code row} from {@code conjuncts},

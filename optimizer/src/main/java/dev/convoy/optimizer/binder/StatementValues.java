@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import java.util.Arrays;
 import com.google.common.collect.Lists;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
@@ -15,6 +14,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,11 +70,25 @@ final class StatementValues {
   }
 
   /** As {@link #mergeExpressions}, for each column of {@code rows}. */
-List<Expression> mergeRows(List<List<Expression>> rows) { return IntStream.range(0, rows.getFirst().size()).mapToObj(ordinal -> mergeExpressions(Lists.transform(rows, row -> row.get(ordinal)))).toList(); }
+  List<Expression> mergeRows(List<List<Expression>> rows) {
+    return IntStream.range(0, rows.getFirst().size())
+        .mapToObj(ordinal -> mergeExpressions(Lists.transform(rows, row -> row.get(ordinal))))
+        .toList();
+  }
 
-Values createPlan() {
-List<IntFunction<Expression>> columnValues = List.copyOf(valuesByColumn.values());
-return new Values(List.copyOf(valuesByColumn.keySet()), IntStream.range(0, statementCount).mapToObj(index -> { Expression[] row = new Expression[columnValues.size()]; Arrays.setAll(row, column -> columnValues.get(column).apply(index)); return List.of(row); }).toList()); }
+  Values createPlan() {
+    List<IntFunction<Expression>> columnValues = List.copyOf(valuesByColumn.values());
+    return new Values(
+        List.copyOf(valuesByColumn.keySet()),
+        IntStream.range(0, statementCount)
+            .mapToObj(
+                index -> {
+                  Expression[] row = new Expression[columnValues.size()];
+                  Arrays.setAll(row, column -> columnValues.get(column).apply(index));
+                  return List.of(row);
+                })
+            .toList());
+  }
 
   /** Replaces constants of {@code expression} by columns, and puts them into {@code constants}. */
   private Expression createTemplate(

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import java.util.function.BiFunction;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
@@ -38,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,7 @@ final class WriteBinder {
 
   private static final int MAX_INSPECTED_ROW_COUNT = 16;
 
-private final BindingContext context;
+  private final BindingContext context;
   private final CommonTables commonTables;
   final Scope scope;
   final TableDescriptor table;
@@ -84,15 +84,30 @@ private final BindingContext context;
     return bindInsert(bindInsertSource(insert), insert.onConflict(), insert.returning(), null);
   }
 
-  /** {@code source} has whole rows in the table's column types. An {@code actionBinder} replaces {@link #bindConflictAction}. */
+  /**
+   * {@code source} has whole rows in the table's column types. An {@code actionBinder} replaces
+   * {@link #bindConflictAction}.
+   */
   BoundStatement.Write bindInsert(
-      Relation source, Statement.@Nullable OnConflict onConflict, List<SelectItem> returning, @Nullable BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
+      Relation source,
+      Statement.@Nullable OnConflict onConflict,
+      List<SelectItem> returning,
+      @Nullable BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
     PlanBuilder builder = new PlanBuilder(context, source.plan());
     List<Column> row = computeRow(builder, source.values());
 
     if (onConflict != null && hasConflictKey(onConflict)) {
       return bindUpsert(
-          returning, onConflict, builder, row, source.order(), hasDistinctConstantKeys(source), actionBinder != null ? actionBinder : (existingRow, proposedRow) -> bindConflictAction(onConflict, existingRow, proposedRow));
+          returning,
+          onConflict,
+          builder,
+          row,
+          source.order(),
+          hasDistinctConstantKeys(source),
+          actionBinder != null
+              ? actionBinder
+              : (existingRow, proposedRow) ->
+                  bindConflictAction(onConflict, existingRow, proposedRow));
     }
     return createWrite(
         BoundStatement.WriteKind.INSERT,
@@ -114,7 +129,8 @@ private final BindingContext context;
       PlanBuilder builder,
       List<Column> proposedRow,
       List<SortKey> order,
-      boolean hasDistinctKeys, BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
+      boolean hasDistinctKeys,
+      BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
     List<Column> nullChecks = computeNullChecks(builder, proposedRow);
     Scan existing = FromBinder.createScan(context, table, true);
     List<Column> key = table.primaryKey().stream().map(proposedRow::get).toList();
@@ -133,8 +149,13 @@ private final BindingContext context;
     builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
     Expression isNew = new IsNull(existing.columns().getLast());
     ConflictAction action = actionBinder.apply(getRow(existing), proposedRow);
-List<Expression> updatedRow = action.updatedRow();
-Expression condition = !updatesRows ? isNew : onConflict.where() == null ? Constant.TRUE : new Case(List.of(isNew, Constant.TRUE, action.condition()));
+    List<Expression> updatedRow = action.updatedRow();
+    Expression condition =
+        !updatesRows
+            ? isNew
+            : onConflict.where() == null
+                ? Constant.TRUE
+                : new Case(List.of(isNew, Constant.TRUE, action.condition()));
     Expression writeTest =
         hasUniqueKey || !updatesRows
             ? condition
@@ -181,7 +202,10 @@ Expression condition = !updatesRows ? isNew : onConflict.where() == null ? Const
    */
   private List<Column> computeNullChecks(PlanBuilder builder, List<Column> row) {
     // Testing the vectors of a long VALUES list is faster than inspecting its constants.
-Set<Column> nonNullColumns = builder.getPlan() instanceof Values values && values.rows().size() > MAX_INSPECTED_ROW_COUNT ? Set.of() : context.properties.getNonNullColumns(builder.getPlan());
+    Set<Column> nonNullColumns =
+        builder.getPlan() instanceof Values values && values.rows().size() > MAX_INSPECTED_ROW_COUNT
+            ? Set.of()
+            : context.properties.getNonNullColumns(builder.getPlan());
     List<Expression> checks = new ArrayList<>();
     for (int ordinal = 0; ordinal < row.size(); ordinal++) {
       ColumnDescriptor column = table.columns().get(ordinal);
@@ -357,11 +381,18 @@ Set<Column> nonNullColumns = builder.getPlan() instanceof Values values && value
   }
 
   /** The SET and WHERE clauses of ON CONFLICT. */
-record ConflictAction(List<Expression> updatedRow, Expression condition) {}
+  record ConflictAction(List<Expression> updatedRow, Expression condition) {}
 
-ConflictAction bindConflictAction(Statement.OnConflict onConflict, List<Column> existingRow, List<Column> proposedRow) {
-Scope conflictScope = scope.withNamespace(createNamespace(targetName, existingRow).concatenate(createNamespace("excluded", proposedRow)));
-return new ConflictAction(target.bindAssignments(conflictScope, onConflict.assignments(), existingRow), conflictScope.enterClause(Clause.WHERE).bindCondition("WHERE", onConflict.where())); }
+  ConflictAction bindConflictAction(
+      Statement.OnConflict onConflict, List<Column> existingRow, List<Column> proposedRow) {
+    Scope conflictScope =
+        scope.withNamespace(
+            createNamespace(targetName, existingRow)
+                .concatenate(createNamespace("excluded", proposedRow)));
+    return new ConflictAction(
+        target.bindAssignments(conflictScope, onConflict.assignments(), existingRow),
+        conflictScope.enterClause(Clause.WHERE).bindCondition("WHERE", onConflict.where()));
+  }
 
   BoundStatement.Write bindUpdate(Statement.Update update) {
     Scan scan = FromBinder.createScan(context, table, true);

@@ -55,13 +55,15 @@ public abstract class WriteSetBinder {
   }
 
   /** The result of {@link #addStatement}. */
-public enum Membership { ADDED,
-/** The statement repeats a key of an earlier one, added or not, and belongs to a later set. */
-DEFERRED,
-/** The statement is invalid, or may not commute with others. No further one may be added. */
-REFUSED }
+  public enum Membership {
+    ADDED,
+    /** The statement repeats a key of an earlier one, added or not, and belongs to a later set. */
+    DEFERRED,
+    /** The statement is invalid, or may not commute with others. No further one may be added. */
+    REFUSED
+  }
 
-final BindingContext context;
+  final BindingContext context;
   final Form form;
   final WriteBinder writes;
   final PrimaryKeySet keys;
@@ -74,8 +76,8 @@ final BindingContext context;
     writes = new WriteBinder(context, List.of(), form.target());
     keys = new PrimaryKeySet(context, writes.table);
     isFormSelfContained =
-        SyntaxTrees.streamNodes(form, Record.class)
-            .noneMatch(Query.class::isInstance) && !hasParameter(form.returning());
+        SyntaxTrees.streamNodes(form, Record.class).noneMatch(Query.class::isInstance)
+            && !hasParameter(form.returning());
   }
 
   static WriteSetBinder create(BindingContext context, Form form) {
@@ -89,14 +91,23 @@ final BindingContext context;
   }
 
   /** Tries to add {@code statement}, which has this set's form. */
-public final Membership addStatement(Statement statement, List<Constant> parameters) {
-context.parameters.setValues(parameters);
-try { Membership membership = isFormSelfContained ? bindStatement(statement) : Membership.REFUSED; statementCount += membership == Membership.ADDED ? 1 : 0; return membership;
-} catch (SqlException _) {
-// The statement raises the error again when it runs by itself.
-return Membership.REFUSED; } finally { context.sideEffectCount = 0; } }
+  public final Membership addStatement(Statement statement, List<Constant> parameters) {
+    context.parameters.setValues(parameters);
+    try {
+      Membership membership = isFormSelfContained ? bindStatement(statement) : Membership.REFUSED;
+      statementCount += membership == Membership.ADDED ? 1 : 0;
+      return membership;
+    } catch (SqlException _) {
+      // The statement raises the error again when it runs by itself.
+      return Membership.REFUSED;
+    } finally {
+      context.sideEffectCount = 0;
+    }
+  }
 
-static boolean hasParameter(@Nullable Object clause) { return SyntaxTrees.streamNodes(clause, Term.Parameter.class).findAny().isPresent(); }
+  static boolean hasParameter(@Nullable Object clause) {
+    return SyntaxTrees.streamNodes(clause, Term.Parameter.class).findAny().isPresent();
+  }
 
   /**
    * Returns the write of all added statements. Its last RETURNING value is an additional one: the

@@ -78,4 +78,11 @@ public interface Catalog {
 
   /** Returns estimates for the whole table. They may be stale, so no answer may depend on them. */
   TableStatistics getStatistics(long tableId);
+
+  /**
+   * Returns {@code table}, or a virtual table that has its rows, with their ids as a last column.
+   */
+  default TableDescriptor getScannedTable(TableDescriptor table) {
+    return table;
+  }
 }

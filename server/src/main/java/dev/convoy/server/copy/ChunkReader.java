@@ -26,9 +26,11 @@ final class ChunkReader {
     quotes = new ByteSearch(options.quote(), options.quote(), options.escape(), options.escape());
   }
 
-  boolean isAtEnd() { return isAtEnd; }
+  boolean isAtEnd() {
+    return isAtEnd;
+  }
 
-/** Fills {@code chunk}, or returns false at the end of the input. */
+  /** Fills {@code chunk}, or returns false at the end of the input. */
   boolean readChunk(Chunk chunk) throws IOException {
     if (isAtEnd) {
       return false;

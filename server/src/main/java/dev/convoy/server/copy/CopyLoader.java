@@ -80,13 +80,15 @@ public final class CopyLoader {
   private long loadText(ChunkReader reader, QueryResources query) throws IOException {
     int maxTaskCount = Math.min(MAX_PARALLELISM, resources.getCoreCount()) + 1;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      while (!reader.isAtEnd()) { boolean canReuse =
+      while (!reader.isAtEnd()) {
+        boolean canReuse =
             !tasks.isEmpty()
                 && (tasks.size() == maxTaskCount || tasks.getFirst().rowCount().isDone());
         ChunkParser parser =
             canReuse ? finishOldestTask() : new ChunkParser(copy, options, objectNames, context);
         if (!readChunk(reader, parser.getChunk())) {
-          break; }
+          break;
+        }
         tasks.add(
             new ChunkTask(
                 parser,
@@ -97,7 +99,10 @@ public final class CopyLoader {
           finishAllTasks();
         }
       }
-    finishAllTasks(); return rowCount; } catch (CopyException exception) { throw exception.toSqlException(copy.table().name(), lineCount);
+      finishAllTasks();
+      return rowCount;
+    } catch (CopyException exception) {
+      throw exception.toSqlException(copy.table().name(), lineCount);
     }
   }
 

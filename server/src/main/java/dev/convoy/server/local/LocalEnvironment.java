@@ -14,6 +14,8 @@ public interface LocalEnvironment {
    */
   void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer);
 
+  ResidentRows getResidentRows();
+
   /** Calls {@code action}, which does not block. */
   <T> T callInSlices(Supplier<T> action);
 }

@@ -2,6 +2,8 @@ package dev.convoy.server.local;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
+import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.ExpandOperator;
 import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.operator.ValuesOperator;
@@ -82,6 +84,16 @@ record LocalPlanner(List<Column> parameters, EvaluationContext evaluation) {
             .requireDistinct(window.partitionKeys())
             .addColumns(calls);
       }
+      // System tables have negative ids.
+      case Scan scan when !isStoredScan(scan) && scan.table().tableId() > 0 ->
+          createBuilder(
+              scan.columns(),
+              run ->
+                  new BatchSlicer(
+                      run.getEnvironment()
+                          .getResidentRows()
+                          .readVirtualTable(scan.table())
+                          .selectColumns(Ints.toArray(scan.ordinals()))));
       case Expand expand -> planExpand(expand);
       default -> throw new LocalRun.DeclinedException();
     };
@@ -137,7 +149,7 @@ record LocalPlanner(List<Column> parameters, EvaluationContext evaluation) {
     return switch (input) {
       case Filter filter ->
           planFilter(filter.input(), addConjuncts(filter.predicate(), conjuncts), required);
-      case Scan scan -> planKeyedScan(scan, conjuncts, required);
+      case Scan scan when isStoredScan(scan) -> planKeyedScan(scan, conjuncts, required);
       case Join join when join.kind() == JoinKind.INNER -> {
         boolean isRightLookedUp = !isStoredScan(join.left());
         LocalRun.declineUnless(!isRightLookedUp || isStoredScan(join.right()));

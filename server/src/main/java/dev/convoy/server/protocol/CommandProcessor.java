@@ -50,7 +50,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final MessageReader reader;
   private final CommandWatcher watcher;
   private final MessageWriter writer;
-  private final Session session; private final Cluster cluster;
+  private final Session session;
+  private final Cluster cluster;
   private final MessageMemory messageMemory;
   private final SessionScheduler scheduler;
   private final MessageDecoder decoder;
@@ -75,7 +76,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     this.reader = reader;
 
     this.writer = writer;
-    scheduler = node.sessionScheduler(); cluster = node.cluster();
+    scheduler = node.sessionScheduler();
+    cluster = node.cluster();
     messageMemory = new MessageMemory(node.sessionMemory().resources().createReservation());
     session = new Session(node, activity, settings, this);
     watcher = new CommandWatcher(reader, writer, session);
@@ -372,14 +374,14 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
             ? Successor.UNKNOWN
             : switch (peekNextType()) {
               case 'S' -> Successor.SYNC;
-              case 'B', 'P' ->
-                  Successor.STATEMENT;
+              case 'B', 'P' -> Successor.STATEMENT;
               default -> Successor.UNKNOWN;
             };
     watcher.setInputInUse(true);
     portal.setFollowingWrites(
         lookahead.predictFollowingWrites(
-            successor == Successor.STATEMENT && portal.getQuery().isRowWrite(), this::getLookaheadScale));
+            successor == Successor.STATEMENT && portal.getQuery().isRowWrite(),
+            this::getLookaheadScale));
     watcher.setInputInUse(false);
     try {
       runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, successor, false);
@@ -391,13 +393,20 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     pendingParse = null;
   }
 
-  /** A transaction can hold only a limited amount of small writes, so each write set of a bulk load must give every shard a whole segment. */
-private int getLookaheadScale() { return pipelineByteCount < MIN_BULK_LOAD_BYTES ? 1 : Math.max(1, cluster.getKnownMembers().shards().size()); }
+  /**
+   * A transaction can hold only a limited amount of small writes, so each write set of a bulk load
+   * must give every shard a whole segment.
+   */
+  private int getLookaheadScale() {
+    return pipelineByteCount < MIN_BULK_LOAD_BYTES
+        ? 1
+        : Math.max(1, cluster.getKnownMembers().shards().size());
+  }
 
-private void runPortal(
+  private void runPortal(
       Portal portal, long maxRowCount, Successor successor, boolean sendsDescription)
       throws IOException {
-    
+
     session.startCommand();
     try {
       switch (session.startPortal(portal, successor)) {

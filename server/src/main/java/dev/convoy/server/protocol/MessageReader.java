@@ -23,7 +23,7 @@ final class MessageReader {
   private static final Duration CANCELLATION_POLL_PERIOD = Duration.ofMillis(200);
 
   private final Socket socket;
-  
+
   private final InputBuffer buffer;
   private final DataInputStream input;
   private int remainingCopyBytes;
@@ -100,8 +100,6 @@ final class MessageReader {
       return failure instanceof SocketTimeoutException ? InputState.OPEN : InputState.CLOSED;
     }
   }
-
-  
 
   /** Limits the time for which a read waits; 0 for no limit. */
   void setTimeout(long timeoutMillis) throws IOException {

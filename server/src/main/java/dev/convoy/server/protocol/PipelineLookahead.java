@@ -1,6 +1,5 @@
 package dev.convoy.server.protocol;
 
-import dev.convoy.types.HeapShare;
 import com.google.common.primitives.Ints;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.plan.expression.Constant;
@@ -9,6 +8,7 @@ import dev.convoy.server.session.ParseCache;
 import dev.convoy.server.session.Portal;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.Session;
+import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.format.Strings;
 import java.io.IOException;
@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PipelineLookahead {
   private static final int MAX_BYTE_COUNT = 512 << 10;
-  private static final int MAX_SCALED_BYTE_COUNT = Math.clamp(HeapShare.POOL.getBytes() / 192, MAX_BYTE_COUNT, 32 << 20);
+  private static final int MAX_SCALED_BYTE_COUNT =
+      Math.clamp(HeapShare.POOL.getBytes() / 192, MAX_BYTE_COUNT, 32 << 20);
 
-// Counts the objects that even an empty message becomes.
-private static final int MESSAGE_OVERHEAD_BYTES = 32;
+  // Counts the objects that even an empty message becomes.
+  private static final int MESSAGE_OVERHEAD_BYTES = 32;
 
   /** The fields of a Bind message that follow the names. */
   private record Binding(List<Constant> parameters, List<Boolean> binaryColumns) {}
@@ -89,14 +89,21 @@ private static final int MESSAGE_OVERHEAD_BYTES = 32;
    */
   @Nullable Portal tryCreatePortal(Message message, PreparedQuery query) {
     Binding binding = bindingsByMessage.get(message);
-    if (binding == null) { return null; }
-for (int index = 0; index < query.getParameterCount(); index++) { if (!binding.parameters().get(index).type().equals(query.getParameterType(index))) { return null; } }
-return new Portal(query, binding.parameters(), binding.binaryColumns());
+    if (binding == null) {
+      return null;
+    }
+    for (int index = 0; index < query.getParameterCount(); index++) {
+      if (!binding.parameters().get(index).type().equals(query.getParameterType(index))) {
+        return null;
+      }
+    }
+    return new Portal(query, binding.parameters(), binding.binaryColumns());
   }
 
   /**
    * Call once for each Execute message. Returns the writes of the Execute messages that directly
-   * follow it. Waits for further messages only if {@code canReadAhead}, and then reads {@code scale} times the usual amount.
+   * follow it. Waits for further messages only if {@code canReadAhead}, and then reads {@code
+   * scale} times the usual amount.
    */
   List<Portal> predictFollowingWrites(boolean canReadAhead, IntSupplier scale) throws IOException {
     if (messages.isEmpty()) {
@@ -120,8 +127,12 @@ return new Portal(query, binding.parameters(), binding.binaryColumns());
   }
 
   /** A client awaits no reply before it has sent Sync or Flush, so the next message will come. */
-  private void readMessages(long maxByteCount) throws IOException { int byteCount = 0; while ( "PBDE".indexOf(reader.peekType()) >= 0) {
-      byteCount = Ints.saturatedCast((long) byteCount + MESSAGE_OVERHEAD_BYTES + reader.peekBodyLength()); if (byteCount > maxByteCount || !memory.tryReserveBody(byteCount)) {
+  private void readMessages(long maxByteCount) throws IOException {
+    int byteCount = 0;
+    while ("PBDE".indexOf(reader.peekType()) >= 0) {
+      byteCount =
+          Ints.saturatedCast((long) byteCount + MESSAGE_OVERHEAD_BYTES + reader.peekBodyLength());
+      if (byteCount > maxByteCount || !memory.tryReserveBody(byteCount)) {
         return;
       }
       messages.addLast(reader.readMessage(MAX_SCALED_BYTE_COUNT));

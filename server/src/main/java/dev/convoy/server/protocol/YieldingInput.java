@@ -13,7 +13,6 @@ final class YieldingInput extends FilterInputStream {
   private static final int SKIP_BUFFER_BYTES = 64 << 10;
 
   private int byteCountSinceYield;
-  
 
   YieldingInput(InputStream source) {
     super(source);
@@ -23,7 +22,7 @@ final class YieldingInput extends FilterInputStream {
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields is always unmounted.
   public int read(byte[] target, int offset, int length) throws IOException {
     int count = super.read(target, offset, length);
-    
+
     byteCountSinceYield += count;
     if (byteCountSinceYield >= BYTES_PER_YIELD) {
       byteCountSinceYield = 0;
@@ -31,8 +30,6 @@ final class YieldingInput extends FilterInputStream {
     }
     return count;
   }
-
-  
 
   @Override
   public long skip(long byteCount) throws IOException {

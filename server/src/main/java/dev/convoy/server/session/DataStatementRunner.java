@@ -95,7 +95,7 @@ final class DataStatementRunner {
               (StatementResult.Rows)
                   runBound(context.bindStatement(statement, parameters), context));
     }
-    
+
     if (statement instanceof Statement.LockTable
         && successor == Successor.SYNC
         && transactions.isImplicitAndUnused()) {

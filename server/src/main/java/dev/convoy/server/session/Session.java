@@ -77,18 +77,12 @@ public final class Session implements AutoCloseable {
             settings,
             objects,
             memory,
-            new TemporaryTables(activity.getTemporarySchema()));
+            new TemporaryTables(activity.getTemporarySchema(), memory));
     contexts = new StatementContexts(node, activity, client, transactions);
     retrier = new WriteRetrier(activity, transactions, contexts);
     dataRunner =
         new DataStatementRunner(
-            node,
-            activity,
-            client,
-            transactions,
-            contexts,
-            retrier,
-            new PreparedWrites(memory));
+            node, activity, client, transactions, contexts, retrier, new PreparedWrites(memory));
     controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
     preparedRunner = new PreparedStatementRunner(this, objects);
     cursorRunner = new CursorRunner(this, objects, transactions);
@@ -262,8 +256,6 @@ public final class Session implements AutoCloseable {
     objects.deactivatePortals(false);
   }
 
-  
-
   /** Commits the implicit transaction, if there is one. */
   public void synchronize() {
     try {
@@ -284,7 +276,7 @@ public final class Session implements AutoCloseable {
   }
 
   private void commitImplicitTransaction() {
-    
+
     if (getTransactionStatus() == TransactionStatus.IDLE) {
       OptionalLong version = transactions.commit();
       StatementTrace trace = activity.getPreviousTrace();
@@ -372,7 +364,7 @@ public final class Session implements AutoCloseable {
   }
 
   private StatementResult runStatement(Portal portal, StatementTrace trace, Successor successor) {
-    
+
     StatementResult setResult = writeSets.tryRunInSet(portal, trace);
     if (setResult != null) {
       return setResult;

@@ -24,6 +24,8 @@ final class SessionMemory implements AutoCloseable {
   /** How far cleanup statements may exceed the limit of named objects. */
   private static final long CLEANUP_BYTES = 32 << 10;
 
+  private static final long MAX_RESIDENT_BYTES = 8 << 20;
+
   private static final int TREE_BYTES_PER_TOKEN = 48;
   private static final int PARSER_BYTES_PER_TOKEN = 320;
   private static final int BOXED_VALUE_BYTES = 32;
@@ -34,6 +36,7 @@ final class SessionMemory implements AutoCloseable {
   private final MemoryReservation unnamed;
   private final MemoryReservation unnamedPortal;
   private final MemoryReservation plans;
+  private final MemoryReservation residentRows;
   private final SessionQuota pausedRows;
   private final TreeMultiset<Long> portalSizes = TreeMultiset.create();
   private long namedBytes;
@@ -45,6 +48,7 @@ final class SessionMemory implements AutoCloseable {
     unnamed = pool.createReservation();
     unnamedPortal = pool.createReservation();
     plans = pool.createReservation();
+    residentRows = pool.createReservation();
     pausedRows = new SessionQuota(pool, nodePool.pausedRowBytes());
   }
 
@@ -64,7 +68,11 @@ final class SessionMemory implements AutoCloseable {
   }
 
   private static long estimateParameterBytes(List<Constant> parameters) {
-    long byteCount = 0; for (Constant parameter : parameters) { byteCount += estimateValueBytes(parameter.value()); } return byteCount;
+    long byteCount = 0;
+    for (Constant parameter : parameters) {
+      byteCount += estimateValueBytes(parameter.value());
+    }
+    return byteCount;
   }
 
   /** Accounts for a named statement, a cursor, a savepoint or a commit action, or raises 53200. */
@@ -125,7 +133,24 @@ final class SessionMemory implements AutoCloseable {
 
   /** Accounts for {@link PreparedWrites}. */
   boolean tryResizePlans(long byteCount) {
-    return plans.tryResize(getExcess(byteCount));
+    return tryResizeOptional(plans, byteCount);
+  }
+
+  /**
+   * Accounts for {@link ResidentRows}. Each savepoint may retain a copy, so a session with large
+   * named objects gets no more of them.
+   */
+  boolean tryResizeResidentRows(long byteCount) {
+    return byteCount <= (namedBytes > FREE_BYTES ? 0 : MAX_RESIDENT_BYTES)
+        && tryResizeOptional(residentRows, byteCount);
+  }
+
+  /** What only saves time must leave half of the pool to what statements need. */
+  private boolean tryResizeOptional(MemoryReservation reservation, long byteCount) {
+    long requiredBytes = getExcess(byteCount);
+    return (requiredBytes == 0
+            || pool.getReservedBytes() + requiredBytes <= pool.getMemoryLimitBytes() / 2)
+        && reservation.tryResize(requiredBytes);
   }
 
   /** Parses {@code sql}, or raises 53200 if the parser would need too much memory. */
@@ -143,6 +168,7 @@ final class SessionMemory implements AutoCloseable {
     unnamed.close();
     unnamedPortal.close();
     plans.close();
+    residentRows.close();
     pausedRows.close();
   }
 

@@ -87,7 +87,8 @@ record StatementContexts(
         trace,
         transactions.getSettings(),
         createEvaluationContext(trace.getStartTime()),
-        client);
+        client,
+        transactions.getTemporaryTables());
   }
 
   EvaluationContext createEvaluationContext(Instant statementStart) {

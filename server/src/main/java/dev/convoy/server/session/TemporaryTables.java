@@ -9,6 +9,8 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.server.local.ResidentRows;
+import dev.convoy.server.local.ResidentTables;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -21,11 +23,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * What a session knows of its temporary tables, which are stored as other tables are, in a schema
- * of their own.
+ * What a session knows of its temporary tables. They are defined in a schema of their own, and
+ * stored as other tables are unless they are {@linkplain ResidentRows resident}.
  */
-final class TemporaryTables {
+final class TemporaryTables implements ResidentTables {
   private static final int BYTES_PER_NAME = 16;
+  private static final int MAX_RESIDENT_COUNT = 64;
   private static final long MAX_INDEX_BYTES = 1 << 20;
 
   /**
@@ -35,7 +38,10 @@ final class TemporaryTables {
    * @param tableNamesByIndex the indexes of temporary tables. They are not built, but their names
    *     hide those of permanent indexes.
    */
-  record State(Set<String> namesDroppedAtCommit, Map<String, String> tableNamesByIndex) {
+  record State(
+      Set<String> namesDroppedAtCommit,
+      Map<String, String> tableNamesByIndex,
+      ResidentRows residentRows) {
     State {
       namesDroppedAtCommit = Set.copyOf(namesDroppedAtCommit);
       tableNamesByIndex = Map.copyOf(tableNamesByIndex);
@@ -43,16 +49,19 @@ final class TemporaryTables {
 
     long estimateBytes() {
       return (long) BYTES_PER_NAME * namesDroppedAtCommit.size()
-          + estimateIndexBytes(tableNamesByIndex);
+          + estimateIndexBytes(tableNamesByIndex)
+          + residentRows.getRetainedBytes();
     }
   }
 
   private final String schema;
-  private State committedState = new State(Set.of(), Map.of());
+  private final SessionMemory memory;
+  private State committedState = new State(Set.of(), Map.of(), ResidentRows.EMPTY);
   private State state = committedState;
   private boolean hasCreatedTable;
 
-  TemporaryTables(String schema) {
+  TemporaryTables(String schema, SessionMemory memory) {
+    this.memory = memory;
     this.schema = schema;
   }
 
@@ -68,12 +77,40 @@ final class TemporaryTables {
     this.state = state;
   }
 
+  @Override
+  public ResidentRows getResidentRows() {
+    return state.residentRows();
+  }
+
+  @Override
+  public boolean trySetResidentRows(ResidentRows rows) {
+    if (rows.rowsByTableId().size()
+            > Math.max(MAX_RESIDENT_COUNT, state.residentRows().rowsByTableId().size())
+        || (!memory.tryResizeResidentRows(
+                committedState.residentRows().getRetainedBytes() + rows.getRetainedBytes())
+            && rows.getRetainedBytes() > state.residentRows().getRetainedBytes())) {
+      return false;
+    }
+    state = new State(state.namesDroppedAtCommit(), state.tableNamesByIndex(), rows);
+    return true;
+  }
+
   void discardChanges() {
     state = committedState;
+    var _ = memory.tryResizeResidentRows(state.residentRows().getRetainedBytes());
+  }
+
+  /** Call if the outcome of the commit is unknown. */
+  void failCommit() {
+    committedState =
+        new State(
+            Set.of(),
+            committedState.tableNamesByIndex(),
+            committedState.residentRows().mergeUncertain(state.residentRows()));
   }
 
   void finishCommit() {
-    committedState = new State(Set.of(), state.tableNamesByIndex());
+    committedState = new State(Set.of(), state.tableNamesByIndex(), state.residentRows());
   }
 
   /**
@@ -136,7 +173,11 @@ final class TemporaryTables {
     try (Snapshot snapshot = transaction.acquireSnapshot()) {
       snapshot.getCatalog().listTables(schema).stream()
           .filter(table -> nameFilter.test(table.name()))
-          .forEach(transaction::dropTable);
+          .forEach(
+              table -> {
+                transaction.dropTable(table);
+                removeTable(table);
+              });
     }
     removeIndexes(nameFilter);
   }
@@ -182,7 +223,7 @@ final class TemporaryTables {
               + MAX_INDEX_BYTES
               + " bytes");
     }
-    state = new State(state.namesDroppedAtCommit(), indexes);
+    state = new State(state.namesDroppedAtCommit(), indexes, state.residentRows());
   }
 
   private static long estimateIndexBytes(Map<String, String> tableNamesByIndex) {
@@ -199,6 +240,6 @@ final class TemporaryTables {
     } else {
       names.remove(name);
     }
-    state = new State(names, state.tableNamesByIndex());
+    state = new State(names, state.tableNamesByIndex(), state.residentRows());
   }
 }

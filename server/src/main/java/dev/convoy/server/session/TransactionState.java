@@ -232,6 +232,11 @@ final class TransactionState {
       OptionalLong version = transaction.commit();
       temporaryTables.finishCommit();
       return version;
+    } catch (SqlException failure) {
+      if (failure.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        temporaryTables.failCommit();
+      }
+      throw failure;
     } finally {
       discardWrites();
     }

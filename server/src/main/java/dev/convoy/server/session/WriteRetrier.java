@@ -21,9 +21,7 @@ import java.util.function.Function;
 
 /** Runs the attempts of a write: after a conflict, it rolls the statement back and repeats it. */
 record WriteRetrier(
-    SessionActivity activity,
-    TransactionState transactions,
-    StatementContexts contexts) {
+    SessionActivity activity, TransactionState transactions, StatementContexts contexts) {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;

@@ -1,13 +1,9 @@
 package dev.convoy.server.session;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.HashMap;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.WriteSetBinder;
@@ -24,9 +20,14 @@ import dev.convoy.types.SqlException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * write set} for each table, and keeps the result of each until its turn. Any error before that
  * turn fails the transaction, so the write of a skipped statement never commits.
  *
- * <p>Statements that repeat a key run in further rounds, so that each key sees its statements in order.
+ * <p>Statements that repeat a key run in further rounds, so that each key sees its statements in
+ * order.
  *
  * <p>A set that fails is rolled back and run in smaller parts, until one statement raises the error
  * by itself.
@@ -43,21 +45,22 @@ final class WriteSetRunner {
   private static final int MAX_TABLE_COUNT = 8;
   private static final int SPLIT_FACTOR = 4;
 
-/** Each round binds all statements that remain. */
-private static final int MAX_DEFERRED_COUNT = 256;
+  /** Each round binds all statements that remain. */
+  private static final int MAX_DEFERRED_COUNT = 256;
 
   /** The classes of SQLSTATE that a single statement, or the size of a set, can cause. */
   private static final Set<String> STATEMENT_ERROR_CLASSES =
       Set.of("0A", "21", "22", "23", "3F", "40", "42", "53", "54");
 
   /** {@code setIndex} is the index of the statement's form in {@link Candidates#forms}. */
-  private record Member(int position, Statement.Bindable statement, List<Constant> parameters, int setIndex) {}
+  private record Member(
+      int position, Statement.Bindable statement, List<Constant> parameters, int setIndex) {}
 
   private record Candidates(List<Form> forms, List<Member> members) {}
 
   private record Round(Map<Integer, WriteOutcome> outcomesByPosition, List<Member> deferred) {}
 
-private final SessionActivity activity;
+  private final SessionActivity activity;
   private final TransactionState transactions;
   private final StatementContexts contexts;
   private final WriteRetrier retrier;
@@ -86,9 +89,8 @@ private final SessionActivity activity;
     List<Portal> followingWrites = portal.removeFollowingWrites();
     if (followingWrites.isEmpty()) {
       resetLimits();
-    } else if (outcomes.isEmpty()
-        
-        && remainingBackoffCount-- <= 0) {
+    } else if (outcomes.isEmpty() && remainingBackoffCount-- <= 0) {
+
       runLargestSets(Iterables.concat(List.of(portal), followingWrites), trace);
     }
     WriteOutcome outcome = outcomes.pollFirst();
@@ -122,6 +124,7 @@ private final SessionActivity activity;
         candidates = selectCandidates(portals)) {
       contexts.checkNotReadOnly();
       Transaction.Savepoint savepoint = transactions.getTransaction().createSavepoint();
+      TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
       try {
         runWithRetries(candidates, trace);
         backoffLength = outcomes.isEmpty() ? 2 * backoffLength + 1 : 0;
@@ -134,6 +137,7 @@ private final SessionActivity activity;
         }
         transactions.getTransaction().rollbackToSavepoint(savepoint);
         transactions.getTransaction().releaseLocksAfter(savepoint);
+        transactions.getTemporaryTables().setState(temporaryState);
         // A set locks its rows in no order, so only single statements prove a deadlock.
         maxMemberCount =
             failure.getConflictReason() == ConflictReason.DEADLOCK
@@ -169,32 +173,58 @@ private final SessionActivity activity;
         setIndex = forms.size();
         forms.add(form);
       }
-      members.add(new Member(members.size(), (Statement.Bindable) statement, portal.getParameters(), setIndex));
+      members.add(
+          new Member(
+              members.size(), (Statement.Bindable) statement, portal.getParameters(), setIndex));
     }
     return new Candidates(forms, members);
   }
 
   /** Adds the outcomes of a prefix of {@code candidates}, unless that is one statement. */
-private void runWithRetries(Candidates candidates, StatementTrace trace) {
-SortedMap<Integer, WriteOutcome> outcomesByPosition = new TreeMap<>();
-for (Candidates remaining = candidates; !remaining.members().isEmpty(); ) {
-Candidates current = remaining;
-AtomicReference<Round> round = new AtomicReference<>();
-var _ = retrier.runWrite(current.members().getFirst().statement(), trace, Successor.STATEMENT, context -> StatementResult.runCommand("", () -> round.set(runAttempt(current, outcomesByPosition.isEmpty(), context))));
-Round finished = requireNonNull(round.get());
-outcomesByPosition.putAll(finished.outcomesByPosition());
-remaining = new Candidates(candidates.forms(), finished.deferred()); }
-outcomes.addAll(outcomesByPosition.values()); }
+  private void runWithRetries(Candidates candidates, StatementTrace trace) {
+    SortedMap<Integer, WriteOutcome> outcomesByPosition = new TreeMap<>();
+    for (Candidates remaining = candidates; !remaining.members().isEmpty(); ) {
+      Candidates current = remaining;
+      AtomicReference<Round> round = new AtomicReference<>();
+      var _ =
+          retrier.runWrite(
+              current.members().getFirst().statement(),
+              trace,
+              Successor.STATEMENT,
+              context ->
+                  StatementResult.runCommand(
+                      "",
+                      () -> round.set(runAttempt(current, outcomesByPosition.isEmpty(), context))));
+      Round finished = requireNonNull(round.get());
+      outcomesByPosition.putAll(finished.outcomesByPosition());
+      remaining = new Candidates(candidates.forms(), finished.deferred());
+    }
+    outcomes.addAll(outcomesByPosition.values());
+  }
 
-/** The first statement of each set checks the privileges and takes the locks for all. */
-private Round runAttempt(Candidates candidates, boolean isFirstRound, StatementContext firstContext) {
-SortedMap<Integer, LockedStatement> locked = new TreeMap<>();
-try { StatementContext context = firstContext;
-for (Member member : candidates.members()) { if (!locked.containsKey(member.setIndex())) {
-LockedStatement first = LockedStatement.bindAndLock(member.statement(), member.parameters(), context, () -> contexts.openContext(firstContext.trace()));
-locked.put(member.setIndex(), first); context = first.context(); } }
-return runSets(candidates, isFirstRound, locked, context);
-} finally { locked.values().forEach(LockedStatement::close); } }
+  /** The first statement of each set checks the privileges and takes the locks for all. */
+  private Round runAttempt(
+      Candidates candidates, boolean isFirstRound, StatementContext firstContext) {
+    SortedMap<Integer, LockedStatement> locked = new TreeMap<>();
+    try {
+      StatementContext context = firstContext;
+      for (Member member : candidates.members()) {
+        if (!locked.containsKey(member.setIndex())) {
+          LockedStatement first =
+              LockedStatement.bindAndLock(
+                  member.statement(),
+                  member.parameters(),
+                  context,
+                  () -> contexts.openContext(firstContext.trace()));
+          locked.put(member.setIndex(), first);
+          context = first.context();
+        }
+      }
+      return runSets(candidates, isFirstRound, locked, context);
+    } finally {
+      locked.values().forEach(LockedStatement::close);
+    }
+  }
 
   /** A later statement may propose the key that ON CONFLICT DO UPDATE has assigned. */
   private static boolean changesConflictingKeys(BoundStatement bound) {
@@ -203,24 +233,61 @@ return runSets(candidates, isFirstRound, locked, context);
         && !write.keepsPrimaryKey();
   }
 
-  /** Runs the statements that commute. Only the first round may leave statements to run by themselves: a later one has run their successors. */
-private Round runSets(Candidates candidates, boolean isFirstRound, SortedMap<Integer, LockedStatement> locked, StatementContext context) {
-List<WriteSetBinder> binders = candidates.forms().stream().map(context.createBinder()::createWriteSetBinder).toList();
-List<Member> deferred = new ArrayList<>();
-List<Member> members = new ArrayList<>();
-boolean isComplete = context.callBinding(() -> candidates.members().stream().allMatch(member -> deferred.size() < MAX_DEFERRED_COUNT && !changesConflictingKeys(requireNonNull(locked.get(member.setIndex())).bound())
-&& switch (binders.get(member.setIndex()).addStatement(member.statement(), member.parameters())) { case ADDED -> members.add(member); case DEFERRED -> deferred.add(member); case REFUSED -> false; }));
-if (!isFirstRound && !isComplete) { throw SqlException.createUnsupported("a write set whose statements change between its rounds"); }
-if (isFirstRound && members.size() < 2) { return new Round(Map.of(), List.of()); }
-Map<Integer, Iterator<WriteOutcome>> outcomesBySet = new HashMap<>();
-for (int setIndex : locked.keySet()) { WriteSetBinder binder = binders.get(setIndex);
-if (binder.getStatementCount() > 0) {
-BoundStatement.Write write = context.callBinding(binder::createWrite);
-StatementResult.Rows rows = (StatementResult.Rows) new RowWriter(context).runWrite(write);
-outcomesBySet.put(setIndex, WriteOutcome.splitRows(rows, binder.getStatementCount()).iterator()); } }
-context.transaction().flush();
-Maps.filterKeys(locked, outcomesBySet::containsKey).values().forEach(LockedStatement::recordReads);
-Map<Integer, WriteOutcome> outcomesByPosition = new HashMap<>();
-members.forEach(member -> outcomesByPosition.put(member.position(), requireNonNull(outcomesBySet.get(member.setIndex())).next()));
-return new Round(outcomesByPosition, deferred); }
+  /**
+   * Runs the statements that commute. Only the first round may leave statements to run by
+   * themselves: a later one has run their successors.
+   */
+  private Round runSets(
+      Candidates candidates,
+      boolean isFirstRound,
+      SortedMap<Integer, LockedStatement> locked,
+      StatementContext context) {
+    List<WriteSetBinder> binders =
+        candidates.forms().stream().map(context.createBinder()::createWriteSetBinder).toList();
+    List<Member> deferred = new ArrayList<>();
+    List<Member> members = new ArrayList<>();
+    boolean isComplete =
+        context.callBinding(
+            () ->
+                candidates.members().stream()
+                    .allMatch(
+                        member ->
+                            deferred.size() < MAX_DEFERRED_COUNT
+                                && !changesConflictingKeys(
+                                    requireNonNull(locked.get(member.setIndex())).bound())
+                                && switch (binders
+                                    .get(member.setIndex())
+                                    .addStatement(member.statement(), member.parameters())) {
+                                  case ADDED -> members.add(member);
+                                  case DEFERRED -> deferred.add(member);
+                                  case REFUSED -> false;
+                                }));
+    if (!isFirstRound && !isComplete) {
+      throw SqlException.createUnsupported(
+          "a write set whose statements change between its rounds");
+    }
+    if (isFirstRound && members.size() < 2) {
+      return new Round(Map.of(), List.of());
+    }
+    Map<Integer, Iterator<WriteOutcome>> outcomesBySet = new HashMap<>();
+    for (int setIndex : locked.keySet()) {
+      WriteSetBinder binder = binders.get(setIndex);
+      if (binder.getStatementCount() > 0) {
+        BoundStatement.Write write = context.callBinding(binder::createWrite);
+        StatementResult.Rows rows = (StatementResult.Rows) new RowWriter(context).runWrite(write);
+        outcomesBySet.put(
+            setIndex, WriteOutcome.splitRows(rows, binder.getStatementCount()).iterator());
+      }
+    }
+    context.transaction().flush();
+    Maps.filterKeys(locked, outcomesBySet::containsKey)
+        .values()
+        .forEach(LockedStatement::recordReads);
+    Map<Integer, WriteOutcome> outcomesByPosition = new HashMap<>();
+    members.forEach(
+        member ->
+            outcomesByPosition.put(
+                member.position(), requireNonNull(outcomesBySet.get(member.setIndex())).next()));
+    return new Round(outcomesByPosition, deferred);
+  }
 }

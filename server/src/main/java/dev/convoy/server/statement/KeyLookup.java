@@ -24,6 +24,7 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.local.LocalEnvironment;
 import dev.convoy.server.local.LocalPlan;
+import dev.convoy.server.local.ResidentRows;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.types.Cancellation;
@@ -74,6 +75,11 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
     }
     BatchSource rows = BatchSource.of(batches);
     return Concatenation.defer(() -> rows, resources::close);
+  }
+
+  @Override
+  public ResidentRows getResidentRows() {
+    return context.residentTables().getResidentRows();
   }
 
   @Override

@@ -73,6 +73,7 @@ public record ObjectWriter(StatementContext context) {
       if (object instanceof RelationDescriptor.Table table) {
         recordRemoval(table);
         context.transaction().dropTable(table.descriptor());
+        context.residentTables().removeTable(table.descriptor());
       } else {
         context.transaction().addPrecondition(SchemaChange.RequireName.of(object));
         context.transaction().addPrecondition(SchemaChange.RequireDefinition.of(object));

@@ -17,6 +17,7 @@ import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.copy.CopyFormatter;
+import dev.convoy.server.local.ResidentRows;
 import dev.convoy.server.security.ErrorRedaction;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.system.SystemCatalog;
@@ -42,11 +43,15 @@ public final class QueryRunner {
   private static final double LONG_SCAN_ROW_COUNT = 16e6;
 
   private final StatementContext context;
+
+  // A cursor must not see later changes.
+  private final ResidentRows residentRows;
   private @Nullable PlanningBasis basis;
   private int planningRequestCount;
 
   public QueryRunner(StatementContext context) {
     this.context = context;
+    residentRows = context.residentTables().getResidentRows();
   }
 
   public StatementResult.Rows runSelect(BoundQuery query) {
@@ -289,7 +294,10 @@ public final class QueryRunner {
                     table ->
                         systemTables.computeIfAbsent(
                             table.tableId(),
-                            _ -> SystemCatalog.readTable(table, context.getSystemContext())),
+                            _ ->
+                                residentRows.contains(table.tableId())
+                                    ? residentRows.readVirtualTable(table)
+                                    : SystemCatalog.readTable(table, context.getSystemContext())),
                     context.evaluation(),
                     memoryLimit == 0 ? Long.MAX_VALUE : memoryLimit,
                     isCacheEnabled,

@@ -64,6 +64,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     MemoryReservation reservation = resources.createReservation();
     DeferredRows updatedRows = new DeferredRows(resources);
     TableDescriptor table = write.table();
+    WriteTarget target = WriteTarget.open(context, table);
     int keyCount = write.getAddressColumnCount();
     int[] keyColumns = IntStream.range(0, keyCount).toArray();
     int rowEnd =
@@ -77,13 +78,14 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     long rowCount =
         consumeWrittenRows(
             write,
+            target,
             batch -> {
               boolean replacesRows =
                   write.deletesRows()
                       && write.keepsPrimaryKey()
                       && write.kind() != BoundStatement.WriteKind.DELETE;
               if (write.deletesRows() && !replacesRows) {
-                deleteRows(table, batch.selectColumns(keyColumns));
+                deleteRows(target, batch.selectColumns(keyColumns));
               }
               if (replacesRows) {
                 Batch written = batch;
@@ -91,25 +93,25 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
                   IntPredicate isInserted =
                       row -> Boolean.TRUE.equals(batch.getVector(rowEnd).getValue(row));
                   deleteRows(
-                      table, selectRows(batch.selectColumns(keyColumns), isInserted.negate()));
+                      target, selectRows(batch.selectColumns(keyColumns), isInserted.negate()));
                   written = selectRows(batch, isInserted);
                 }
                 updateRows(
-                    table, written.selectColumns(keyColumns), written.selectColumns(rowColumns));
+                    target, written.selectColumns(keyColumns), written.selectColumns(rowColumns));
               } else if (write.kind() == BoundStatement.WriteKind.UPDATE) {
                 // A later batch can delete the row that holds a new key.
                 updatedRows.addRows(batch.selectColumns(rowColumns));
               } else if (write.hasConflictClause() && !write.keepsPrimaryKey()) {
                 // The duplicate of an assigned key is no conflict, so UpsertChecks must not see it.
                 IntPredicate isNew = batch.getVector(0)::isNull;
-                insertSelectedRows(table, batch.selectColumns(rowColumns), isNew);
+                insertSelectedRows(target, batch.selectColumns(rowColumns), isNew);
                 updatedRows.addRows(selectRows(batch.selectColumns(rowColumns), isNew.negate()));
               } else if (write.kind() == BoundStatement.WriteKind.MERGE) {
                 Vector flags = batch.getVector(rowEnd);
                 IntPredicate isInserted = row -> Boolean.TRUE.equals(flags.getValue(row));
                 updatedRows.addRows(selectRows(batch.selectColumns(rowColumns), isInserted));
               } else if (write.kind() != BoundStatement.WriteKind.DELETE) {
-                insertRows(table, batch.selectColumns(rowColumns));
+                insertRows(target, batch.selectColumns(rowColumns));
               }
               if (returningColumns.length > 0) {
                 // The rows are sent only after the write has succeeded.
@@ -123,7 +125,8 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
                 reservation.resize(returningBytes.get());
               }
             });
-    updatedRows.drainBatches(rows -> insertRows(table, rows));
+    updatedRows.drainBatches(rows -> insertRows(target, rows));
+    target.finish();
     String tagPrefix =
         write.kind() + (write.kind() == BoundStatement.WriteKind.INSERT ? " 0 " : " ");
     return returningColumns.length == 0
@@ -147,6 +150,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
+    WriteTarget target = WriteTarget.open(context, copy.table());
     CopyLoader loader =
         new CopyLoader(
             copy,
@@ -156,13 +160,14 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
                 .withOutOfRangeTimes(
                     context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)),
             context.node().resources(),
-            batch -> insertRows(copy.table(), batch));
+            batch -> insertRows(target, batch));
     try {
       long rowCount =
           loader.loadRows(
               context.client().openCopyInput(copy.ordinals().size(), loader.isBinary()),
               RowSizeLimit.getLimit(context.settings()));
       context.trace().setRowCount(rowCount);
+      target.finish();
       return new StatementResult.Command("COPY " + rowCount);
     } catch (IOException exception) {
       throw new SqlException(
@@ -172,14 +177,18 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
 
   /** Inserts the rows of {@code query}, and returns their count. */
   long insertQuery(TableDescriptor table, BoundQuery query) {
-    return consumeRows(query, batch -> insertRows(table, batch));
+    WriteTarget target = WriteTarget.open(context, table);
+    long rowCount = consumeRows(query, batch -> insertRows(target, batch));
+    target.finish();
+    return rowCount;
   }
 
-  private long consumeWrittenRows(BoundStatement.Write write, Consumer<Batch> consumer) {
+  private long consumeWrittenRows(
+      BoundStatement.Write write, WriteTarget target, Consumer<Batch> consumer) {
     if (!write.hasConflictClause()) {
       return consumeRows(write.query(), consumer);
     }
-    UpsertChecks checks = new UpsertChecks(context, write);
+    UpsertChecks checks = new UpsertChecks(context, write, target);
     return checks.detectConflicts(
         () ->
             consumeRows(
@@ -249,16 +258,16 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     }
   }
 
-  private void insertRows(TableDescriptor table, Batch rows) {
+  private void insertRows(WriteTarget target, Batch rows) {
     prepareToWrite();
-    checkRows(table, rows);
-    context.transaction().insertRows(table, rows);
+    checkRows(target.table, rows);
+    target.insertRows(rows);
   }
 
-  private void insertSelectedRows(TableDescriptor table, Batch batch, IntPredicate isSelected) {
+  private void insertSelectedRows(WriteTarget target, Batch batch, IntPredicate isSelected) {
     Batch rows = selectRows(batch, isSelected);
     if (rows.getRowCount() > 0) {
-      insertRows(table, rows);
+      insertRows(target, rows);
     }
   }
 
@@ -267,10 +276,10 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     return new RowSelector(batch.getTypes()).selectRows(batch, rows, rows.length);
   }
 
-  private void updateRows(TableDescriptor table, Batch addresses, Batch rows) {
+  private void updateRows(WriteTarget target, Batch addresses, Batch rows) {
     prepareToWrite();
-    checkRows(table, rows);
-    context.transaction().updateRows(table, addresses, rows);
+    checkRows(target.table, rows);
+    target.updateRows(addresses, rows);
   }
 
   private void checkRows(TableDescriptor table, Batch rows) {
@@ -306,12 +315,12 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   /** Deletes the rows whose id is not NULL. */
-  private void deleteRows(TableDescriptor table, Batch keys) {
+  private void deleteRows(WriteTarget target, Batch keys) {
     Vector rowIds = keys.getVector(0);
     Batch rows = selectRows(keys, row -> !rowIds.isNull(row));
     if (rows.getRowCount() > 0) {
       prepareToWrite();
-      context.transaction().deleteRows(table, rows);
+      target.deleteRows(rows);
     }
   }
 }

@@ -46,6 +46,7 @@ public record SchemaWriter(StatementContext context) {
       assignOwner(created.tableId(), table.schema());
     }
     copyComments(created.tableId(), create.comments());
+    makeResidentIfTemporary(created);
     BoundQuery rows = create.rows();
     return new StatementResult.Command(
         rows == null ? commandTag : "SELECT " + new RowWriter(context).insertQuery(created, rows));
@@ -119,7 +120,12 @@ public record SchemaWriter(StatementContext context) {
 
   public StatementResult truncateTables(BoundStatement.Truncate truncate) {
     truncate.tables().forEach(this::recordRemoval);
-    truncate.tables().forEach(context.transaction()::truncateTable);
+    for (TableDescriptor table : truncate.tables()) {
+      makeResidentIfTemporary(
+          context.residentTables().getResidentRows().hasKnownRows(table.tableId())
+              ? table
+              : context.transaction().truncateTable(table));
+    }
     return new StatementResult.Command("TRUNCATE TABLE");
   }
 
@@ -146,6 +152,7 @@ public record SchemaWriter(StatementContext context) {
             ? List.of()
             : dropIndexesOfDroppedColumns(alter);
     if (rows == null) {
+      ResidentTarget.storeTable(context, alter.oldTable());
       transaction.alterTable(alter.newTable());
     } else {
       // The snapshot still holds the old table.
@@ -156,6 +163,7 @@ public record SchemaWriter(StatementContext context) {
         var _ = transaction.createIndex(table, IndexBinder.rebindIndex(index, table));
       }
       var _ = new RowWriter(context).insertQuery(table, rows);
+      context.residentTables().removeTable(alter.oldTable());
     }
     return new StatementResult.Command("ALTER TABLE");
   }
@@ -204,5 +212,11 @@ public record SchemaWriter(StatementContext context) {
     Catalog catalog = context.getCatalog();
     return catalog.findTable(schema, name).isPresent()
         || catalog.findView(schema, name).isPresent();
+  }
+
+  private void makeResidentIfTemporary(TableDescriptor emptyTable) {
+    if (TemporarySchema.isTemporary(emptyTable.schema())) {
+      context.residentTables().clearTable(emptyTable);
+    }
   }
 }

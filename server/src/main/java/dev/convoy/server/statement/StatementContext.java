@@ -18,6 +18,7 @@ import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.activity.TemporarySchema;
+import dev.convoy.server.local.ResidentTables;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
@@ -43,9 +44,11 @@ public record StatementContext(
     StatementTrace trace,
     Settings settings,
     EvaluationContext evaluation,
-    ClientChannel client) {
+    ClientChannel client,
+    ResidentTables residentTables) {
   public Catalog getCatalog() {
-    return new SystemCatalog(snapshot.getCatalog(), session.getTemporarySchema());
+    return new SystemCatalog(
+        snapshot.getCatalog(), session.getTemporarySchema(), residentTables.getResidentRows());
   }
 
   public SearchPath getSearchPath() {

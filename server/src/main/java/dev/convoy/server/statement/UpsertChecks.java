@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /** Checks that the snapshot from which INSERT ON CONFLICT has decided its rows still holds. */
-record UpsertChecks(StatementContext context, BoundStatement.Write write) {
+record UpsertChecks(StatementContext context, BoundStatement.Write write, WriteTarget target) {
   /**
    * Each retry has a new snapshot, whose outcome is valid at that instant. Without this limit, a
    * large statement would never pass beside steady updates of the rows that it skips.
@@ -21,11 +21,8 @@ record UpsertChecks(StatementContext context, BoundStatement.Write write) {
     Vector flags = batch.getVector(write.getAddressColumnCount() + write.table().columns().size());
     IntPredicate isWritten = row -> Boolean.TRUE.equals(flags.getValue(row));
     if (context.trace().getRetryCount() <= MAX_CHECKED_RETRY_COUNT) {
-      context
-          .transaction()
-          .checkRows(
-              write.table(),
-              RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
+      target.checkRows(
+          RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
     }
     return RowWriter.selectRows(batch, isWritten);
   }

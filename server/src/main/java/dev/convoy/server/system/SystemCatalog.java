@@ -8,6 +8,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
+import dev.convoy.server.local.ResidentRows;
 import dev.convoy.types.vector.Batch;
 import java.util.Comparator;
 import java.util.List;
@@ -46,9 +47,15 @@ public final class SystemCatalog implements Catalog {
 
   private final Catalog userCatalog;
   private final String temporarySchema;
+  private final ResidentRows residentRows;
 
   /** Of the temporary tables, only those in {@code temporarySchema} are visible. */
   public SystemCatalog(Catalog userCatalog, String temporarySchema) {
+    this(userCatalog, temporarySchema, ResidentRows.EMPTY);
+  }
+
+  public SystemCatalog(Catalog userCatalog, String temporarySchema, ResidentRows residentRows) {
+    this.residentRows = residentRows;
     this.userCatalog = userCatalog;
     this.temporarySchema = temporarySchema;
   }
@@ -148,7 +155,16 @@ public final class SystemCatalog implements Catalog {
   }
 
   @Override
+  public TableDescriptor getScannedTable(TableDescriptor table) {
+    return residentRows.contains(table.tableId()) ? ResidentRows.createVirtualTable(table) : table;
+  }
+
+  @Override
   public TableStatistics getStatistics(long tableId) {
+    Batch rows = residentRows.rowsByTableId().get(tableId);
+    if (rows != null) {
+      return new TableStatistics(rows.getRowCount(), List.of());
+    }
     return tableId < 0 ? STATISTICS : userCatalog.getStatistics(tableId);
   }
 }

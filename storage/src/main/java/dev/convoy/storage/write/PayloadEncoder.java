@@ -171,7 +171,8 @@ public final class PayloadEncoder {
     return rows.selectColumns(table.primaryKey().stream().mapToInt(Integer::intValue).toArray());
   }
 
-  private static void checkDistinctKeys(TableDescriptor table, Batch rows) {
+  /** Raises 23505 if two of {@code rows} have the same primary key. */
+  public static void checkDistinctKeys(TableDescriptor table, Batch rows) {
     Batch keys = selectPrimaryKey(table, rows);
     if (keys.getColumnCount() == 0 || isAscending(keys)) {
       return;

@@ -1,0 +1,40 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.vector.Batch;
+
+/** Receives one statement's changes of one table. The methods are those of {@link Transaction}. */
+sealed class WriteTarget permits ResidentTarget {
+  final StatementContext context;
+  final TableDescriptor table;
+
+  WriteTarget(StatementContext context, TableDescriptor table) {
+    this.context = context;
+    this.table = table;
+  }
+
+  static WriteTarget open(StatementContext context, TableDescriptor table) {
+    return context.residentTables().getResidentRows().contains(table.tableId())
+        ? new ResidentTarget(context, table)
+        : new WriteTarget(context, table);
+  }
+
+  void insertRows(Batch rows) {
+    context.transaction().insertRows(table, rows);
+  }
+
+  void deleteRows(Batch addresses) {
+    context.transaction().deleteRows(table, addresses);
+  }
+
+  void updateRows(Batch addresses, Batch rows) {
+    context.transaction().updateRows(table, addresses, rows);
+  }
+
+  void checkRows(Batch addresses) {
+    context.transaction().checkRows(table, addresses);
+  }
+
+  /** Call after the last change, unless the statement has failed. */
+  void finish() {}
+}
