@@ -86,7 +86,8 @@ final class RandomSnapshotTest {
           .as("compaction has replaced a segment")
           .anyMatch(file -> !file.exists());
       assertThat(cachedSubplanCount).isPositive();
-      for (String metric : List.of("convoy_cached_aggregates_total")) {
+      for (String metric :
+          List.of("convoy_cached_aggregates_total", "convoy_corrected_aggregates_total")) {
         assertThat(cluster.readMetric(1, metric) + cluster.readMetric(2, metric))
             .as(metric)
             .isPositive();
@@ -187,13 +188,17 @@ final class RandomSnapshotTest {
     assertThat(client.queryRows("EXPLAIN " + sql).toString()).contains("snapshot_sales_by_store");
     assertThat(countScannedRows(client, sql, Set.of(Mechanism.INDEXES, Mechanism.SUMMARIES)))
         .isLessThan(rowCount / 4);
-    String template =
-        "SELECT count(*) FROM snapshot_sales s WHERE units <> %d AND price > (SELECT avg(price) FROM snapshot_sales p WHERE p.store = s.store)";
-    enableMechanisms(client, Set.of(Mechanism.PLAN_REUSE));
-    client.execute(template.formatted(3));
-    int firstTaskCount = readCounter(client, "memo_task_count");
-    client.execute(template.formatted(4));
-    assertThat(readCounter(client, "memo_task_count")).isLessThan(firstTaskCount);
+
+    // New statistics end a reuse at any time.
+    List<Integer> taskCounts = new ArrayList<>();
+    for (int units = 0; units < 8; units++) {
+      enableMechanisms(client, units == 0 ? Set.of() : Set.of(Mechanism.PLAN_REUSE));
+      client.execute(
+          "SELECT count(*) FROM snapshot_sales s WHERE units <> %d AND price > (SELECT avg(price) FROM snapshot_sales p WHERE p.store = s.store)"
+              .formatted(units));
+      taskCounts.add(readCounter(client, "memo_task_count"));
+    }
+    assertThat(Collections.min(taskCounts)).isLessThan(taskCounts.getFirst());
   }
 
   private long countScannedRows(SqlClient client, String sql, Set<Mechanism> enabled)

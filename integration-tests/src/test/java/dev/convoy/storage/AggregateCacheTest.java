@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
@@ -25,15 +26,18 @@ class AggregateCacheTest {
   private static void assertCacheChangesNoAnswer(SqlClient client) throws SQLException {
     for (String template : TEMPLATES) {
       for (int parameter = 0; parameter < 3; parameter++) {
-        String sql = String.format(Locale.ROOT, template, parameter);
-        client.execute("SET convoy.enable_cache = off");
-        List<String> expected = client.queryRows(sql);
-        client.execute("SET convoy.enable_cache = on");
-        // The runs count the groups, record the request, fill the entries and read them.
-        for (int run = 0; run < 4; run++) {
-          assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
-        }
+        assertCacheChangesNoAnswer(client, String.format(Locale.ROOT, template, parameter));
       }
+    }
+  }
+
+  private static void assertCacheChangesNoAnswer(SqlClient client, String sql) throws SQLException {
+    client.execute("SET convoy.enable_cache = off");
+    List<String> expected = client.queryRows(sql);
+    client.execute("SET convoy.enable_cache = on");
+    // The runs count the groups, record the request, fill the entries and read them.
+    for (int run = 0; run < 4; run++) {
+      assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
     }
   }
 
@@ -67,6 +71,38 @@ class AggregateCacheTest {
             assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
           }
         }
+      }
+    }
+  }
+
+  @Test
+  void correctsEntriesByDeletedRows() throws IOException, SQLException {
+    List<String> queries =
+        List.of(
+            "SELECT kind, count(*), sum(amount), sum(id) FILTER (WHERE amount > 990) FROM loads WHERE id % 5 < 4 GROUP BY 1 ORDER BY 1",
+            "SELECT kind, min(amount), max(id::text) FROM loads WHERE id % 5 < 4 GROUP BY 1 ORDER BY 1",
+            "SELECT DISTINCT kind FROM loads WHERE id % 5 < 4 ORDER BY 1",
+            "SELECT count(*), sum(amount), max(amount) FROM loads WHERE kind = 'kind 9'");
+    try (TestCluster cluster = new TestCluster(1, 1);
+        SqlClient writer = new SqlClient(cluster.connect(1));
+        SqlClient oldReader = new SqlClient(cluster.connect(1))) {
+      writer.execute("CREATE TABLE loads (id bigint PRIMARY KEY, kind text, amount numeric(9, 2))");
+      writer.execute(
+          "INSERT INTO loads SELECT i, 'kind ' || CASE WHEN i < 3 THEN 9 ELSE i % 3 END, nullif(i % 1000, 2) FROM generate_series(1, 99998) i");
+      oldReader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      // No row; ordinary ones; a maximum; the last value of a sum; the last row of a group.
+      for (String deleted :
+          List.of("id = 0", "id % 1000 = 500", "id = 99998", "id = 1", "id = 2")) {
+        writer.execute("DELETE FROM loads WHERE " + deleted);
+        double correctionCount = cluster.readMetric(1, "convoy_corrected_aggregates_total");
+        for (SqlClient client : List.of(writer, oldReader)) {
+          for (String sql : queries) {
+            assertCacheChangesNoAnswer(client, sql);
+          }
+        }
+        assertThat(cluster.readMetric(1, "convoy_corrected_aggregates_total") > correctionCount)
+            .as(deleted)
+            .isEqualTo(!deleted.equals("id = 0"));
       }
     }
   }

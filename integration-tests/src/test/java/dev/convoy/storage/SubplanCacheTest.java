@@ -4,19 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks when cached subplan results are used, and that they never change an answer. */
 class SubplanCacheTest {
@@ -164,6 +170,37 @@ class SubplanCacheTest {
       }
       cluster.startNodes();
       repeatUntilCached(client, sql);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForQueryThatRecordsEqualSubplan(boolean isCancelled) throws Exception {
+    try (SqlClient recorder = new SqlClient(cluster.connect(1));
+        SqlClient waiter = new SqlClient(cluster.connect(2))) {
+      recorder.connection().setAutoCommit(false);
+      // On a slow machine, the recording may exceed the timeout of the wait.
+      for (int run = 0; ; run++) {
+        // The result is too large to be withheld, so the query runs until its cursor ends.
+        String sql =
+            "SELECT total, rpad(total::text, 2000 + (random() * 0)::integer) FROM (SELECT sum(amount + %d) AS total FROM orders GROUP BY id %% 5000 ORDER BY 1 LIMIT 4000) totals"
+                .formatted(run);
+        List<String> expected = waiter.queryRows(sql);
+        Statement cursor = recorder.connection().createStatement();
+        cursor.setFetchSize(1);
+        ResultSet rows = cursor.executeQuery(sql);
+        FutureTask<Boolean> isCached = new FutureTask<>(() -> checkAnswer(waiter, sql, expected));
+        boolean hasWaited = !Thread.startVirtualThread(isCached).join(Duration.ofMillis(300));
+        if (!isCancelled) {
+          rows.setFetchSize(0);
+          assertThat(SqlClient.readRows(rows)).isEqualTo(expected);
+        }
+        recorder.connection().rollback();
+        if (isCached.get() != isCancelled && hasWaited) {
+          return;
+        }
+        assertThat(run).as("runs without a shared subplan").isLessThan(10);
+      }
     }
   }
 

@@ -249,7 +249,11 @@ final class SummaryScanTest {
     try (SplittableScan scan =
         (SplittableScan) shard.startScan(request, rowsByVersion.size() - 1)) {
       scan.detachParts(0)
-          .forEach(part -> deleted.addAll(TestShard.readRows(scan.openDeletedRows(part))));
+          .forEach(
+              part ->
+                  deleted.addAll(
+                      TestShard.readRows(
+                          scan.openPositions(Map.of(part, part.getKey().deletedPositions())))));
     }
     assertThat(deleted).isNotEmpty();
     assertSameRows(

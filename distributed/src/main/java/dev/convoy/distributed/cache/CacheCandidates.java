@@ -2,28 +2,43 @@ package dev.convoy.distributed.cache;
 
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.types.vector.VectorHasher;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The subplans of one query whose results may be cached. */
 public final class CacheCandidates {
+  private final long shape;
   private final Subplan plan;
   private final List<Subplan> subplans;
 
-  private CacheCandidates(Subplan plan) {
-    this.plan = plan;
+  CacheCandidates(QueryRequest request, long shape) {
+    this.shape = shape;
+    plan =
+        SubplanAnalyzer.analyzePlan(
+            AggregateBeforeSemiJoin.rewritePlan(request.plan().root()),
+            request.evaluationContext().timeZone(),
+            request.shardCount());
     subplans = plan.listCacheable();
   }
 
-  /** Returns null if {@code request} does not use the cache of subplans. */
-  public static @Nullable CacheCandidates find(QueryRequest request) {
-    return request.usesSubplanCache()
-        ? new CacheCandidates(
-            SubplanAnalyzer.analyzePlan(
-                AggregateBeforeSemiJoin.rewritePlan(request.plan().root()),
-                request.evaluationContext().timeZone(),
-                request.shardCount()))
-        : null;
+  /** Returns a hash of the tables and columns that {@code root} reads. */
+  static long computeShape(PlanNode root) {
+    return hashScans(root).distinct().sum();
+  }
+
+  private static LongStream hashScans(PlanNode node) {
+    return node instanceof Scan scan
+        ? LongStream.of(
+            31 * scan.table().tableId()
+                + scan.ordinals().stream().distinct().mapToLong(VectorHasher::hashLong).sum())
+        : node.getInputs().stream().flatMapToLong(CacheCandidates::hashScans);
+  }
+
+  long getShape() {
+    return shape;
   }
 
   /** Returns the query's plan, in the form that suits the cache. */

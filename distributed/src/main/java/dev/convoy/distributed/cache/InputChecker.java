@@ -21,6 +21,7 @@ import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,9 +51,16 @@ final class InputChecker {
   /** The part of a request that is equal for all nodes. */
   record Inputs(Digest seed, List<Scan> scans, EvaluationContext context) {}
 
-  /** {@code digests} has an element for each scan, which is null if the scan has no digest. */
+  /**
+   * {@code digests} has an element for each scan, which is null if the scan has no digest. So has
+   * {@code rowCounts}: see {@link ScanDigester.ScanDigest}.
+   */
   @Tag("Reply")
-  record Reply(List<@Nullable Digest> digests, Set<Long> missingResultIds, long cpuNanos) {}
+  record Reply(
+      List<@Nullable Digest> digests,
+      long[] rowCounts,
+      Set<Long> missingResultIds,
+      long cpuNanos) {}
 
   @Tag("Request")
   private record Request(
@@ -128,7 +136,9 @@ final class InputChecker {
     }
     Set<Long> missingResultIds = new HashSet<>(first.missingResultIds());
     missingResultIds.addAll(second.missingResultIds());
-    return new Reply(digests, missingResultIds, first.cpuNanos() + second.cpuNanos());
+    long[] rowCounts = new long[digests.size()];
+    Arrays.setAll(rowCounts, i -> first.rowCounts()[i] + second.rowCounts()[i]);
+    return new Reply(digests, rowCounts, missingResultIds, first.cpuNanos() + second.cpuNanos());
   }
 
   private CompletableFuture<Reply> startCheck(Request request) {
@@ -143,7 +153,11 @@ final class InputChecker {
             .map(PartitionDirective.PartitionKey::resultId)
             .collect(Collectors.toSet());
     Reply sum =
-        new Reply(Collections.nCopies(inputs.scans().size(), Digest.EMPTY), missingResultIds, 0);
+        new Reply(
+            Collections.nCopies(inputs.scans().size(), Digest.EMPTY),
+            new long[inputs.scans().size()],
+            missingResultIds,
+            0);
     ScanDigester digester = new ScanDigester(inputs.seed(), inputs.context(), cache);
     Map<Integer, TableReader> readers = new HashMap<>();
     try (QueryResources query = resources.openQuery(0)) {
@@ -161,13 +175,16 @@ final class InputChecker {
         for (Map.Entry<Integer, TableReader> shard : readers.entrySet()) {
           long startNanos = task.getCpuNanos();
           List<@Nullable Digest> digests = new ArrayList<>();
-          inputs
-              .scans()
-              .forEach(
-                  scan ->
-                      digests.add(
-                          digestShard(digester, scan, shard.getKey(), shard.getValue(), task)));
-          sum = combineReplies(sum, new Reply(digests, Set.of(), task.getCpuNanos() - startNanos));
+          long[] rowCounts = new long[inputs.scans().size()];
+          for (int i = 0; i < rowCounts.length; i++) {
+            ScanDigester.ScanDigest result =
+                digestShard(digester, inputs.scans().get(i), shard.getValue(), task);
+            digests.add(result == null ? null : result.digest().append(shard.getKey()));
+            rowCounts[i] = result == null ? 0 : result.rowCount();
+          }
+          sum =
+              combineReplies(
+                  sum, new Reply(digests, rowCounts, Set.of(), task.getCpuNanos() - startNanos));
         }
       } finally {
         task.releasePermit();
@@ -176,11 +193,10 @@ final class InputChecker {
     return sum;
   }
 
-  private static @Nullable Digest digestShard(
-      ScanDigester digester, Scan scan, int shardId, TableReader reader, TaskContext task) {
+  private static ScanDigester.@Nullable ScanDigest digestShard(
+      ScanDigester digester, Scan scan, TableReader reader, TaskContext task) {
     try {
-      Digest digest = digester.digestScan(scan, reader, new OperatorScanTask(task));
-      return digest == null ? null : digest.append(shardId);
+      return digester.digestScan(scan, reader, new OperatorScanTask(task));
     } catch (SqlException _) {
       // The filter also ran on deleted rows. The query itself raises any error that concerns it.
       return null;

@@ -3,7 +3,9 @@ package dev.convoy.distributed.cache;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
+import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.types.vector.VectorHasher;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -25,8 +27,10 @@ public final class NodeCache {
   private final Cache<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> segmentDigests;
   private final int[] requestedHashes = new int[1 << 14];
   private final LongAdder aggregateHitCount = new LongAdder();
+  private final LongAdder aggregateCorrectionCount = new LongAdder();
 
-  private record Entry(Object version, RecordedRows rows, long byteCount) {}
+  /** {@code version} identifies the rows that partial aggregates were computed from. */
+  record Entry(List<SplittableScan.PartKey> version, RecordedRows rows, long byteCount) {}
 
   /** Row counts within a factor of four share a key. */
   private record ReductionKey(AggregateFingerprint fingerprint, int sizeClass) {
@@ -63,11 +67,17 @@ public final class NodeCache {
         "convoy_cache_bytes",
         rows.asMap().values().stream().mapToLong(Entry::byteCount).sum(),
         "convoy_cached_aggregates_total",
-        aggregateHitCount.sum());
+        aggregateHitCount.sum(),
+        "convoy_corrected_aggregates_total",
+        aggregateCorrectionCount.sum());
   }
 
   void countAggregateHit() {
     aggregateHitCount.increment();
+  }
+
+  void countAggregateCorrection() {
+    aggregateCorrectionCount.increment();
   }
 
   long getBookkeepingBytes() {
@@ -83,28 +93,25 @@ public final class NodeCache {
     return segmentDigests;
   }
 
-  /** Returns the rows of {@code key}, if they were stored with an equal {@code version}. */
-  @Nullable RecordedRows findRows(Object key, Object version) {
-    Entry entry = rows.getIfPresent(key);
-    return entry != null && entry.version().equals(version) ? entry.rows() : null;
+  @Nullable Entry findEntry(Object key) {
+    return rows.getIfPresent(key);
   }
 
-  /**
-   * Replaces any other version. {@code keyBytes} is the size of the variable parts of {@code key}
-   * and {@code version}.
-   */
-  void putRows(Object key, Object version, long keyBytes, RecordedRows recorded) {
+  /** Replaces any other version. */
+  void putEntry(Object key, List<SplittableScan.PartKey> version, RecordedRows recorded) {
+    long keyBytes = version.stream().mapToLong(SplittableScan.PartKey::estimateBytes).sum();
     rows.put(
         key,
         new Entry(version, recorded, ENTRY_OVERHEAD_BYTES + keyBytes + recorded.getByteCount()));
   }
 
   @Nullable RecordedRows findPartition(PartitionDirective.PartitionKey key) {
-    return findRows(key, key);
+    Entry entry = findEntry(key);
+    return entry == null ? null : entry.rows();
   }
 
   void putPartition(PartitionDirective.PartitionKey key, RecordedRows partition) {
-    putRows(key, key, 0, partition);
+    putEntry(key, List.of(), partition);
   }
 
   /**

@@ -34,6 +34,19 @@ final class RecordingSource implements BatchSource {
     this.listener = listener;
   }
 
+  /** Reads and closes {@code input}. Returns null if its rows exceed the limit. */
+  static @Nullable RecordedRows recordAll(
+      BatchSource input, MemoryReservation reservation, long maxBytes) {
+    try (RecordingSource source = new RecordingSource(input, reservation, maxBytes, (_, _) -> {})) {
+      while (source.batches != null) {
+        if (source.readBatch() == null) {
+          return new RecordedRows(source.batches);
+        }
+      }
+      return null;
+    }
+  }
+
   @Override
   public @Nullable Batch readBatch() {
     Batch batch = isEnded ? null : input.readBatch();

@@ -7,9 +7,11 @@ import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.storage.scan.TableReader;
+import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,9 @@ final class ScanDigester {
     }
   }
 
+  /** {@code rowCount} is the number of stored rows in the segments of a scan, and at least 1. */
+  record ScanDigest(Digest digest, long rowCount) {}
+
   ScanDigester(Digest seed, EvaluationContext context, NodeCache cache) {
     this.seed = seed;
     this.context = context;
@@ -58,17 +63,19 @@ final class ScanDigester {
    * Ignores the runtime filters of {@code scan}. Returns null if the scan includes uncommitted
    * rows.
    */
-  @Nullable Digest digestScan(Scan scan, TableReader reader, ScanTask task) {
+  @Nullable ScanDigest digestScan(Scan scan, TableReader reader, ScanTask task) {
     ScanRequest request = ScanRequest.create(scan, List.of(), context);
     try (BatchSource rows = reader.scan(request, task)) {
       if (!(rows instanceof SplittableScan splittable)) {
         return null;
       }
       Digest sum = Digest.EMPTY;
+      long rowCount = 1;
       for (SplittableScan.Part part : splittable.detachParts(0)) {
         sum = sum.add(digestPart(part, splittable, scan));
+        rowCount += part.getStoredRowCount();
       }
-      return sum.add(rowDigester.digestRows(rows));
+      return new ScanDigest(sum.add(rowDigester.digestRows(rows)), rowCount);
     }
   }
 
@@ -92,13 +99,30 @@ final class ScanDigester {
     if (cached != null && cached.rows().equals(rows)) {
       return cached.digest();
     }
-    Digest digest =
-        countsByValues
-            ? rowDigester.digestRows(shardScan.openParts(List.of(part), false))
-            : digestIdentity(part)
-                .subtract(rowDigester.digestRows(shardScan.openDeletedRows(part)));
+    SegmentDigest base =
+        cached != null && cached.rows().version() == rows.version()
+            ? cached
+            : countsByValues ? null : new SegmentDigest(key.rows(), digestIdentity(part));
+    Digest digest;
+    if (base == null) {
+      digest = rowDigester.digestRows(shardScan.openParts(List.of(part), false));
+    } else {
+      PositionSet before = base.rows().deletedPositions();
+      PositionSet after = rows.deletedPositions();
+      digest =
+          base.digest()
+              .add(digestPositions(shardScan, part, before.subtract(after)))
+              .subtract(digestPositions(shardScan, part, after.subtract(before)));
+    }
     segmentDigests.put(key, new SegmentDigest(rows, digest));
     return digest;
+  }
+
+  private Digest digestPositions(
+      SplittableScan shardScan, SplittableScan.Part part, PositionSet positions) {
+    return positions.isEmpty()
+        ? Digest.EMPTY
+        : rowDigester.digestRows(shardScan.openPositions(Map.of(part, positions)));
   }
 
   private Digest digestIdentity(SplittableScan.Part part) {

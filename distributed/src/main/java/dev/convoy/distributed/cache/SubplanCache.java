@@ -13,8 +13,10 @@ import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ public final class SubplanCache {
   private final NodeCache cache;
   private final InputChecker checker;
   private final SubplanDirectory directory;
+  private final CacheBackoff backoff = new CacheBackoff(System::nanoTime);
 
   /** Registers the cache's endpoints. {@code failureListener} gets each node that fails a check. */
   public SubplanCache(
@@ -49,13 +52,27 @@ public final class SubplanCache {
     directory = new SubplanDirectory(transport.getLocalNodeId(), cache.getBookkeepingBytes());
     transport.registerHandler(
         SubplanDirectory.LOOKUP,
-        (_, lookup) -> CompletableFuture.completedFuture(directory.lookUp(lookup)));
+        (_, lookup) ->
+            directory
+                .awaitRecordings(lookup.fingerprints())
+                .thenApply(_ -> directory.lookUp(lookup)));
+    transport.registerReceiver(
+        SubplanDirectory.RECORDING_START, (_, start) -> directory.acceptRecordingStart(start));
     transport.registerReceiver(
         SubplanDirectory.REPORT, (_, report) -> directory.acceptReport(report));
   }
 
   public SubplanDirectory getDirectory() {
     return directory;
+  }
+
+  /** Returns null if {@code request} does not use the cache of subplans. */
+  public @Nullable CacheCandidates findCandidates(QueryRequest request) {
+    if (!request.usesSubplanCache()) {
+      return null;
+    }
+    long shape = CacheCandidates.computeShape(request.plan().root());
+    return backoff.isSuspended(shape) ? null : new CacheCandidates(request, shape);
   }
 
   /**
@@ -71,7 +88,7 @@ public final class SubplanCache {
     if (candidates.getSubplans().isEmpty()) {
       return null;
     }
-    int directoryNodeId = selectDirectoryNode(candidates.getPlan(), request);
+    int directoryNodeId = selectDirectoryNode(candidates.getShape(), request);
     SubplanDirectory.Lookup lookup =
         new SubplanDirectory.Lookup(candidates.getFingerprints(), proposedLayout.getOwnerNodeIds());
     // A timeout would make a busy cluster lose its cache, and so become busier.
@@ -99,6 +116,7 @@ public final class SubplanCache {
             .filter(subplan -> reply.lookupResults().containsKey(subplan.fingerprint()))
             .toList();
     if (repeated.isEmpty()) {
+      backoff.recordCheck(candidates.getShape(), CacheBackoff.Check.NONE);
       return CachePlan.createUncached(candidates.getRoot(), layout);
     }
     Map<Digest, Scan> scans = new LinkedHashMap<>();
@@ -117,27 +135,56 @@ public final class SubplanCache {
     }
     Map<Digest, Digest> inputDigests =
         combineDigests(repeated, List.copyOf(scans.keySet()), checked.digests());
-    return new SubplanSelection(reply, inputDigests, checked, layout, cache)
-        .rewritePlan(
+    backoff.recordCheck(
+        candidates.getShape(),
+        summarizeCheck(repeated, reply, inputDigests, List.copyOf(scans.keySet()), checked));
+    SubplanSelection selection = new SubplanSelection(reply, inputDigests, checked, layout, cache);
+    CachePlan plan =
+        selection.rewritePlan(
             candidates.getPlan(),
             report -> transport.send(reply.directoryNodeId(), SubplanDirectory.REPORT, report));
+    List<Digest> recorded = selection.listRecordedFingerprints();
+    if (!recorded.isEmpty()) {
+      transport.send(
+          reply.directoryNodeId(),
+          SubplanDirectory.RECORDING_START,
+          new SubplanDirectory.RecordingStart(reply.lookupNumber(), recorded));
+    }
+    return plan;
+  }
+
+  private static CacheBackoff.Check summarizeCheck(
+      List<Subplan> subplans,
+      SubplanDirectory.Reply reply,
+      Map<Digest, Digest> inputDigests,
+      List<Digest> scanFingerprints,
+      InputChecker.Reply checked) {
+    boolean hasChange = false;
+    Set<Digest> unchangedScans = new HashSet<>();
+    for (Subplan subplan : subplans) {
+      Digest previous =
+          requireNonNull(reply.lookupResults().get(subplan.fingerprint())).lastInputDigest();
+      Digest current = inputDigests.get(subplan.fingerprint());
+      if (previous != null && previous.equals(current)) {
+        unchangedScans.addAll(subplan.scans().keySet());
+      } else {
+        hasChange |= previous != null && current != null;
+      }
+    }
+    return new CacheBackoff.Check(
+        hasChange,
+        Arrays.stream(checked.rowCounts()).sum(),
+        unchangedScans.stream()
+            .mapToLong(scan -> checked.rowCounts()[scanFingerprints.indexOf(scan)])
+            .sum(),
+        checked.cpuNanos());
   }
 
   /**
    * Queries that read the same tables and columns have the same directory, whatever their
    * constants.
    */
-  private int selectDirectoryNode(Subplan plan, QueryRequest request) {
-    long shape =
-        plan.scans().values().stream()
-            .mapToLong(
-                scan ->
-                    31 * scan.table().tableId()
-                        + Set.copyOf(scan.ordinals()).stream()
-                            .mapToLong(VectorHasher::hashLong)
-                            .sum())
-            .distinct()
-            .sum();
+  private int selectDirectoryNode(long shape, QueryRequest request) {
     return request
         .replicaNodeIds()
         .apply(Math.floorMod(VectorHasher.hashLong(shape), request.shardCount()))

@@ -8,6 +8,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.Tag;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -30,6 +32,9 @@ public final class SubplanDirectory {
       new Endpoint<>("cache.lookup", TrafficClass.INTERACTIVE, Lookup.class, Reply.class);
   static final Endpoint<Report, Void> REPORT =
       Endpoint.createOneWay("cache.report", TrafficClass.INTERACTIVE, Report.class);
+
+  static final Endpoint<RecordingStart, Void> RECORDING_START =
+      Endpoint.createOneWay("cache.start", TrafficClass.INTERACTIVE, RecordingStart.class);
 
   /** The limit on a result from a coordinator, which the directory itself stores. */
   static final long MAX_STORED_ROW_BYTES = 256 << 10;
@@ -53,6 +58,7 @@ public final class SubplanDirectory {
   private final int nodeId;
   private final Digest seed;
   private final Cache<Digest, State> states;
+  private final RunningSubplans running = new RunningSubplans(Duration.ofSeconds(1));
   private long lookupCount;
 
   /** {@code nodeIds} holds, by shard, the replica that would run the query without the cache. */
@@ -105,6 +111,10 @@ public final class SubplanDirectory {
       Map<Digest, Digest> inputDigests,
       Map<Digest, CachedResult> results,
       Set<Digest> rejected) {}
+
+  /** Announces the subplans that a query records, until its {@link Report}. */
+  @Tag("RecordingStart")
+  record RecordingStart(long lookupNumber, List<Digest> fingerprints) {}
 
   private static final class State {
     final List<CachedResult> results = new ArrayList<>();
@@ -206,7 +216,21 @@ public final class SubplanDirectory {
     return holders;
   }
 
-  synchronized void acceptReport(Report report) {
+  /** A lookup of {@code fingerprints} follows this, so that equal subplans run once. */
+  public CompletableFuture<Void> awaitRecordings(List<Digest> fingerprints) {
+    return running.awaitRecordings(fingerprints);
+  }
+
+  void acceptRecordingStart(RecordingStart start) {
+    running.startRecordings(start.lookupNumber(), start.fingerprints());
+  }
+
+  void acceptReport(Report report) {
+    updateStates(report);
+    running.endRecordings(report.lookupNumber(), report.inputDigests().keySet());
+  }
+
+  private synchronized void updateStates(Report report) {
     if (!report.seed().equals(seed)) {
       return;
     }

@@ -64,6 +64,11 @@ final class SubplanSelection {
         isComplete -> reporter.accept(createReport(isComplete)));
   }
 
+  /** Returns the subplans that the result of {@link #rewritePlan} records. */
+  List<Digest> listRecordedFingerprints() {
+    return recordings.keySet().stream().map(Subplan::fingerprint).toList();
+  }
+
   private void collectProducers(Subplan subplan) {
     if (subplan.node() instanceof With with) {
       producers.put(with.spoolId(), subplan.inputs().getFirst());

@@ -59,7 +59,7 @@ final class AttemptPlanner {
     QueryTopology topology = QueryTopology.of(request);
     planRoundTripBound =
         Math.max(planRoundTripBound, ScheduleBuilder.computeRoundTripBound(request, topology));
-    CacheCandidates candidates = isFirst ? CacheCandidates.find(request) : null;
+    CacheCandidates candidates = isFirst ? cache.findCandidates(request) : null;
     long requestNanos = System.nanoTime();
     LeaseGrant grant =
         lease.acquireGrant(request, topology, candidates, failureCountsByNode, counters, waiter);

@@ -86,15 +86,20 @@ final class SchedulerService {
               return new Lease(coordinatorId, admittedShape);
             });
     request.failedNodeIds().forEach(nodeId -> loads.avoidNode(nodeId, clock.getAsLong()));
-    // Whoever completes the admission holds the lock.
-    return admission.thenApply(
-        isAdmitted -> {
-          if (!isAdmitted) {
-            throw new SqlException(
-                SqlState.QUERY_CANCELED, "query " + request.queryId() + " has left the queue");
-          }
-          return createGrant(lease, request);
-        });
+    return admission.thenCompose(
+        isAdmitted ->
+            directory
+                .awaitRecordings(isAdmitted ? request.fingerprints() : List.of())
+                .thenApply(_ -> grantLease(lease, request, isAdmitted)));
+  }
+
+  private synchronized LeaseGrant grantLease(
+      Lease lease, LeaseMessages.Request request, boolean isAdmitted) {
+    if (!isAdmitted || !lease.equals(leases.get(request.queryId()))) {
+      throw new SqlException(
+          SqlState.QUERY_CANCELED, "query " + request.queryId() + " has left the queue");
+    }
+    return createGrant(lease, request);
   }
 
   synchronized void acceptNotice(LeaseMessages.Notice notice) {

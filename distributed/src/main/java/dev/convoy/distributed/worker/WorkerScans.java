@@ -1,5 +1,6 @@
 package dev.convoy.distributed.worker;
 
+import dev.convoy.distributed.cache.SummarizedAggregation;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;

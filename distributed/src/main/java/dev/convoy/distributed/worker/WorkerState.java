@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.distributed.cache.CachedAggregation;
 import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.cache.PartitionDirective;
+import dev.convoy.distributed.cache.SummarizedAggregation;
 import dev.convoy.distributed.exchange.ExchangeMonitor;
 import dev.convoy.distributed.exchange.NodeExchanges;
 import dev.convoy.execution.ColumnLayout;
@@ -359,7 +360,7 @@ final class WorkerState {
         cache == null || rowsPerRun >= SummarizedAggregation.MIN_ROWS_PER_UNCACHED_RUN
             ? null
             : CachedAggregation.tryCreate(
-                aggregate, scan -> scans.getShardScans(scan, context), cache, context);
+                aggregate, scan -> scans.getShardScans(scan, context), rowsPerRun, cache, context);
     if (cached != null) {
       return cached;
     }

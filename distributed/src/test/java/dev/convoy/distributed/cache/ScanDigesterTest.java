@@ -54,7 +54,8 @@ class ScanDigesterTest {
         .digestScan(
             new Scan(table, List.of(new Column(1, "fee", SqlType.BIGINT)), List.of(1)),
             (_, _) -> new TransientSegment(rows),
-            () -> {});
+            () -> {})
+        .digest();
   }
 
   /** A scan that is its own only part. */
@@ -127,7 +128,7 @@ class ScanDigesterTest {
     public void reverseSegments() {}
 
     @Override
-    public BatchSource openDeletedRows(Part part) {
+    public BatchSource openPositions(Map<Part, PositionSet> positions) {
       throw new UnsupportedOperationException();
     }
 

@@ -54,6 +54,7 @@ final class SegmentScanner {
   private int[] scratch = new int[0];
   private int filteredBlockCount;
   private boolean selectsDeletedRows;
+  private final Map<Long, PositionSet> replacedDeletesById = new HashMap<>();
 
   private final InversionReader inversionReader = new InversionReader();
 
@@ -182,7 +183,7 @@ final class SegmentScanner {
     Segment segment = next.segment();
     segment.recordScan();
     stored = next;
-    deletedPositions = null;
+    deletedPositions = replacedDeletesById.get(next.id());
     positions = positionsById.remove(segment.getInstanceId());
 
     for (ColumnReader reader : readers) {
@@ -308,6 +309,11 @@ final class SegmentScanner {
     selectsDeletedRows = true;
   }
 
+  /** Makes exactly the rows at {@code deleted} of one segment count as deleted. */
+  void replaceDeletedRows(long segmentId, PositionSet deleted) {
+    replacedDeletesById.put(segmentId, deleted);
+  }
+
   /** Returns false only if the statistics of {@code block} show that no row matches. */
   boolean mayMatchBlock(int block) {
     if (positions != null && findFirstPosition(block) == findFirstPosition(block + 1)) {
@@ -340,7 +346,11 @@ final class SegmentScanner {
     int count = 0;
     for (int i = findFirstPosition(block), end = findFirstPosition(block + 1); i < end; i++) {
       int position = requireNonNull(positions)[i];
-      if (current.marks().hasMark(position, visibility.seesDelete()) == selectsDeletedRows) {
+      boolean isDeleted =
+          deletedPositions != null
+              ? deletedPositions.contains(position)
+              : current.marks().hasMark(position, visibility.seesDelete());
+      if (isDeleted == selectsDeletedRows) {
         scratch[count++] = position - current.segment().getBlockStart(block);
       }
     }

@@ -109,9 +109,10 @@ public interface SplittableScan extends BatchSource {
   BatchSource openParts(List<Part> parts, boolean appliesKeyFilters);
 
   /**
-   * Reads the rows that {@link #openParts} without key filters omits only because they are deleted.
+   * Reads the matching rows at some positions of parts of this scan, deleted or not. Ignores the
+   * key filters.
    */
-  BatchSource openDeletedRows(Part part);
+  BatchSource openPositions(Map<Part, PositionSet> positions);
 
   /**
    * Returns about how many times fewer rows a {@link SummaryScan} returns than this unread scan.

@@ -6,6 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.KeySummary;
+import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.Statistic;
@@ -166,9 +167,15 @@ public final class TableScan implements SplittableScan {
   }
 
   @Override
-  public BatchSource openDeletedRows(Part part) {
-    TableScan scan = openParts(List.of(part), false);
+  public BatchSource openPositions(Map<Part, PositionSet> positions) {
+    List<Part> parts =
+        positions.keySet().stream()
+            .filter(part -> !requireNonNull(positions.get(part)).isEmpty())
+            .toList();
+    TableScan scan = openParts(parts, false);
     scan.scanner.selectDeletedRows();
+    positions.forEach(
+        (part, selected) -> scan.scanner.replaceDeletedRows(part.getSegmentId(), selected));
     return scan;
   }
 

@@ -1,4 +1,4 @@
-package dev.convoy.distributed.worker;
+package dev.convoy.distributed.cache;
 
 import static java.util.Objects.requireNonNull;
 
@@ -40,17 +40,17 @@ import org.jspecify.annotations.Nullable;
  * @param runs the leaf of {@code aggregate} that stands for {@code statistics} of {@code scan}
  * @param originals the node that each rewritten node replaces, by identity
  */
-record SummarizedAggregation(
+public record SummarizedAggregation(
     Aggregate aggregate,
     Values runs,
     Scan scan,
     List<Statistic> statistics,
     Map<PlanNode, PlanNode> originals) {
   /** With shorter runs, aggregating rows is as fast. */
-  static final double MIN_ROWS_PER_RUN = 2;
+  public static final double MIN_ROWS_PER_RUN = 2;
 
   /** With longer runs, cached partial results save too little. */
-  static final double MIN_ROWS_PER_UNCACHED_RUN = 12;
+  public static final double MIN_ROWS_PER_UNCACHED_RUN = 12;
 
   private static final Map<String, Statistic.Kind> KINDS =
       Map.of(
@@ -70,7 +70,7 @@ record SummarizedAggregation(
    * Returns null if {@code aggregate} needs single rows, or a node in between fails {@code
    * isRewritable}.
    */
-  static @Nullable SummarizedAggregation tryRewrite(
+  public static @Nullable SummarizedAggregation tryRewrite(
       Aggregate aggregate, Predicate<PlanNode> isRewritable) {
     if (!aggregate.aggregates().stream().allMatch(SummarizedAggregation::isSummarizable)) {
       return null;
