@@ -40,8 +40,32 @@ public sealed interface ShardCommand {
       int chunkCount,
       byte[] payload,
       long[] checkedRowIds,
-      boolean isDeleteOptional)
+      boolean isDeleteOptional,
+      @Nullable DeletedRange deletedRange)
       implements ShardCommand {
+    public Prepare(
+        TransactionId transaction,
+        int statementNumber,
+        int writeNumber,
+        TableDescriptor table,
+        long[] deletedRowIds,
+        int chunkCount,
+        byte[] payload,
+        long[] checkedRowIds,
+        boolean isDeleteOptional) {
+      this(
+          transaction,
+          statementNumber,
+          writeNumber,
+          table,
+          deletedRowIds,
+          chunkCount,
+          payload,
+          checkedRowIds,
+          isDeleteOptional,
+          null);
+    }
+
     public Prepare(
         TransactionId transaction,
         int statementNumber,

@@ -12,9 +12,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -44,7 +47,24 @@ final class DamagedTableTest {
   void createShard() throws IOException {
     shard = new TestShard(directory.resolve("work"));
     shard.hasPeers = false;
-    shard.write(TABLE, createEvenKeys(0, ROW_COUNT));
+    // The last row id leaves a gap, because consecutive ones are found without reading the file.
+    Batch rows =
+        TestShard.createBatch(
+            StoredTable.getTypesWithRowId(TABLE),
+            createRows(
+                0, ROW_COUNT, i -> createRow(2L * i, 0L, i + (i == ROW_COUNT - 1 ? 2L : 1L))));
+    shard.nextRowId = ROW_COUNT + 2;
+    TransactionId transaction = shard.begin();
+    shard.apply(
+        new ShardCommand.Prepare(
+            transaction,
+            0,
+            0,
+            TABLE,
+            new long[0],
+            0,
+            PayloadEncoder.encodeIndexRows(TABLE, rows, false)));
+    shard.commit(transaction);
     saveCheckpoint();
   }
 

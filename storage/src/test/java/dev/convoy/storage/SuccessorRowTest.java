@@ -12,7 +12,6 @@ import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.LongVector;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,10 +33,7 @@ final class SuccessorRowTest {
   @TempDir Path directory;
 
   private static Batch createBatch(List<List<Object>> rows) {
-    BatchBuilder builder =
-        new BatchBuilder(Collections.nCopies(rows.getFirst().size(), SqlType.BIGINT));
-    rows.forEach(builder::appendValues);
-    return builder.toBatch();
+    return TestShard.createBatch(Collections.nCopies(rows.getFirst().size(), SqlType.BIGINT), rows);
   }
 
   private static CommandResult commitWrite(

@@ -52,7 +52,7 @@ final class TestShard implements AutoCloseable {
   boolean isEarlierRelease;
 
   long usableDiskBytes = DISK_BYTES;
-  private long nextRowId = 1;
+  long nextRowId = 1;
   private int nextNumber;
 
   TestShard(Path directory) {
@@ -104,6 +104,12 @@ final class TestShard implements AutoCloseable {
 
   static List<Object> createRow(Object... values) {
     return Arrays.asList(values);
+  }
+
+  static Batch createBatch(List<SqlType> types, List<List<Object>> rows) {
+    BatchBuilder builder = new BatchBuilder(types);
+    rows.forEach(builder::appendValues);
+    return builder.toBatch();
   }
 
   static List<List<Object>> createRows(int start, int end, IntFunction<List<Object>> factory) {
@@ -181,10 +187,10 @@ final class TestShard implements AutoCloseable {
   }
 
   byte[] encode(TableDescriptor table, List<List<Object>> rows) {
-    BatchBuilder builder = new BatchBuilder(table.getColumnTypes());
-    rows.forEach(builder::appendValues);
+
     nextRowId += rows.size();
-    return PayloadEncoder.encodeRows(table, builder.toBatch(), nextRowId - rows.size());
+    return PayloadEncoder.encodeRows(
+        table, createBatch(table.getColumnTypes(), rows), nextRowId - rows.size());
   }
 
   ShardCommand.Prepare createPrepare(

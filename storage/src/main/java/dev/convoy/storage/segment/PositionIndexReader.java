@@ -2,10 +2,8 @@ package dev.convoy.storage.segment;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteReader;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +67,11 @@ public final class PositionIndexReader {
         || count > getMaxMatchCount(segment)
         || !trySearchTree(segment, index, Arrays.copyOf(rowIds, count))) {
       foundKeys.clear();
-      scanRowIds(segment, ValueSet.ofValues(Arrays.copyOf(rowIds, count)));
+      ValueSelector.scanColumn(
+          segment,
+          Segment.ROW_ID_ORDINAL,
+          ValueSet.ofValues(Arrays.copyOf(rowIds, count)),
+          this::addMatch);
     }
     return foundKeys.getRowCount();
   }
@@ -80,27 +82,6 @@ public final class PositionIndexReader {
 
   public int getFoundPosition(int match) {
     return positions[match];
-  }
-
-  private void scanRowIds(Segment segment, ValueSet rowIds) {
-    segment.loadColumns(List.of(Segment.ROW_ID_ORDINAL));
-    ColumnReader reader = new ColumnReader(SqlType.BIGINT, Segment.ROW_ID_ORDINAL);
-    reader.open(segment);
-    ValueSelector selector = new ValueSelector();
-    RowSelection selection = new RowSelection();
-    int[] rows = new int[Batch.MAX_ROW_COUNT];
-    for (int block = 0; block < segment.getBlockCount(); block++) {
-      if (rowIds.overlaps(reader.getMinimum(block), reader.getMaximum(block))) {
-        selection.selectBlock(block, segment.getBlockRowCount(block));
-        LongVector blockIds = reader.readCodes(selection);
-        int count =
-            selector.selectRows(
-                rowIds, blockIds, reader.getMinimum(block), reader.getMaximum(block), rows);
-        for (int i = 0; i < count; i++) {
-          addMatch(blockIds.getValues()[rows[i]], segment.getBlockStart(block) + rows[i]);
-        }
-      }
-    }
   }
 
   /** Overwrites {@code probes}. Returns false if there are too many matches. */

@@ -32,7 +32,7 @@ public final class Segment implements AutoCloseable {
   public static final int HIDDEN_COLUMN_COUNT = 2;
 
   static final int FORMAT_VERSION = 3;
-  // The format version of a segment without position indexes.
+  // The format version of a segment whose writer considered no position indexes.
   static final int UNINDEXED_FORMAT_VERSION = 2;
   // "CVSG" in little-endian order.
   static final int MAGIC = 0x47535643;

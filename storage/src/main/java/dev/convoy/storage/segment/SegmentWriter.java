@@ -100,7 +100,8 @@ public final class SegmentWriter {
             indexes)
         .write(output);
     output.writeInt(Chunk.finish(output, offset).length());
-    output.writeInt(indexes.isEmpty() ? Segment.UNINDEXED_FORMAT_VERSION : Segment.FORMAT_VERSION);
+    output.writeInt(
+        indexedTable == null ? Segment.UNINDEXED_FORMAT_VERSION : Segment.FORMAT_VERSION);
     output.writeInt(Segment.MAGIC);
   }
 }

@@ -1,10 +1,12 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowFlags;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 
 /** Finds the rows of a vector that are in a {@link ValueSet}. Not thread-safe. */
 public final class ValueSelector {
@@ -41,6 +43,34 @@ public final class ValueSelector {
       count = retainMembers(set, vector, rows, count);
     }
     return nulls == null || set.containsNull() ? count : retainNonNull(nulls, rows, count);
+  }
+
+  /** Receives the rows that a scan finds. */
+  public interface MatchVisitor {
+    void visitMatch(long value, int position);
+  }
+
+  /** Visits the rows whose LONG column, which {@code segment} stores, is in {@code set}. */
+  public static void scanColumn(
+      Segment segment, int storedOrdinal, ValueSet set, MatchVisitor visitor) {
+    segment.loadColumns(List.of(storedOrdinal));
+    ColumnReader reader = new ColumnReader(SqlType.BIGINT, storedOrdinal);
+    reader.open(segment);
+    ValueSelector selector = new ValueSelector();
+    RowSelection selection = new RowSelection();
+    int[] rows = new int[Batch.MAX_ROW_COUNT];
+    for (int block = 0; block < segment.getBlockCount(); block++) {
+      if (set.overlaps(reader.getMinimum(block), reader.getMaximum(block))) {
+        selection.selectBlock(block, segment.getBlockRowCount(block));
+        LongVector values = reader.readCodes(selection);
+        int count =
+            selector.selectRows(
+                set, values, reader.getMinimum(block), reader.getMaximum(block), rows);
+        for (int i = 0; i < count; i++) {
+          visitor.visitMatch(values.getValues()[rows[i]], segment.getBlockStart(block) + rows[i]);
+        }
+      }
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.convoy.storage.table;
 
 import dev.convoy.storage.Outcome;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -224,6 +225,15 @@ public final class DeleteMarks {
     }
     newRuns.add(run);
     return new DeleteMarks(newRuns, old.layers, old.layerBytes, capacity, words);
+  }
+
+  /** As {@link #add}, for any number of positions. */
+  DeleteMarks addLayer(Layer layer, long horizon) {
+    DeleteMarks old = compress(horizon);
+    return new DeleteMarks(
+        old.runs,
+        ImmutableLists.concatenate(old.layers, List.of(optimizeLayer(layer))),
+        old.uncompressedCapacity);
   }
 
   private static int getMinLayerSize(int layerCount) {

@@ -173,7 +173,7 @@ public final class RecentRows {
   }
 
   /** Returns the ascending indexes of the rows whose LONG column has a value in {@code values}. */
-  private int[] findRows(int storedOrdinal, ValueSet values) {
+  int[] findRows(int storedOrdinal, ValueSet values) {
     if (columns.isEmpty() || (!values.containsNull() && !mayOverlap(storedOrdinal, values))) {
       return new int[0];
     }

@@ -312,14 +312,21 @@ public final class StoredTable {
    * Marks the rows at {@code locations}, which {@link RowLocations#find} returned since the last
    * change. See {@link DeleteMarks#add} for {@code horizon}.
    */
-  public synchronized void markDeleted(RowLocations locations, WriteStamp stamp, long horizon) {
-    for (int row : locations.recentRows()) {
-      recentRows.markDeleted(row, stamp);
-    }
+  public void markDeleted(RowLocations locations, WriteStamp stamp, long horizon) {
+
     List<StoredSegment> marked = new ArrayList<>(locations.segmentRows().size());
     for (RowLocations.SegmentRows rows : locations.segmentRows()) {
       marked.add(
           rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp, horizon)));
+    }
+    replaceMarks(locations.recentRows(), stamp, marked);
+  }
+
+  /** Marks {@code deletedRecentRows}, and adopts the marks of the segments in {@code marked}. */
+  synchronized void replaceMarks(
+      int[] deletedRecentRows, WriteStamp stamp, List<StoredSegment> marked) {
+    for (int row : deletedRecentRows) {
+      recentRows.markDeleted(row, stamp);
     }
     segments = segments.replaceMarks(marked);
   }

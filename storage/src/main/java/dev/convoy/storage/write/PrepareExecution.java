@@ -2,6 +2,7 @@ package dev.convoy.storage.write;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.DeletedRange;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.RowIds;
 import dev.convoy.storage.ShardCommand;
@@ -9,6 +10,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.table.DeleteMarks;
+import dev.convoy.storage.table.RangeSearch;
 import dev.convoy.storage.table.RowLocations;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredColumns;
@@ -26,7 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class PrepareExecution {
   private @Nullable SqlException corruption;
   private boolean isCommitted;
   private boolean isUnverified;
+  private long rangeRowCount;
   private @Nullable WriteStamp blockingStamp;
 
   PrepareExecution(ReplicaState state, ShardCommand.Prepare prepare, TransactionState transaction) {
@@ -172,7 +174,7 @@ final class PrepareExecution {
       transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
       transaction.addHeapBytes(prepare.statementNumber(), payload);
       transaction.markCounts.merge(
-          prepare.table().tableId(), (long) prepare.deletedRowIds().length, Long::sum);
+          prepare.table().tableId(), rangeRowCount + prepare.deletedRowIds().length, Long::sum);
     } else {
       stamp.decide(Outcome.ABORTED);
     }
@@ -201,6 +203,9 @@ final class PrepareExecution {
   }
 
   private CommandResult deleteRows(StoredTable table) {
+    if (prepare.deletedRange() != null) {
+      return deleteRange(table, prepare.deletedRange());
+    }
     long[] rowIds = prepare.deletedRowIds();
     if (rowIds.length == 0) {
       return CommandResult.ACCEPTED;
@@ -215,6 +220,24 @@ final class PrepareExecution {
       table.markDeleted(locations, stamp, state.getMarkHorizon());
     }
     return result;
+  }
+
+  private CommandResult deleteRange(StoredTable table, DeletedRange range) {
+    // Otherwise the rows of the snapshot could depend on this replica's compactions.
+    if (range.snapshotVersion() < state.horizon
+        || range.snapshotVersion() > state.resolvedVersion) {
+      return new CommandResult.Conflict();
+    }
+    RangeSearch search = new RangeSearch(table, range);
+    WriteStamp laterDelete = search.getLaterDelete();
+    if (laterDelete != null) {
+      return laterDelete.isPendingElsewhere(prepare.transaction())
+          ? handleLock(laterDelete)
+          : new CommandResult.Conflict();
+    }
+    search.markRows(stamp, state.getMarkHorizon());
+    rangeRowCount = search.getRowCount();
+    return CommandResult.ACCEPTED;
   }
 
   private CommandResult insertPayload(StoredTable table, byte[] payload) {
@@ -256,15 +279,17 @@ final class PrepareExecution {
   /** The key of a successor needs no check: the delete of its predecessor has locked it. */
   static Batch selectNewKeys(Batch keys, Vector rowIds) {
     long[] ids = ((LongVector) rowIds.flatten()).getValues();
-    int[] rows =
-        IntStream.range(0, keys.getRowCount())
-            .filter(row -> !RowIds.isSuccessor(ids[row]))
-            .toArray();
-    if (rows.length == keys.getRowCount()) {
+    int[] rows = new int[keys.getRowCount()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += RowIds.isSuccessor(ids[row]) ? 0 : 1;
+    }
+    if (count == rows.length) {
       return keys;
     }
     BatchBuilder selected = new BatchBuilder(keys.getTypes());
-    selected.appendSelected(keys, rows, 0, rows.length);
+    selected.appendSelected(keys, rows, 0, count);
     return selected.toBatch();
   }
 
