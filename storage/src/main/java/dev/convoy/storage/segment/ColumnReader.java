@@ -343,7 +343,7 @@ public final class ColumnReader {
     }
     ByteReader input = loadBlock(block);
     if (count * RANDOM_READ_COST < getSegment().getBlockRowCount(block)
-        && LongBlockCodec.canReadSelected(input)) {
+        && LongBlockCodec.canReadSelected(input, count)) {
       selectedCodes.extend(count);
       codec.readSelected(
           input,

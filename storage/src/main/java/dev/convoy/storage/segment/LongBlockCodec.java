@@ -28,8 +28,9 @@ final class LongBlockCodec {
   private static final int GROUP_RANGE_BITS = 32;
   // Shorter runs decode slower than packed values, because each run costs a branch misprediction.
   private static final int MIN_MEAN_RUN_LENGTH = 12;
-  // Deltas decode three times slower than packed values, and rule out reading single rows.
+  // Deltas decode three times slower than packed values, and a single row needs all earlier ones.
   private static final int MIN_DELTA_SAVING_BITS = 6;
+  private static final int MAX_SUMMED_ROW_COUNT = 16;
   private static final int ROW_INDEX_BITS = Integer.numberOfTrailingZeros(Batch.MAX_ROW_COUNT);
   private static final int SEQUENCE_SLOT_COUNT = 4 * Batch.MAX_ROW_COUNT;
 
@@ -279,26 +280,23 @@ final class LongBlockCodec {
     return row -> codes[row];
   }
 
-  /** Returns whether {@link #readSelected} can read the next block. */
-  static boolean canReadSelected(ByteReader input) {
+  /**
+   * Returns whether {@link #readSelected} can read {@code count} rows of the next block faster than
+   * all.
+   */
+  static boolean canReadSelected(ByteReader input, int count) {
     byte encoding = input.getBuffer()[input.getPosition()];
     return encoding == PACKED
         || encoding == RUNS
         || encoding == GROUPED
-        || (encoding == DELTA && hasEqualDeltas(input));
-  }
-
-  private static boolean hasEqualDeltas(ByteReader input) {
-    ByteReader parameters =
-        new ByteReader(input.getBuffer(), input.getPosition() + 1, input.getRemaining() - 1);
-    var _ = parameters.readVarLong();
-    return PackedLongs.readParameters(parameters).width() == 0;
+        || ((encoding == DELTA || encoding == PATCHED_DELTA) && count <= MAX_SUMMED_ROW_COUNT);
   }
 
   /** See {@link PackedLongs#readSelected}. */
   void readSelected(
       ByteReader input, int totalCount, int[] rows, int offset, int count, long[] codes) {
-    switch (input.readByte()) {
+    byte encoding = input.readByte();
+    switch (encoding) {
       case PACKED ->
           PackedLongs.readParameters(input)
               .readSelected(input, totalCount, rows, offset, count, codes);
@@ -308,12 +306,11 @@ final class LongBlockCodec {
             .readSelected(input, totalCount, rows, offset, count, codes);
         addGroupMinimums(groupBits, codes, offset, offset + count);
       }
-      case DELTA -> {
+      case DELTA, PATCHED_DELTA -> {
         long firstCode = input.readVarLong();
-        long delta = PackedLongs.readParameters(input).base();
-        for (int i = offset; i < offset + count; i++) {
-          codes[i] = firstCode + delta * (rows[i] + 1);
-        }
+        PackedLongs.View deltas = PackedLongs.readView(input, totalCount);
+        int patchCount = encoding == PATCHED_DELTA ? readPairs(input) : 0;
+        sumDeltas(firstCode, deltas, patchCount, rows, offset, count, codes);
       }
       default -> readSelectedRuns(input, rows, offset, count, codes);
     }
@@ -326,6 +323,24 @@ final class LongBlockCodec {
         runEnd += (int) second[++run];
       }
       codes[i] = first[run];
+    }
+  }
+
+  private void sumDeltas(
+      long firstCode,
+      PackedLongs.View deltas,
+      int patchCount,
+      int[] rows,
+      int offset,
+      int count,
+      long[] codes) {
+    long code = firstCode;
+    for (int i = offset, start = 0, patch = 0; i < offset + count; start = rows[i++] + 1) {
+      code += deltas.sumValues(start, rows[i] + 1);
+      for (; patch < patchCount && second[patch] <= rows[i]; patch++) {
+        code += first[patch];
+      }
+      codes[i] = code;
     }
   }
 

@@ -199,6 +199,27 @@ record PackedLongs(long base, long step, int width) {
       }
       return low;
     }
+
+    /** Returns the sum of the values {@code [start, end)}, modulo 2^64. */
+    long sumValues(int start, int end) {
+      long sum = 0;
+      for (int index = start; index < end && packed.width > 0; ) {
+        int stripe = index / laneCount;
+        int lane = index - stripe * laneCount;
+        int count = Math.min(end - index, laneCount - lane);
+        int bit = stripe * packed.width;
+        sum +=
+            sumStripe(
+                bytes,
+                position + ((bit >>> 6) * laneCount + lane) * Long.BYTES,
+                position + (((bit + packed.width - 1) >>> 6) * laneCount + lane) * Long.BYTES,
+                bit & 63,
+                packed.getMask(),
+                count);
+        index += count;
+      }
+      return packed.base * (end - start) + packed.step * sum;
+    }
   }
 
   /** Reads the parameters, and skips the {@code count} values. */
@@ -261,6 +282,17 @@ record PackedLongs(long base, long step, int width) {
     for (int i = 0; i < count; i++) {
       values[i] = base + step * values[i];
     }
+  }
+
+  private static long sumStripe(
+      byte[] bytes, int lowOffset, int highOffset, int shift, long mask, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long low = (long) LONGS.get(bytes, lowOffset + i * Long.BYTES) >>> shift;
+      long high = (long) LONGS.get(bytes, highOffset + i * Long.BYTES) << 1 << (63 - shift);
+      sum += (low | high) & mask;
+    }
+    return sum;
   }
 
   private static void unpackStripe(

@@ -91,7 +91,7 @@ final class LongBlockCodecTest {
     assertThat(decoded).isEqualTo(rowIds);
 
     ByteReader input = new ByteReader(output.toByteArray());
-    assertThat(LongBlockCodec.canReadSelected(input)).isTrue();
+    assertThat(LongBlockCodec.canReadSelected(input, 3)).isTrue();
     long[] selected = new long[4];
     codec.readSelected(input, rowIds.length, new int[] {9, 0, 77, 2047}, 1, 3, selected);
     assertThat(selected).containsExactly(0, rowIds[0], rowIds[77], rowIds[2047]);
@@ -105,6 +105,11 @@ final class LongBlockCodecTest {
     codec.read(input, decoded, codes.length);
     assertThat(Arrays.mismatch(decoded, codes)).isEqualTo(-1);
     assertThat(input.getRemaining()).isZero();
+    int[] rows = new Random(codes.length).ints(8, 0, codes.length).distinct().sorted().toArray();
+    long[] selected = new long[rows.length];
+    codec.readSelected(
+        new ByteReader(output.toByteArray()), codes.length, rows, 0, rows.length, selected);
+    assertThat(selected).isEqualTo(Arrays.stream(rows).mapToLong(row -> codes[row]).toArray());
     return output.getSize();
   }
 }
