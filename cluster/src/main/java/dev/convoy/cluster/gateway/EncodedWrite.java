@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
@@ -20,10 +22,13 @@ record EncodedWrite(
     long[] checkedRowIds,
     boolean isDeleteOptional,
     LockSet locks,
-    boolean isPipelined) {
+    boolean isPipelined, long firstRowId) {
   private static final int OVERHEAD_BYTES = 256;
 
-  long estimateBytes() {
+  /** See {@link RetainedWrites}. A checked row is not locked, so its check does not last. */
+boolean isRetainable() { return table.distribution() == TableDistribution.SHARDED && !table.isIndexStorage() && checkedRowIds.length == 0 && estimateBytes() <= ShardClient.MAX_CONTROL_BYTES; }
+
+long estimateBytes() {
     return OVERHEAD_BYTES
         + payload.length
         + (long) Long.BYTES * (deletedRowIds.length + checkedRowIds.length);

@@ -277,7 +277,7 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public Savepoint createSavepoint() {
-    flush();
+finishStatement();
     context.advanceStatementNumber();
     return new SavedState(
         context.getStatementNumber(),
@@ -288,10 +288,21 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void rollbackToSavepoint(Savepoint target) {
+  public void rollbackToSavepoint(Savepoint target) { rollBack(target, false); }
+
+@Override
+public void restartStatement(Savepoint target) { rollBack(target, true); }
+
+@Override
+public void finishStatement() {
+flush();
+context.findParticipants().ifPresent(Participants::discardRetainedWrites);
+}
+
+private void rollBack(Savepoint target, boolean retainsWrites) {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
-    writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges());
+    writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges(), retainsWrites);
     context.advanceStatementNumber();
     schema.retainSchemaChanges(savepoint.schemaChangeCount());
     reads.retainRemovals(savepoint.removalCount());
@@ -305,7 +316,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public OptionalLong commit() {
     try {
-      flush();
+finishStatement();
       if (writes.listChanges().isEmpty() && schema.getChangeCount() == 0) {
         locks.requireLoggedLocks();
         commit.markEmpty();

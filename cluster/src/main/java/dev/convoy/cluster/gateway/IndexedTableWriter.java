@@ -87,7 +87,9 @@ final class IndexedTableWriter {
     }
   }
 
-  /** Queues the check that no other transaction has deleted these rows. */
+  boolean tryAdoptWrites(RetainedWrites retained) { return table.tryAdoptWrites(retained); }
+
+/** Queues the check that no other transaction has deleted these rows. */
   void checkRows(Batch keys) {
     context.awaitMemory();
     table.checkRows(keys.getVector(0), table.computeShardIndexes(keys, 1));

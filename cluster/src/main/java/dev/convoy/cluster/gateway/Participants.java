@@ -1,5 +1,9 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.Collection;
+import java.util.function.Predicate;
+import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
@@ -41,8 +45,10 @@ final class Participants {
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final PendingRequests requests = new PendingRequests();
   private final PendingRequests backgroundRequests = new PendingRequests();
-  private final PrepareSender sender;
+  private volatile @Nullable RetainedWrites retainedWrites;
+private final PrepareSender sender;
   private final DeferredIndexWrites deferredWrites;
+private int lastDeferringStatement;
 
   private static final class Shard {
     final Map<Long, CompletableFuture<?>> lastWritesByTable = new HashMap<>();
@@ -53,6 +59,13 @@ final class Participants {
     final NavigableMap<Integer, Long> fingerprints = new TreeMap<>();
 
     int lastSentStatement;
+
+/** The highest statement among the writes that were sent before the last one. */
+int previousSentStatement;
+
+/** The last write that was sent, if it was accepted and a next attempt could adopt it. */
+@Nullable EncodedWrite retainableWrite;
+
     long resolvedVersion;
 
     /** Whether the shard entered a new era between two writes, and may have dropped the first. */
@@ -72,7 +85,13 @@ final class Participants {
           backgroundWritesByTable.values().toArray(CompletableFuture<?>[]::new));
     }
 
-    void addFingerprint(EncodedWrite write) {
+    void recordSend(int statementNumber) {
+previousSentStatement = lastSentStatement;
+lastSentStatement = Math.max(lastSentStatement, statementNumber);
+retainableWrite = null;
+}
+
+void addFingerprint(EncodedWrite write) {
       fingerprints.put(
           write.statementNumber(),
           getFingerprint() + ReadSnapshot.hashWriteNumber(write.writeNumber()));
@@ -122,7 +141,7 @@ final class Participants {
           Objects.requireNonNullElseGet(
               shard.lastWritesByTable.put(tableId, done), CompletableFuture::allOf);
       background = shard.backgroundWritesByTable.getOrDefault(tableId, CompletableFuture.allOf());
-      shard.lastSentStatement = statementNumber;
+      shard.recordSend(statementNumber);
     }
     return previous
         .thenCompose(_ -> watchFuture(background))
@@ -143,7 +162,8 @@ final class Participants {
       return;
     }
     synchronized (this) {
-      writes.forEach(
+lastDeferringStatement = writes.getFirst().write().statementNumber();
+writes.forEach(
           entry ->
               shards
                   .computeIfAbsent(entry.shardId(), _ -> new Shard())
@@ -160,7 +180,7 @@ final class Participants {
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (DeferredIndexWrites.ShardWrite entry : writes) {
       Shard shard = Objects.requireNonNull(shards.get(entry.shardId()));
-      shard.lastSentStatement = Math.max(shard.lastSentStatement, entry.write().statementNumber());
+      shard.recordSend(entry.write().statementNumber());
       PendingRequests.Request request = backgroundRequests.startRequest();
       results.add(addBackgroundWrite(shard, entry.write(), request));
       sends.add(
@@ -295,11 +315,13 @@ final class Participants {
 
   /**
    * Returns the token for {@code metadata} and the writes of the statements before {@code
-   * statementNumber}.
+   * readingStatement}.
    */
   synchronized ReadToken createReadToken(
-      MetadataSnapshot metadata, int shardId, int statementNumber) {
-    requireUnchangedEras();
+      MetadataSnapshot metadata, int shardId, int readingStatement) {
+requireUnchangedEras();
+RetainedWrites retained = retainedWrites;
+int statementNumber = retained == null ? readingStatement : Math.min(readingStatement, retained.firstStatement());
     Shard shard = shards.get(shardId);
     Map.Entry<Integer, Long> fingerprint =
         shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);
@@ -318,35 +340,67 @@ final class Participants {
             fingerprint.getValue());
   }
 
-  /** Discards the writes of the statements in the inclusive range, and clears the failure. */
-  void rollBack(int firstStatement, int lastStatement) {
+  /** Discards the writes of the statements in the inclusive range, and clears the failure. With {@code retainsWrites}, the accepted ones may become {@link RetainedWrites}. */
+void rollBack(int firstStatement, int lastStatement, boolean retainsWrites) {
     fail(createRollbackFailure());
     Futures.await(drain());
-    ShardCommand rollback = new ShardCommand.Rollback(transaction, firstStatement, lastStatement);
+    
 
     // Cleared first, so that a cancellation ends the wait for the shards.
     requests.clearFailure();
     deferredWrites.discardWrites(firstStatement);
     // A rollback that overtook a background write would make that fail.
     awaitBackgroundWrites(_ -> true, false);
-    PendingRequests.Request request = requests.startRequest();
-    Map<Shard, CompletableFuture<ShardReply.Applied>> replies = new HashMap<>();
-    copyShards()
-        .forEach(
+    Map<Integer, EncodedWrite> retained = retainsWrites ? findRetainableWrites(firstStatement) : Map.of();
+retainedWrites = retained.isEmpty() ? null : new RetainedWrites(firstStatement, retained);
+sendRollback(firstStatement, lastStatement, Maps.filterKeys(copyShards(), shardId -> !retained.containsKey(shardId)));
+}
+
+/** Finds none if the statements have also written to an index, as a set of several tables may. */
+private synchronized Map<Integer, EncodedWrite> findRetainableWrites(int firstStatement) {
+Map<Integer, EncodedWrite> writes = new HashMap<>();
+shards.forEach((shardId, shard) -> {
+EncodedWrite write = shard.retainableWrite;
+if (write != null && write.statementNumber() >= firstStatement && shard.previousSentStatement < firstStatement) { writes.put(shardId, write); }
+});
+return lastDeferringStatement < firstStatement ? writes : Map.of();
+}
+
+/** Keeps the retained writes, if there are any, only if {@code isAdopted} accepts them. */
+void resolveRetainedWrites(Predicate<RetainedWrites> isAdopted) {
+RetainedWrites retained = retainedWrites;
+if (retained == null) { return; }
+if (!isAdopted.test(retained)) {
+Map<Integer, EncodedWrite> writes = retained.writesByShardId();
+sendRollback(retained.firstStatement(), writes.values().stream().mapToInt(EncodedWrite::statementNumber).max().orElseThrow(), Maps.filterKeys(copyShards(), writes::containsKey));
+}
+retainedWrites = null;
+}
+
+void discardRetainedWrites() { resolveRetainedWrites(_ -> false); }
+
+/** Frees the payloads of a statement that can no longer conflict. */
+synchronized void releaseRetainableWrites() { shards.values().forEach(shard -> shard.retainableWrite = null); }
+
+private void sendRollback(int firstStatement, int lastStatement, Map<Integer, Shard> targets) {
+ShardCommand rollback = new ShardCommand.Rollback(transaction, firstStatement, lastStatement);
+PendingRequests.Request request = requests.startRequest();
+Map<Shard, CompletableFuture<ShardReply.Applied>> replies = new HashMap<>();
+    targets.forEach(
             (shardId, shard) -> {
               if (shard.lastSentStatement >= firstStatement) {
                 replies.put(
                     shard,
                     gateway
                         .getChannel(shardId)
-                        .sendCommands(List.of(rollback), List.of(), request.getResult()));
+                        .sendCommands(List.of(rollback), List.of(), false, request.getResult()));
               }
             });
     // The position must cover the rollback, or a replica could show the discarded rows.
     Runnable recordReplies =
         () -> {
           replies.forEach((shard, reply) -> recordPosition(shard, reply.join()));
-          removeFingerprints(firstStatement);
+          recordRollback(targets.values(), firstStatement);
         };
     var _ =
         Futures.collectAll(List.copyOf(replies.values()))
@@ -401,6 +455,7 @@ final class Participants {
       Shard shard, EncodedWrite write, CompletableFuture<ShardReply.Applied> reply) {
     synchronized (this) {
       shard.addFingerprint(write);
+shard.retainableWrite = write.isRetainable() ? write : null;
     }
     if (reply.state() == Future.State.SUCCESS) {
       recordPosition(shard, reply.resultNow());
@@ -419,8 +474,9 @@ final class Participants {
             });
   }
 
-  private synchronized void removeFingerprints(int firstStatement) {
-    shards.values().forEach(shard -> shard.fingerprints.tailMap(firstStatement).clear());
+  private synchronized void recordRollback(Collection<Shard> targets, int firstStatement) {
+for (Shard shard : targets) { shard.fingerprints.tailMap(firstStatement).clear();
+shard.lastSentStatement = Math.min(shard.lastSentStatement, firstStatement - 1); }
   }
 
   private synchronized void recordPosition(Shard shard, ShardReply.Applied entry) {

@@ -76,30 +76,28 @@ final class RowReservations {
 
   /**
    * Waits while one of {@code shardKeys} is reserved, until {@code writer} fails or the wait closes
-   * a deadlock.
-   */
-  void awaitRelease(
+   * a deadlock, for which it returns false.
+*/
+boolean awaitRelease(
       CatalogContents schema, long tableId, Supplier<Vector> shardKeys, Participants writer) {
     Integer nodeId = schema.getMap(CatalogMap.ROW_RESERVATIONS).get(tableId);
     if (nodeId != null) {
       Check check = new Check(tableId, hashKeys(shardKeys.get()));
       long startNanos = System.nanoTime();
       try {
-        while (mustWait(nodeId, check, writer)
-            && !writer.getLockWaits().hasWaitExpired(startNanos, MAX_WAIT)) {
+        for (List<TransactionId> holders = listHolders(nodeId, check); !holders.isEmpty(); holders = listHolders(nodeId, check)) {
+if (!mayWait(holders, check, writer)) { return false; }
+if (writer.getLockWaits().hasWaitExpired(startNanos, MAX_WAIT)) { break; }
           writer.await(Futures.delay(CHECK_INTERVAL.toMillis()));
         }
       } finally {
         writer.getLockWaits().finishWait(check, startNanos);
       }
     }
-  }
+  return true;
+}
 
-  private boolean mustWait(int nodeId, Check check, Participants writer) {
-    List<TransactionId> holders = listHolders(nodeId, check);
-    if (holders.isEmpty()) {
-      return false;
-    }
+private boolean mayWait(List<TransactionId> holders, Check check, Participants writer) {
     writer.getLockWaits().setWait(check, new LockStatus.Wait(null, holders));
     return holders.stream()
         .noneMatch(

@@ -42,8 +42,8 @@ final class ShardChannel {
    * Sends one entry. A large one is no longer queued or repeated once {@code cancellation} is done.
    */
   CompletableFuture<ShardReply.Applied> sendCommands(
-      List<ShardCommand> commands, List<LockSet> locks, CompletableFuture<?> cancellation) {
-    return append(commands, new ShardClient.Options(locks, 0, cancellation));
+      List<ShardCommand> commands, List<LockSet> locks, boolean wasBlocked, CompletableFuture<?> cancellation) {
+    return append(commands, new ShardClient.Options(locks, 0, wasBlocked, cancellation));
   }
 
   /** Sends a prepare, and runs {@code listener} if the leader accepts it provisionally. */
@@ -52,7 +52,7 @@ final class ShardChannel {
     return provisionalReplies.sendRequest(
         previewId ->
             append(
-                List.of(prepare), new ShardClient.Options(List.of(locks), previewId, cancellation)),
+                List.of(prepare), new ShardClient.Options(List.of(locks), previewId, false, cancellation)),
         listener);
   }
 

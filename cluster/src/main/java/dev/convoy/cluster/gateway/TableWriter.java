@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.HashMap;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.ShardMap;
@@ -171,7 +173,21 @@ final class TableWriter {
     buffers.values().forEach(buffer -> buffer.send(false, isPipelined));
   }
 
-  /** Encodes and removes the buffered writes, if they are all of the statement's, and small. */
+  /** Removes the buffers of the retained writes, if each is equal to its write. Call after the last row. */
+boolean tryAdoptWrites(RetainedWrites retained) {
+Map<Integer, Batch> rowsByShard = new HashMap<>();
+List<Buffer> adopted = new ArrayList<>();
+for (Map.Entry<Integer, EncodedWrite> entry : retained.writesByShardId().entrySet()) {
+Buffer buffer = buffers.get(shardMap.getShardIndex(entry.getKey()));
+if (buffer == null || !buffer.matchesWrite(entry.getValue(), rows -> rowsByShard.put(buffer.shardIndex, rows))) { return false; }
+adopted.add(buffer);
+}
+adopted.forEach(Buffer::clear);
+rowsByShard.forEach((shardIndex, rows) -> rowListener.accept(rows, shardIndex));
+return true;
+}
+
+/** Encodes and removes the buffered writes, if they are all of the statement's, and small. */
   List<DeferredIndexWrites.ShardWrite> takeSmallWrites() {
     if (hasSentRows
         || insertedRowCount.sum() + deletedRowCount.sum() > MAX_LOCK_COUNT
@@ -341,19 +357,16 @@ final class TableWriter {
       }
     }
 
-    private byte[] encodeRows(Batch batch, boolean isFull) {
+    private byte[] encodeRows(Batch batch, boolean isFull, long firstRowId, Consumer<Batch> listener) {
+if (batch.getRowCount() == 0) { return new byte[0]; }
       if (table.isIndexStorage()) {
         return PayloadEncoder.encodeIndexRows(table, batch, isFull);
       }
       LongVector rowIds = new LongVector(SqlType.BIGINT);
       byte[] payload =
           PayloadEncoder.encodeRows(
-              table, batch, gateway.allocateIds(batch.getRowCount()), rowIds, isFull);
-      rowListener.accept(
-          batch
-              .selectColumns(IntStream.range(0, rowTypes.size()).toArray())
-              .appendColumns(new Batch(batch.getRowCount(), rowIds)),
-          shardIndex);
+              table, batch, firstRowId, rowIds, isFull);
+      listener.accept(batch.selectColumns(IntStream.range(0, rowTypes.size()).toArray()).appendColumns(new Batch(batch.getRowCount(), rowIds)));
       return payload;
     }
 
@@ -362,7 +375,8 @@ final class TableWriter {
       if (rows.getRowCount() == 0 && countRowIds() == 0) {
         return;
       }
-      hasSentRows = true;
+      participants.discardRetainedWrites();
+hasSentRows = true;
       AtomicLong heldBytes = new AtomicLong(byteCount);
       Executor executor = byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor;
       memory.addInFlightBytes(byteCount);
@@ -398,21 +412,12 @@ final class TableWriter {
       int writeNumber =
           lastWriteNumber.incrementAndGet()
               + (table.isIndexStorage() ? ReadSnapshot.FIRST_INDEX_WRITE_NUMBER : 0);
-      memory.addBufferedBytes(-byteCount);
-      rows = new PackedRows(rowTypes);
-      replacedIds = null;
-      deletedRowIds.clear();
-      checkedRowIds.clear();
-      byteCount = 0;
+clear();
       return () -> {
         participants.checkFailure();
         Batch batch = sentRows.unpackRows();
-        byte[] payload =
-            batch.getRowCount() == 0
-                ? new byte[0]
-                : encodeRows(
-                    replaced == null ? batch : PayloadEncoder.appendColumns(batch, replaced),
-                    isFull);
+        long firstRowId = table.isIndexStorage() ? 0 : gateway.allocateIds(batch.getRowCount());
+byte[] payload = encodeRows(appendIds(batch, replaced), isFull, firstRowId, encoded -> rowListener.accept(encoded, shardIndex));
         return new EncodedWrite(
             table,
             statementNumber,
@@ -422,8 +427,25 @@ final class TableWriter {
             checkedIds,
             isDeleteOptional,
             computeLocks(batch, rowIds),
-            isPipelined && checkedIds.length == 0);
-      };
-    }
+            isPipelined && checkedIds.length == 0, firstRowId); }; }
+
+private static Batch appendIds(Batch rows, @Nullable LongVector replacedIds) { return replacedIds == null ? rows : PayloadEncoder.appendColumns(rows, replacedIds); }
+
+synchronized void clear() {
+memory.addBufferedBytes(-byteCount);
+rows = new PackedRows(rowTypes);
+replacedIds = null;
+deletedRowIds.clear();
+checkedRowIds.clear();
+byteCount = 0;
+}
+
+/** Returns whether this buffer has what {@code write} has. {@code listener} gets its rows and their ids. */
+synchronized boolean matchesWrite(EncodedWrite write, Consumer<Batch> listener) {
+long[] rowIds = write.deletedRowIds();
+return write.table().equals(table) && checkedRowIds.getRowCount() == 0
+&& Arrays.equals(rowIds, 0, rowIds.length, deletedRowIds.getValues(), 0, deletedRowIds.getRowCount())
+&& Arrays.equals(write.payload(), encodeRows(appendIds(rows.unpackRows(), replacedIds == null ? null : padReplacedIds()), false, write.firstRowId(), listener));
+}
   }
 }

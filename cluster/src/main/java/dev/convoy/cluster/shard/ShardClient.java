@@ -52,9 +52,10 @@ public final class ShardClient {
    * @param locks what the entry's prepares lock in tables
    * @param previewId if not 0, asks for a {@linkplain ProvisionalReplies provisional reply} to the
    *     entry's only prepare
-   * @param cancellation once it is done, a large entry is no longer queued or repeated
+   * @param wasBlocked whether the entry repeats one prepare, which need not be logged while it is blocked
+ * @param cancellation once it is done, a large entry is no longer queued or repeated
    */
-  public record Options(List<LockSet> locks, long previewId, CompletableFuture<?> cancellation) {}
+  public record Options(List<LockSet> locks, long previewId, boolean wasBlocked, CompletableFuture<?> cancellation) {}
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
@@ -69,7 +70,7 @@ public final class ShardClient {
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */
   public CompletableFuture<ShardReply.Applied> append(int groupId, ShardEntry entry) {
-    return append(groupId, entry, new Options(List.of(), 0, new CompletableFuture<>()));
+    return append(groupId, entry, new Options(List.of(), 0, false, new CompletableFuture<>()));
   }
 
   public CompletableFuture<ShardReply.Applied> append(
@@ -87,7 +88,7 @@ public final class ShardClient {
                     attempt.send(
                         ShardProtocol.APPEND,
                         new ShardProtocol.Append(
-                            groupId, 0, hasInserts, bytes, options.locks(), options.previewId()),
+                            groupId, 0, hasInserts, bytes, options.locks(), options.previewId(), options.wasBlocked()),
                         REPLY_TIMEOUT));
     return appended.thenApply(reply -> requireApplied(groupId, reply));
   }
@@ -105,7 +106,7 @@ public final class ShardClient {
             true,
             ShardCommand.MAX_CHUNK_BYTES,
             entry,
-            new Options(List.of(), 0, cancellation))
+            new Options(List.of(), 0, false, cancellation))
         .thenApply(reply -> requireApplied(groupId, reply));
   }
 
@@ -134,7 +135,7 @@ public final class ShardClient {
                     new ShardProtocol.Reserve(groupId, ticketId, byteCount),
                     () ->
                         new ShardProtocol.Append(
-                            groupId, ticketId, hasInserts, entry.get(), options.locks(), 0),
+                            groupId, ticketId, hasInserts, entry.get(), options.locks(), 0, false),
                     cancellation))
         .whenComplete((_, _) -> shardWindow.release(ticketId));
   }

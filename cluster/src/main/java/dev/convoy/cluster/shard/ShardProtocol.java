@@ -41,8 +41,7 @@ final class ShardProtocol {
       long ticketId,
       boolean hasInserts,
       byte[] entry,
-      List<LockSet> locks,
-      long previewId) {}
+      List<LockSet> locks, long previewId, boolean wasBlocked) {}
 
   @Tag("ProvisionalReply")
   record ProvisionalReply(long previewId) {}

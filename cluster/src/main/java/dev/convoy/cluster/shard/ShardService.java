@@ -67,7 +67,7 @@ public final class ShardService {
     this.localNodeId = transport.getLocalNodeId();
     this.transport = transport;
     diskSpace = new DiskSpace(directory);
-    transport.registerHandler(ShardProtocol.APPEND, this::append);
+    transport.registerHandler(ShardProtocol.APPEND, this::appendUnlessBlocked);
     transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
     transport.registerHandler(ShardProtocol.BULK_APPEND, this::appendReserved);
     transport.registerHandler(
@@ -286,7 +286,13 @@ public final class ShardService {
     return Futures.createUnavailable("node " + localNodeId + " does not lead shard " + groupId);
   }
 
-  /** Delays an entry with rows while compaction is behind. */
+  private CompletableFuture<ShardReply> appendUnlessBlocked(int senderId, ShardProtocol.Append request) {
+if (!request.wasBlocked()) { return append(senderId, request); }
+ShardState state = getLeader(request.groupId()).getState();
+return CompletableFuture.supplyAsync(() -> state.findBlockedReply(request.entry()), Thread::startVirtualThread).thenCompose(reply -> reply.map(CompletableFuture::completedFuture).orElseGet(() -> append(senderId, request)));
+}
+
+/** Delays an entry with rows while compaction is behind. */
   private CompletableFuture<ShardReply> append(int senderId, ShardProtocol.Append request) {
     Duration delay =
         getLeader(request.groupId())

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import org.jspecify.annotations.Nullable;
 import dev.convoy.cluster.migration.shard.LegacyShardLog;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
@@ -103,11 +104,19 @@ public final class ShardState implements ReplicatedState {
   }
 
   /** Returns true only if the applied state would accept the only prepare of {@code entry}. */
-  boolean isAcceptable(byte[] entry) {
-    return RecordCodec.decode(entry, ShardEntry.class).commands().getFirst()
-            instanceof ShardCommand.Prepare prepare
-        && store.isAcceptable(prepare);
-  }
+  boolean isAcceptable(byte[] entry) { return predictResult(RecordCodec.decode(entry, ShardEntry.class)) instanceof CommandResult.Accepted; }
+
+/** Returns the reply to {@code bytes} if a lock that the entry does not resolve blocks its only prepare. */
+Optional<ShardReply> findBlockedReply(byte[] bytes) {
+ShardEntry entry = RecordCodec.decode(bytes, ShardEntry.class);
+if (predictResult(entry) instanceof CommandResult.Blocked blocked && entry.resolution().outcomes().stream().map(Outcome::transaction).noneMatch(blocked.holder()::equals)) {
+contendedTransactions.add(blocked.holder());
+return Optional.of(new ShardReply.Applied(LogPosition.START, store.getResolvedVersion(), List.of(blocked)));
+}
+return Optional.empty();
+}
+
+private @Nullable CommandResult predictResult(ShardEntry entry) { return store.predictResult((ShardCommand.Prepare) entry.commands().getFirst()).orElse(null); }
 
   @Override
   public Object apply(byte[] command, LogPosition position) {

@@ -97,13 +97,15 @@ final class WriteWaitTest {
   void endsWaitForReservationAtLockTimeout() {
     cluster = new TestCluster(directory, 1, 1, 1);
     Accounts accounts = Accounts.create(cluster, "accounts");
-    accounts.commitInsert(1, 0, 1);
+    accounts.commitInsert(1, 0, 2);
     try (Transaction holder = accounts.begin(1);
         Transaction writer = accounts.begin(1);
         RowReservation reservation = cluster.getNode(1).reserveRows(accounts.table())) {
       reservation.addRows(FlatVector.of(SqlType.BIGINT, List.of(0L)));
       reservation.publish(holder);
-      writer.setLockTimeout(Duration.ofMillis(200));
+      // An earlier write to the table does not exempt the transaction.
+accounts.addToBalance(writer, 1, 5);
+writer.setLockTimeout(Duration.ofMillis(200));
       assertThat(start(() -> accounts.addToBalance(writer, 0, 5)))
           .succeedsWithin(TIMEOUT)
           .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);

@@ -48,7 +48,8 @@ record WriteRetrier(
             ? transactions.getTransaction().createSavepoint()
             : null;
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
-    for (int retryCount = 0; ; retryCount++) {
+    int deadlockCount = 0;
+for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
       context.transaction().setUsesBackgroundWrites(!isAutocommit);
       ConflictReason reason;
@@ -58,9 +59,11 @@ record WriteRetrier(
         return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
       } catch (SqlException failure) {
         reason = failure.getConflictReason();
-        if (!canRetry
+        // A statement locks its rows in no order, so its own locks may have closed the cycle.
+boolean mayBreakDeadlock = reason == ConflictReason.DEADLOCK && trace.getRowCount() > 1 && deadlockCount++ < MIN_CONFLICT_RETRY_COUNT;
+if (!canRetry
             || failure.getState() != SqlState.SERIALIZATION_FAILURE
-            || (!isAutocommit && needsNewTransaction(failure, requireNonNull(savepoint)))
+            || (!isAutocommit && !mayBreakDeadlock && needsNewTransaction(failure, requireNonNull(savepoint)))
             || hasRetryTimeExpired(trace, failure, retryCount)) {
           throw failure;
         }
@@ -75,7 +78,7 @@ record WriteRetrier(
                   || transactions.isImplicitAndUnused()))) {
         transactions.discardWrites();
       } else {
-        context.transaction().rollbackToSavepoint(savepoint);
+if (reason == ConflictReason.CONCURRENT_UPDATE) { context.transaction().restartStatement(savepoint); } else { context.transaction().rollbackToSavepoint(savepoint); }
         if (reason == ConflictReason.DEADLOCK) {
           context.transaction().releaseLocksAfter(savepoint);
         }
@@ -103,7 +106,7 @@ record WriteRetrier(
   private void finishWrite(StatementContext context, StatementResult result, boolean isAutocommit) {
     activity.getCanceller().checkCancellation();
     transactions.markWrites();
-    context.transaction().flush();
+    context.transaction().finishStatement();
     if (!isAutocommit) {
       activity.getCanceller().finishWrites();
       return;

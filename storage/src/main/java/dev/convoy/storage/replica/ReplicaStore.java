@@ -117,14 +117,12 @@ public final class ReplicaStore implements AutoCloseable {
     return result;
   }
 
-  /** See {@link PreparePreview#isAcceptable}. */
-  public boolean isAcceptable(ShardCommand.Prepare prepare) {
-    synchronized (commandLock) {
-      try {
-        return !isClosed && PreparePreview.isAcceptable(state, prepare);
-      } catch (SqlException _) {
-        // Applying the prepare reports the corrupt block.
-        return false;
+  /** See {@link PreparePreview#predictResult}. */
+public Optional<CommandResult> predictResult(ShardCommand.Prepare prepare) {
+synchronized (commandLock) {
+try { return isClosed ? Optional.empty() : PreparePreview.predictResult(state, prepare); } catch (SqlException _) {
+// Applying the prepare reports the corrupt block.
+return Optional.empty();
       }
     }
   }
