@@ -1,6 +1,5 @@
 package dev.convoy.client;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,11 +9,12 @@ import java.io.StringReader;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -87,51 +87,72 @@ class BatchConflictTest {
   }
 
   /** The next attempt repeats the accepted writes, changes them, or has none. */
-@ParameterizedTest
-@CsvSource(delimiter = '|', textBlock = """
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           n = n + 1 | 40 | 99
           n = (SELECT max(n) FROM batch_loads) | 40 | 800
           n = 0 WHERE (SELECT max(n) FROM batch_loads) = 10 | 0 | 59
           """)
-void repeatsAStatementThatOtherShardsHaveAccepted(String assignment, long expectedRowCount, String expectedSum) throws Exception {
-client.execute("CREATE INDEX batch_loads_by_n ON batch_loads (n)");
-client.execute("INSERT INTO batch_loads (id) SELECT generate_series(3, 41)");
-other.execute("BEGIN; UPDATE batch_loads SET n = 20 WHERE id = 2");
-client.execute("BEGIN");
-FutureTask<Long> write = startTask(() -> (long) client.execute("UPDATE batch_loads SET " + assignment));
-assertThatThrownBy(() -> write.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+  void repeatsAStatementThatOtherShardsHaveAccepted(
+      String assignment, long expectedRowCount, String expectedSum) throws Exception {
+    client.execute("CREATE INDEX batch_loads_by_n ON batch_loads (n)");
+    client.execute("INSERT INTO batch_loads (id) SELECT generate_series(3, 41)");
+    other.execute("BEGIN; UPDATE batch_loads SET n = 20 WHERE id = 2");
+    client.execute("BEGIN");
+    FutureTask<Long> write =
+        startTask(() -> (long) client.execute("UPDATE batch_loads SET " + assignment));
+    assertThatThrownBy(() -> write.get(500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
 
-other.execute("COMMIT");
+    other.execute("COMMIT");
 
-assertThat(write.get()).isEqualTo(expectedRowCount);
-for (String nextSql : List.of("COMMIT", "SELECT")) {
-for (String relation : List.of("batch_loads WHERE id > 0", "convoy_index.batch_loads_by_n")) {
-assertThat(client.queryValue("SELECT sum(n) FROM " + relation)).isEqualTo(expectedSum);
-}
-client.execute(nextSql);
-}
-}
+    assertThat(write.get()).isEqualTo(expectedRowCount);
+    for (String nextSql : List.of("COMMIT", "SELECT")) {
+      for (String relation : List.of("batch_loads WHERE id > 0", "convoy_index.batch_loads_by_n")) {
+        assertThat(client.queryValue("SELECT sum(n) FROM " + relation)).isEqualTo(expectedSum);
+      }
+      client.execute(nextSql);
+    }
+  }
 
-/** Each statement can lock some shards before the other. PostgreSQL would have no deadlock. */
-@Test
-void commitsConcurrentMultiRowStatementsAfterOtherWrites() throws Exception {
-client.execute("INSERT INTO batch_loads (id) SELECT generate_series(3, 41)");
-CyclicBarrier barrier = new CyclicBarrier(2);
-List<FutureTask<Long>> writers = Map.of(2, client, 3, other).entrySet().stream().map(entry -> startTask(() -> {
-for (int round = 0; round < 20; round++) {
-entry.getValue().execute("BEGIN; UPDATE batch_loads SET n = 0 WHERE id = " + entry.getKey());
-barrier.await(20, TimeUnit.SECONDS);
-entry.getValue().execute("UPDATE batch_loads SET n = n + 1 WHERE id > 3; COMMIT");
-}
-return 0L;
-})).toList();
+  /** Each statement can lock some shards before the other. PostgreSQL would have no deadlock. */
+  @Test
+  void commitsConcurrentMultiRowStatementsAfterOtherWrites() throws Exception {
+    client.execute("INSERT INTO batch_loads (id) SELECT generate_series(3, 41)");
+    CyclicBarrier barrier = new CyclicBarrier(2);
+    List<FutureTask<Long>> writers =
+        Map.of(2, client, 3, other).entrySet().stream()
+            .map(
+                entry ->
+                    startTask(
+                        () -> {
+                          for (int round = 0; round < 20; round++) {
+                            entry
+                                .getValue()
+                                .execute(
+                                    "BEGIN; UPDATE batch_loads SET n = 0 WHERE id = "
+                                        + entry.getKey());
+                            barrier.await(20, TimeUnit.SECONDS);
+                            entry
+                                .getValue()
+                                .execute("UPDATE batch_loads SET n = n + 1 WHERE id > 3; COMMIT");
+                          }
+                          return 0L;
+                        }))
+            .toList();
 
-for (FutureTask<Long> writer : writers) { writer.get(); }
-assertThat(other.queryRows("SELECT DISTINCT n FROM batch_loads WHERE id > 3")).containsExactly("41");
-}
+    for (FutureTask<Long> writer : writers) {
+      writer.get();
+    }
+    assertThat(other.queryRows("SELECT DISTINCT n FROM batch_loads WHERE id > 3"))
+        .containsExactly("41");
+  }
 
-@Test
-void commitsConcurrentBatchesWithOneKeyOrder() throws Exception {
+  @Test
+  void commitsConcurrentBatchesWithOneKeyOrder() throws Exception {
     List<FutureTask<Long>> writers =
         List.of(client, other).stream()
             .map(

@@ -1,9 +1,9 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.shard.ShardClient;
-import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.cluster.shard.LockSet;
+import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import java.util.Arrays;
@@ -22,13 +22,19 @@ record EncodedWrite(
     long[] checkedRowIds,
     boolean isDeleteOptional,
     LockSet locks,
-    boolean isPipelined, long firstRowId) {
+    boolean isPipelined,
+    long firstRowId) {
   private static final int OVERHEAD_BYTES = 256;
 
   /** See {@link RetainedWrites}. A checked row is not locked, so its check does not last. */
-boolean isRetainable() { return table.distribution() == TableDistribution.SHARDED && !table.isIndexStorage() && checkedRowIds.length == 0 && estimateBytes() <= ShardClient.MAX_CONTROL_BYTES; }
+  boolean isRetainable() {
+    return table.distribution() == TableDistribution.SHARDED
+        && !table.isIndexStorage()
+        && checkedRowIds.length == 0
+        && estimateBytes() <= ShardClient.MAX_CONTROL_BYTES;
+  }
 
-long estimateBytes() {
+  long estimateBytes() {
     return OVERHEAD_BYTES
         + payload.length
         + (long) Long.BYTES * (deletedRowIds.length + checkedRowIds.length);

@@ -277,7 +277,7 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public Savepoint createSavepoint() {
-finishStatement();
+    finishStatement();
     context.advanceStatementNumber();
     return new SavedState(
         context.getStatementNumber(),
@@ -288,18 +288,22 @@ finishStatement();
   }
 
   @Override
-  public void rollbackToSavepoint(Savepoint target) { rollBack(target, false); }
+  public void rollbackToSavepoint(Savepoint target) {
+    rollBack(target, false);
+  }
 
-@Override
-public void restartStatement(Savepoint target) { rollBack(target, true); }
+  @Override
+  public void restartStatement(Savepoint target) {
+    rollBack(target, true);
+  }
 
-@Override
-public void finishStatement() {
-flush();
-context.findParticipants().ifPresent(Participants::discardRetainedWrites);
-}
+  @Override
+  public void finishStatement() {
+    flush();
+    context.findParticipants().ifPresent(Participants::discardRetainedWrites);
+  }
 
-private void rollBack(Savepoint target, boolean retainsWrites) {
+  private void rollBack(Savepoint target, boolean retainsWrites) {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
     writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges(), retainsWrites);
@@ -316,7 +320,7 @@ private void rollBack(Savepoint target, boolean retainsWrites) {
   @Override
   public OptionalLong commit() {
     try {
-finishStatement();
+      finishStatement();
       if (writes.listChanges().isEmpty() && schema.getChangeCount() == 0) {
         locks.requireLoggedLocks();
         commit.markEmpty();

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.index.IndexProjection;
@@ -43,6 +45,10 @@ final class IndexWriter {
   /** The number of rows between two evaluations of the sample. */
   private static final int SAMPLING_PERIOD = 1 << 19;
 
+  /** Keyed by identity. */
+  private static final Cache<IndexDescriptor, IndexRouter> ROUTERS =
+      CacheBuilder.newBuilder().weakKeys().maximumSize(64).build();
+
   private final WriteContext context;
   private final IndexProjection projection;
   private final TableWriter storage;
@@ -80,7 +86,7 @@ final class IndexWriter {
     storage = new TableWriter(context, index.storage(), (_, _) -> {});
     // The newest spread keys cover the rows that this transaction wrote under an older snapshot.
     router =
-        new IndexRouter(
+        getRouter(
             context
                 .gateway()
                 .getLatestSchema()
@@ -171,6 +177,15 @@ final class IndexWriter {
 
   synchronized boolean isDeleteBufferFull() {
     return deletes.estimateBytes() >= getMaxBufferBytes();
+  }
+
+  private static IndexRouter getRouter(IndexDescriptor index, int shardCount) {
+    IndexRouter cached = ROUTERS.getIfPresent(index);
+    if (cached == null || cached.getShardCount() != shardCount) {
+      cached = new IndexRouter(index, shardCount);
+      ROUTERS.put(index, cached);
+    }
+    return cached;
   }
 
   private long getMaxBufferBytes() {

@@ -87,9 +87,11 @@ final class IndexedTableWriter {
     }
   }
 
-  boolean tryAdoptWrites(RetainedWrites retained) { return table.tryAdoptWrites(retained); }
+  boolean tryAdoptWrites(RetainedWrites retained) {
+    return table.tryAdoptWrites(retained);
+  }
 
-/** Queues the check that no other transaction has deleted these rows. */
+  /** Queues the check that no other transaction has deleted these rows. */
   void checkRows(Batch keys) {
     context.awaitMemory();
     table.checkRows(keys.getVector(0), table.computeShardIndexes(keys, 1));

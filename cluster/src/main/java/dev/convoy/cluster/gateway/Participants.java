@@ -1,9 +1,6 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.Collection;
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
@@ -18,6 +15,7 @@ import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +25,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shards that one transaction writes to. The writes to one table on a shard are prepared in
@@ -46,9 +46,9 @@ final class Participants {
   private final PendingRequests requests = new PendingRequests();
   private final PendingRequests backgroundRequests = new PendingRequests();
   private volatile @Nullable RetainedWrites retainedWrites;
-private final PrepareSender sender;
+  private final PrepareSender sender;
   private final DeferredIndexWrites deferredWrites;
-private int lastDeferringStatement;
+  private int lastDeferringStatement;
 
   private static final class Shard {
     final Map<Long, CompletableFuture<?>> lastWritesByTable = new HashMap<>();
@@ -60,11 +60,11 @@ private int lastDeferringStatement;
 
     int lastSentStatement;
 
-/** The highest statement among the writes that were sent before the last one. */
-int previousSentStatement;
+    /** The highest statement among the writes that were sent before the last one. */
+    int previousSentStatement;
 
-/** The last write that was sent, if it was accepted and a next attempt could adopt it. */
-@Nullable EncodedWrite retainableWrite;
+    /** The last write that was sent, if it was accepted and a next attempt could adopt it. */
+    @Nullable EncodedWrite retainableWrite;
 
     long resolvedVersion;
 
@@ -86,12 +86,12 @@ int previousSentStatement;
     }
 
     void recordSend(int statementNumber) {
-previousSentStatement = lastSentStatement;
-lastSentStatement = Math.max(lastSentStatement, statementNumber);
-retainableWrite = null;
-}
+      previousSentStatement = lastSentStatement;
+      lastSentStatement = Math.max(lastSentStatement, statementNumber);
+      retainableWrite = null;
+    }
 
-void addFingerprint(EncodedWrite write) {
+    void addFingerprint(EncodedWrite write) {
       fingerprints.put(
           write.statementNumber(),
           getFingerprint() + ReadSnapshot.hashWriteNumber(write.writeNumber()));
@@ -162,8 +162,8 @@ void addFingerprint(EncodedWrite write) {
       return;
     }
     synchronized (this) {
-lastDeferringStatement = writes.getFirst().write().statementNumber();
-writes.forEach(
+      lastDeferringStatement = writes.getFirst().write().statementNumber();
+      writes.forEach(
           entry ->
               shards
                   .computeIfAbsent(entry.shardId(), _ -> new Shard())
@@ -319,9 +319,10 @@ writes.forEach(
    */
   synchronized ReadToken createReadToken(
       MetadataSnapshot metadata, int shardId, int readingStatement) {
-requireUnchangedEras();
-RetainedWrites retained = retainedWrites;
-int statementNumber = retained == null ? readingStatement : Math.min(readingStatement, retained.firstStatement());
+    requireUnchangedEras();
+    RetainedWrites retained = retainedWrites;
+    int statementNumber =
+        retained == null ? readingStatement : Math.min(readingStatement, retained.firstStatement());
     Shard shard = shards.get(shardId);
     Map.Entry<Integer, Long> fingerprint =
         shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);
@@ -340,62 +341,82 @@ int statementNumber = retained == null ? readingStatement : Math.min(readingStat
             fingerprint.getValue());
   }
 
-  /** Discards the writes of the statements in the inclusive range, and clears the failure. With {@code retainsWrites}, the accepted ones may become {@link RetainedWrites}. */
-void rollBack(int firstStatement, int lastStatement, boolean retainsWrites) {
+  /**
+   * Discards the writes of the statements in the inclusive range, and clears the failure. With
+   * {@code retainsWrites}, the accepted ones may become {@link RetainedWrites}.
+   */
+  void rollBack(int firstStatement, int lastStatement, boolean retainsWrites) {
     fail(createRollbackFailure());
     Futures.await(drain());
-    
 
     // Cleared first, so that a cancellation ends the wait for the shards.
     requests.clearFailure();
     deferredWrites.discardWrites(firstStatement);
     // A rollback that overtook a background write would make that fail.
     awaitBackgroundWrites(_ -> true, false);
-    Map<Integer, EncodedWrite> retained = retainsWrites ? findRetainableWrites(firstStatement) : Map.of();
-retainedWrites = retained.isEmpty() ? null : new RetainedWrites(firstStatement, retained);
-sendRollback(firstStatement, lastStatement, Maps.filterKeys(copyShards(), shardId -> !retained.containsKey(shardId)));
-}
+    Map<Integer, EncodedWrite> retained =
+        retainsWrites ? findRetainableWrites(firstStatement) : Map.of();
+    retainedWrites = retained.isEmpty() ? null : new RetainedWrites(firstStatement, retained);
+    sendRollback(
+        firstStatement,
+        lastStatement,
+        Maps.filterKeys(copyShards(), shardId -> !retained.containsKey(shardId)));
+  }
 
-/** Finds none if the statements have also written to an index, as a set of several tables may. */
-private synchronized Map<Integer, EncodedWrite> findRetainableWrites(int firstStatement) {
-Map<Integer, EncodedWrite> writes = new HashMap<>();
-shards.forEach((shardId, shard) -> {
-EncodedWrite write = shard.retainableWrite;
-if (write != null && write.statementNumber() >= firstStatement && shard.previousSentStatement < firstStatement) { writes.put(shardId, write); }
-});
-return lastDeferringStatement < firstStatement ? writes : Map.of();
-}
+  /** Finds none if the statements have also written to an index, as a set of several tables may. */
+  private synchronized Map<Integer, EncodedWrite> findRetainableWrites(int firstStatement) {
+    Map<Integer, EncodedWrite> writes = new HashMap<>();
+    shards.forEach(
+        (shardId, shard) -> {
+          EncodedWrite write = shard.retainableWrite;
+          if (write != null
+              && write.statementNumber() >= firstStatement
+              && shard.previousSentStatement < firstStatement) {
+            writes.put(shardId, write);
+          }
+        });
+    return lastDeferringStatement < firstStatement ? writes : Map.of();
+  }
 
-/** Keeps the retained writes, if there are any, only if {@code isAdopted} accepts them. */
-void resolveRetainedWrites(Predicate<RetainedWrites> isAdopted) {
-RetainedWrites retained = retainedWrites;
-if (retained == null) { return; }
-if (!isAdopted.test(retained)) {
-Map<Integer, EncodedWrite> writes = retained.writesByShardId();
-sendRollback(retained.firstStatement(), writes.values().stream().mapToInt(EncodedWrite::statementNumber).max().orElseThrow(), Maps.filterKeys(copyShards(), writes::containsKey));
-}
-retainedWrites = null;
-}
+  /** Keeps the retained writes, if there are any, only if {@code isAdopted} accepts them. */
+  void resolveRetainedWrites(Predicate<RetainedWrites> isAdopted) {
+    RetainedWrites retained = retainedWrites;
+    if (retained == null) {
+      return;
+    }
+    if (!isAdopted.test(retained)) {
+      Map<Integer, EncodedWrite> writes = retained.writesByShardId();
+      sendRollback(
+          retained.firstStatement(),
+          writes.values().stream().mapToInt(EncodedWrite::statementNumber).max().orElseThrow(),
+          Maps.filterKeys(copyShards(), writes::containsKey));
+    }
+    retainedWrites = null;
+  }
 
-void discardRetainedWrites() { resolveRetainedWrites(_ -> false); }
+  void discardRetainedWrites() {
+    resolveRetainedWrites(_ -> false);
+  }
 
-/** Frees the payloads of a statement that can no longer conflict. */
-synchronized void releaseRetainableWrites() { shards.values().forEach(shard -> shard.retainableWrite = null); }
+  /** Frees the payloads of a statement that can no longer conflict. */
+  synchronized void releaseRetainableWrites() {
+    shards.values().forEach(shard -> shard.retainableWrite = null);
+  }
 
-private void sendRollback(int firstStatement, int lastStatement, Map<Integer, Shard> targets) {
-ShardCommand rollback = new ShardCommand.Rollback(transaction, firstStatement, lastStatement);
-PendingRequests.Request request = requests.startRequest();
-Map<Shard, CompletableFuture<ShardReply.Applied>> replies = new HashMap<>();
+  private void sendRollback(int firstStatement, int lastStatement, Map<Integer, Shard> targets) {
+    ShardCommand rollback = new ShardCommand.Rollback(transaction, firstStatement, lastStatement);
+    PendingRequests.Request request = requests.startRequest();
+    Map<Shard, CompletableFuture<ShardReply.Applied>> replies = new HashMap<>();
     targets.forEach(
-            (shardId, shard) -> {
-              if (shard.lastSentStatement >= firstStatement) {
-                replies.put(
-                    shard,
-                    gateway
-                        .getChannel(shardId)
-                        .sendCommands(List.of(rollback), List.of(), false, request.getResult()));
-              }
-            });
+        (shardId, shard) -> {
+          if (shard.lastSentStatement >= firstStatement) {
+            replies.put(
+                shard,
+                gateway
+                    .getChannel(shardId)
+                    .sendCommands(List.of(rollback), List.of(), false, request.getResult()));
+          }
+        });
     // The position must cover the rollback, or a replica could show the discarded rows.
     Runnable recordReplies =
         () -> {
@@ -455,7 +476,7 @@ Map<Shard, CompletableFuture<ShardReply.Applied>> replies = new HashMap<>();
       Shard shard, EncodedWrite write, CompletableFuture<ShardReply.Applied> reply) {
     synchronized (this) {
       shard.addFingerprint(write);
-shard.retainableWrite = write.isRetainable() ? write : null;
+      shard.retainableWrite = write.isRetainable() ? write : null;
     }
     if (reply.state() == Future.State.SUCCESS) {
       recordPosition(shard, reply.resultNow());
@@ -475,8 +496,10 @@ shard.retainableWrite = write.isRetainable() ? write : null;
   }
 
   private synchronized void recordRollback(Collection<Shard> targets, int firstStatement) {
-for (Shard shard : targets) { shard.fingerprints.tailMap(firstStatement).clear();
-shard.lastSentStatement = Math.min(shard.lastSentStatement, firstStatement - 1); }
+    for (Shard shard : targets) {
+      shard.fingerprints.tailMap(firstStatement).clear();
+      shard.lastSentStatement = Math.min(shard.lastSentStatement, firstStatement - 1);
+    }
   }
 
   private synchronized void recordPosition(Shard shard, ShardReply.Applied entry) {

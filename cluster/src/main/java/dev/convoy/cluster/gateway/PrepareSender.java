@@ -69,7 +69,8 @@ final class PrepareSender {
                 .filter(write -> !write.table().isIndexStorage())
                 .map(EncodedWrite::locks)
                 .toList(),
-            writes.size() == 1 && writes.getFirst().backoffMillis > 0, writes.getFirst().request.getResult());
+            writes.size() == 1 && writes.getFirst().backoffMillis > 0,
+            writes.getFirst().request.getResult());
     for (int i = 0; i < writes.size(); i++) {
       writes.get(i).awaitReply(entry, i);
     }

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.gateway;
 
 import java.util.Map;
+
 /**
  * The prepares that shards accepted before another shard made their statement conflict. They keep
  * their locks, and the next attempt adopts them if it produces the same bytes.

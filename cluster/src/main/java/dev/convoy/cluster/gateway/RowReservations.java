@@ -77,27 +77,33 @@ final class RowReservations {
   /**
    * Waits while one of {@code shardKeys} is reserved, until {@code writer} fails or the wait closes
    * a deadlock, for which it returns false.
-*/
-boolean awaitRelease(
+   */
+  boolean awaitRelease(
       CatalogContents schema, long tableId, Supplier<Vector> shardKeys, Participants writer) {
     Integer nodeId = schema.getMap(CatalogMap.ROW_RESERVATIONS).get(tableId);
     if (nodeId != null) {
       Check check = new Check(tableId, hashKeys(shardKeys.get()));
       long startNanos = System.nanoTime();
       try {
-        for (List<TransactionId> holders = listHolders(nodeId, check); !holders.isEmpty(); holders = listHolders(nodeId, check)) {
-if (!mayWait(holders, check, writer)) { return false; }
-if (writer.getLockWaits().hasWaitExpired(startNanos, MAX_WAIT)) { break; }
+        for (List<TransactionId> holders = listHolders(nodeId, check);
+            !holders.isEmpty();
+            holders = listHolders(nodeId, check)) {
+          if (!mayWait(holders, check, writer)) {
+            return false;
+          }
+          if (writer.getLockWaits().hasWaitExpired(startNanos, MAX_WAIT)) {
+            break;
+          }
           writer.await(Futures.delay(CHECK_INTERVAL.toMillis()));
         }
       } finally {
         writer.getLockWaits().finishWait(check, startNanos);
       }
     }
-  return true;
-}
+    return true;
+  }
 
-private boolean mayWait(List<TransactionId> holders, Check check, Participants writer) {
+  private boolean mayWait(List<TransactionId> holders, Check check, Participants writer) {
     writer.getLockWaits().setWait(check, new LockStatus.Wait(null, holders));
     return holders.stream()
         .noneMatch(

@@ -42,7 +42,10 @@ final class ShardChannel {
    * Sends one entry. A large one is no longer queued or repeated once {@code cancellation} is done.
    */
   CompletableFuture<ShardReply.Applied> sendCommands(
-      List<ShardCommand> commands, List<LockSet> locks, boolean wasBlocked, CompletableFuture<?> cancellation) {
+      List<ShardCommand> commands,
+      List<LockSet> locks,
+      boolean wasBlocked,
+      CompletableFuture<?> cancellation) {
     return append(commands, new ShardClient.Options(locks, 0, wasBlocked, cancellation));
   }
 
@@ -52,7 +55,8 @@ final class ShardChannel {
     return provisionalReplies.sendRequest(
         previewId ->
             append(
-                List.of(prepare), new ShardClient.Options(List.of(locks), previewId, false, cancellation)),
+                List.of(prepare),
+                new ShardClient.Options(List.of(locks), previewId, false, cancellation)),
         listener);
   }
 

@@ -1,7 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.HashMap;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.ShardMap;
@@ -24,6 +22,7 @@ import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -173,21 +173,28 @@ final class TableWriter {
     buffers.values().forEach(buffer -> buffer.send(false, isPipelined));
   }
 
-  /** Removes the buffers of the retained writes, if each is equal to its write. Call after the last row. */
-boolean tryAdoptWrites(RetainedWrites retained) {
-Map<Integer, Batch> rowsByShard = new HashMap<>();
-List<Buffer> adopted = new ArrayList<>();
-for (Map.Entry<Integer, EncodedWrite> entry : retained.writesByShardId().entrySet()) {
-Buffer buffer = buffers.get(shardMap.getShardIndex(entry.getKey()));
-if (buffer == null || !buffer.matchesWrite(entry.getValue(), rows -> rowsByShard.put(buffer.shardIndex, rows))) { return false; }
-adopted.add(buffer);
-}
-adopted.forEach(Buffer::clear);
-rowsByShard.forEach((shardIndex, rows) -> rowListener.accept(rows, shardIndex));
-return true;
-}
+  /**
+   * Removes the buffers of the retained writes, if each is equal to its write. Call after the last
+   * row.
+   */
+  boolean tryAdoptWrites(RetainedWrites retained) {
+    Map<Integer, Batch> rowsByShard = new HashMap<>();
+    List<Buffer> adopted = new ArrayList<>();
+    for (Map.Entry<Integer, EncodedWrite> entry : retained.writesByShardId().entrySet()) {
+      Buffer buffer = buffers.get(shardMap.getShardIndex(entry.getKey()));
+      if (buffer == null
+          || !buffer.matchesWrite(
+              entry.getValue(), rows -> rowsByShard.put(buffer.shardIndex, rows))) {
+        return false;
+      }
+      adopted.add(buffer);
+    }
+    adopted.forEach(Buffer::clear);
+    rowsByShard.forEach((shardIndex, rows) -> rowListener.accept(rows, shardIndex));
+    return true;
+  }
 
-/** Encodes and removes the buffered writes, if they are all of the statement's, and small. */
+  /** Encodes and removes the buffered writes, if they are all of the statement's, and small. */
   List<DeferredIndexWrites.ShardWrite> takeSmallWrites() {
     if (hasSentRows
         || insertedRowCount.sum() + deletedRowCount.sum() > MAX_LOCK_COUNT
@@ -357,16 +364,20 @@ return true;
       }
     }
 
-    private byte[] encodeRows(Batch batch, boolean isFull, long firstRowId, Consumer<Batch> listener) {
-if (batch.getRowCount() == 0) { return new byte[0]; }
+    private byte[] encodeRows(
+        Batch batch, boolean isFull, long firstRowId, Consumer<Batch> listener) {
+      if (batch.getRowCount() == 0) {
+        return new byte[0];
+      }
       if (table.isIndexStorage()) {
         return PayloadEncoder.encodeIndexRows(table, batch, isFull);
       }
       LongVector rowIds = new LongVector(SqlType.BIGINT);
-      byte[] payload =
-          PayloadEncoder.encodeRows(
-              table, batch, firstRowId, rowIds, isFull);
-      listener.accept(batch.selectColumns(IntStream.range(0, rowTypes.size()).toArray()).appendColumns(new Batch(batch.getRowCount(), rowIds)));
+      byte[] payload = PayloadEncoder.encodeRows(table, batch, firstRowId, rowIds, isFull);
+      listener.accept(
+          batch
+              .selectColumns(IntStream.range(0, rowTypes.size()).toArray())
+              .appendColumns(new Batch(batch.getRowCount(), rowIds)));
       return payload;
     }
 
@@ -376,7 +387,7 @@ if (batch.getRowCount() == 0) { return new byte[0]; }
         return;
       }
       participants.discardRetainedWrites();
-hasSentRows = true;
+      hasSentRows = true;
       AtomicLong heldBytes = new AtomicLong(byteCount);
       Executor executor = byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor;
       memory.addInFlightBytes(byteCount);
@@ -412,12 +423,17 @@ hasSentRows = true;
       int writeNumber =
           lastWriteNumber.incrementAndGet()
               + (table.isIndexStorage() ? ReadSnapshot.FIRST_INDEX_WRITE_NUMBER : 0);
-clear();
+      clear();
       return () -> {
         participants.checkFailure();
         Batch batch = sentRows.unpackRows();
         long firstRowId = table.isIndexStorage() ? 0 : gateway.allocateIds(batch.getRowCount());
-byte[] payload = encodeRows(appendIds(batch, replaced), isFull, firstRowId, encoded -> rowListener.accept(encoded, shardIndex));
+        byte[] payload =
+            encodeRows(
+                appendIds(batch, replaced),
+                isFull,
+                firstRowId,
+                encoded -> rowListener.accept(encoded, shardIndex));
         return new EncodedWrite(
             table,
             statementNumber,
@@ -427,25 +443,41 @@ byte[] payload = encodeRows(appendIds(batch, replaced), isFull, firstRowId, enco
             checkedIds,
             isDeleteOptional,
             computeLocks(batch, rowIds),
-            isPipelined && checkedIds.length == 0, firstRowId); }; }
+            isPipelined && checkedIds.length == 0,
+            firstRowId);
+      };
+    }
 
-private static Batch appendIds(Batch rows, @Nullable LongVector replacedIds) { return replacedIds == null ? rows : PayloadEncoder.appendColumns(rows, replacedIds); }
+    private static Batch appendIds(Batch rows, @Nullable LongVector replacedIds) {
+      return replacedIds == null ? rows : PayloadEncoder.appendColumns(rows, replacedIds);
+    }
 
-synchronized void clear() {
-memory.addBufferedBytes(-byteCount);
-rows = new PackedRows(rowTypes);
-replacedIds = null;
-deletedRowIds.clear();
-checkedRowIds.clear();
-byteCount = 0;
-}
+    synchronized void clear() {
+      memory.addBufferedBytes(-byteCount);
+      rows = new PackedRows(rowTypes);
+      replacedIds = null;
+      deletedRowIds.clear();
+      checkedRowIds.clear();
+      byteCount = 0;
+    }
 
-/** Returns whether this buffer has what {@code write} has. {@code listener} gets its rows and their ids. */
-synchronized boolean matchesWrite(EncodedWrite write, Consumer<Batch> listener) {
-long[] rowIds = write.deletedRowIds();
-return write.table().equals(table) && checkedRowIds.getRowCount() == 0
-&& Arrays.equals(rowIds, 0, rowIds.length, deletedRowIds.getValues(), 0, deletedRowIds.getRowCount())
-&& Arrays.equals(write.payload(), encodeRows(appendIds(rows.unpackRows(), replacedIds == null ? null : padReplacedIds()), false, write.firstRowId(), listener));
-}
+    /**
+     * Returns whether this buffer has what {@code write} has. {@code listener} gets its rows and
+     * their ids.
+     */
+    synchronized boolean matchesWrite(EncodedWrite write, Consumer<Batch> listener) {
+      long[] rowIds = write.deletedRowIds();
+      return write.table().equals(table)
+          && checkedRowIds.getRowCount() == 0
+          && Arrays.equals(
+              rowIds, 0, rowIds.length, deletedRowIds.getValues(), 0, deletedRowIds.getRowCount())
+          && Arrays.equals(
+              write.payload(),
+              encodeRows(
+                  appendIds(rows.unpackRows(), replacedIds == null ? null : padReplacedIds()),
+                  false,
+                  write.firstRowId(),
+                  listener));
+    }
   }
 }

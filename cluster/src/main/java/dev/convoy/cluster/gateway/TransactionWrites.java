@@ -95,10 +95,17 @@ final class TransactionWrites {
   /** See {@link IndexedTableWriter#replaceRows}. */
   void replaceRows(TableDescriptor table, Batch keys, @Nullable Batch newRows) {
     if (keys.getRowCount() > 0) {
-      if (!reservedTableIds.contains(table.tableId()) && !gateway.getReservations().awaitRelease(context.getCommittedSchema(), table.tableId(), () -> keys.getVector(1), context.getParticipants())) {
-// The holder waits for this transaction, so each further wait would be a deadlock too.
-reservedTableIds.add(table.tableId());
-}
+      if (!reservedTableIds.contains(table.tableId())
+          && !gateway
+              .getReservations()
+              .awaitRelease(
+                  context.getCommittedSchema(),
+                  table.tableId(),
+                  () -> keys.getVector(1),
+                  context.getParticipants())) {
+        // The holder waits for this transaction, so each further wait would be a deadlock too.
+        reservedTableIds.add(table.tableId());
+      }
       getWriter(table).replaceRows(keys, newRows);
     }
   }
@@ -186,14 +193,20 @@ reservedTableIds.add(table.tableId());
     Participants participants = context.findParticipants().orElse(null);
     if (participants != null) {
       participants.checkFailure();
-boolean hasWriters = !writers.isEmpty();
-if (hasWriters) { participants.resolveRetainedWrites(retained -> writers.values().stream().anyMatch(writer -> writer.tryAdoptWrites(retained))); }
+      boolean hasWriters = !writers.isEmpty();
+      if (hasWriters) {
+        participants.resolveRetainedWrites(
+            retained ->
+                writers.values().stream().anyMatch(writer -> writer.tryAdoptWrites(retained)));
+      }
       writers
           .values()
           .forEach(writer -> writer.finish(usesBackgroundWrites).forEach(this::recordChange));
       writers.clear();
       participants.await(participants.drain());
-if (hasWriters) { participants.releaseRetainableWrites(); }
+      if (hasWriters) {
+        participants.releaseRetainableWrites();
+      }
       memory.releaseShare();
     }
   }
@@ -230,13 +243,15 @@ if (hasWriters) { participants.releaseRetainableWrites(); }
   }
 
   /** Discards the writes from {@code firstStatement} on, which leaves {@code earlierChanges}. */
-  void rollBack(int firstStatement, List<CommitRequest.TableChange> earlierChanges, boolean retainsWrites) {
+  void rollBack(
+      int firstStatement, List<CommitRequest.TableChange> earlierChanges, boolean retainsWrites) {
     writers.clear();
     memory.releaseShare();
     context
         .findParticipants()
         .ifPresent(
-            participants -> participants.rollBack(firstStatement, context.getStatementNumber(), retainsWrites));
+            participants ->
+                participants.rollBack(firstStatement, context.getStatementNumber(), retainsWrites));
     tableChanges.clear();
     earlierChanges.forEach(this::recordChange);
     maintainedIndexes.retainTables(tableChanges.keySet());

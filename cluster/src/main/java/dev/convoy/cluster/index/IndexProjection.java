@@ -16,28 +16,43 @@ import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Derives the rows of {@code index} from those of {@code table}. Thread-safe. */
 public record IndexProjection(
     TableDescriptor table, IndexDescriptor index, PredicateBinder binder) {
-  private record PredicateKey(TableDescriptor table, String sql, @Nullable Integer version) {}
+  private record BoundPredicate(
+      TableDescriptor table, Expression expression, List<Column> columns, int[] ordinals) {}
 
-  private static final Cache<PredicateKey, Expression> PREDICATES =
-      CacheBuilder.newBuilder().maximumSize(1024).build();
+  /** Keyed by identity: hashing the descriptors would cost more than a single-row write. */
+  private static final Cache<IndexDescriptor, BoundPredicate> PREDICATES =
+      CacheBuilder.newBuilder().weakKeys().maximumSize(1024).build();
 
   /** Returns the predicate over the {@link RemoteScan#createColumn columns} of the table. */
   public Expression getPredicate() {
-    String sql = index.predicateSql();
-    return sql == null
-        ? Constant.TRUE
-        : PREDICATES
-            .asMap()
-            .computeIfAbsent(
-                new PredicateKey(table, sql, index.predicateVersion()),
-                _ -> binder.bindPredicate(table, index, listColumns()));
+    return index.predicateSql() == null ? Constant.TRUE : getBoundPredicate().expression();
+  }
+
+  private BoundPredicate getBoundPredicate() {
+    BoundPredicate bound = PREDICATES.getIfPresent(index);
+    if (bound == null || !Objects.equals(bound.table(), table)) {
+      Expression expression = binder.bindPredicate(table, index, listColumns());
+      List<Column> columns =
+          Expressions.getColumns(expression).stream()
+              .sorted(Comparator.comparingInt(Column::id))
+              .toList();
+      bound =
+          new BoundPredicate(
+              table,
+              expression,
+              columns,
+              columns.stream().mapToInt(listColumns()::indexOf).toArray());
+      PREDICATES.put(index, bound);
+    }
+    return bound;
   }
 
   /**
@@ -56,12 +71,9 @@ public record IndexProjection(
         : filterRows(projected, rows.selectColumns(listPredicateOrdinals()));
   }
 
-  /** Returns the table columns that the predicate reads, in ascending order. */
+  /** Returns the table columns that the predicate of a partial index reads, in ascending order. */
   public int[] listPredicateOrdinals() {
-    return Expressions.getColumns(getPredicate()).stream()
-        .mapToInt(column -> column.id() - 1)
-        .sorted()
-        .toArray();
+    return getBoundPredicate().ordinals();
   }
 
   /**
@@ -69,12 +81,10 @@ public record IndexProjection(
    * in {@code input} satisfy the predicate.
    */
   public Batch filterRows(Batch rows, Batch input) {
-    List<Column> inputColumns =
-        IntStream.of(listPredicateOrdinals())
-            .mapToObj(ordinal -> RemoteScan.createColumn(table, ordinal))
-            .toList();
+    BoundPredicate bound = getBoundPredicate();
     CompiledFilter filter =
-        ExpressionCompiler.compileFilter(getPredicate(), inputColumns, EvaluationContext.DEFAULT);
+        ExpressionCompiler.compileFilter(
+            bound.expression(), bound.columns(), EvaluationContext.DEFAULT);
     BatchBuilder slice = new BatchBuilder(input.getTypes());
     BatchBuilder selected = new BatchBuilder(rows.getTypes());
     int[] matches = new int[Math.min(rows.getRowCount(), Batch.MAX_ROW_COUNT)];

@@ -84,7 +84,7 @@ public final class IndexRouter {
     return slots[findSlot(keys, row, VectorHasher.hashRow(keys, row))] != 0;
   }
 
-  int getShardCount() {
+  public int getShardCount() {
     return shardCount;
   }
 

@@ -52,10 +52,12 @@ public final class ShardClient {
    * @param locks what the entry's prepares lock in tables
    * @param previewId if not 0, asks for a {@linkplain ProvisionalReplies provisional reply} to the
    *     entry's only prepare
-   * @param wasBlocked whether the entry repeats one prepare, which need not be logged while it is blocked
- * @param cancellation once it is done, a large entry is no longer queued or repeated
+   * @param wasBlocked whether the entry repeats one prepare, which need not be logged while it is
+   *     blocked
+   * @param cancellation once it is done, a large entry is no longer queued or repeated
    */
-  public record Options(List<LockSet> locks, long previewId, boolean wasBlocked, CompletableFuture<?> cancellation) {}
+  public record Options(
+      List<LockSet> locks, long previewId, boolean wasBlocked, CompletableFuture<?> cancellation) {}
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
@@ -88,7 +90,13 @@ public final class ShardClient {
                     attempt.send(
                         ShardProtocol.APPEND,
                         new ShardProtocol.Append(
-                            groupId, 0, hasInserts, bytes, options.locks(), options.previewId(), options.wasBlocked()),
+                            groupId,
+                            0,
+                            hasInserts,
+                            bytes,
+                            options.locks(),
+                            options.previewId(),
+                            options.wasBlocked()),
                         REPLY_TIMEOUT));
     return appended.thenApply(reply -> requireApplied(groupId, reply));
   }

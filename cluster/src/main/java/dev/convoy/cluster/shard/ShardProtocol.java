@@ -41,7 +41,9 @@ final class ShardProtocol {
       long ticketId,
       boolean hasInserts,
       byte[] entry,
-      List<LockSet> locks, long previewId, boolean wasBlocked) {}
+      List<LockSet> locks,
+      long previewId,
+      boolean wasBlocked) {}
 
   @Tag("ProvisionalReply")
   record ProvisionalReply(long previewId) {}

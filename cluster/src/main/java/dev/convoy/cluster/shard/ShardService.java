@@ -286,13 +286,22 @@ public final class ShardService {
     return Futures.createUnavailable("node " + localNodeId + " does not lead shard " + groupId);
   }
 
-  private CompletableFuture<ShardReply> appendUnlessBlocked(int senderId, ShardProtocol.Append request) {
-if (!request.wasBlocked()) { return append(senderId, request); }
-ShardState state = getLeader(request.groupId()).getState();
-return CompletableFuture.supplyAsync(() -> state.findBlockedReply(request.entry()), Thread::startVirtualThread).thenCompose(reply -> reply.map(CompletableFuture::completedFuture).orElseGet(() -> append(senderId, request)));
-}
+  private CompletableFuture<ShardReply> appendUnlessBlocked(
+      int senderId, ShardProtocol.Append request) {
+    if (!request.wasBlocked()) {
+      return append(senderId, request);
+    }
+    ShardState state = getLeader(request.groupId()).getState();
+    return CompletableFuture.supplyAsync(
+            () -> state.findBlockedReply(request.entry()), Thread::startVirtualThread)
+        .thenCompose(
+            reply ->
+                reply
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> append(senderId, request)));
+  }
 
-/** Delays an entry with rows while compaction is behind. */
+  /** Delays an entry with rows while compaction is behind. */
   private CompletableFuture<ShardReply> append(int senderId, ShardProtocol.Append request) {
     Duration delay =
         getLeader(request.groupId())

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.shard;
 
-import org.jspecify.annotations.Nullable;
 import dev.convoy.cluster.migration.shard.LegacyShardLog;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
@@ -28,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Applies {@link ShardEntry} records to a {@link ReplicaStore}. */
 public final class ShardState implements ReplicatedState {
@@ -104,19 +104,31 @@ public final class ShardState implements ReplicatedState {
   }
 
   /** Returns true only if the applied state would accept the only prepare of {@code entry}. */
-  boolean isAcceptable(byte[] entry) { return predictResult(RecordCodec.decode(entry, ShardEntry.class)) instanceof CommandResult.Accepted; }
+  boolean isAcceptable(byte[] entry) {
+    return predictResult(RecordCodec.decode(entry, ShardEntry.class))
+        instanceof CommandResult.Accepted;
+  }
 
-/** Returns the reply to {@code bytes} if a lock that the entry does not resolve blocks its only prepare. */
-Optional<ShardReply> findBlockedReply(byte[] bytes) {
-ShardEntry entry = RecordCodec.decode(bytes, ShardEntry.class);
-if (predictResult(entry) instanceof CommandResult.Blocked blocked && entry.resolution().outcomes().stream().map(Outcome::transaction).noneMatch(blocked.holder()::equals)) {
-contendedTransactions.add(blocked.holder());
-return Optional.of(new ShardReply.Applied(LogPosition.START, store.getResolvedVersion(), List.of(blocked)));
-}
-return Optional.empty();
-}
+  /**
+   * Returns the reply to {@code bytes} if a lock that the entry does not resolve blocks its only
+   * prepare.
+   */
+  Optional<ShardReply> findBlockedReply(byte[] bytes) {
+    ShardEntry entry = RecordCodec.decode(bytes, ShardEntry.class);
+    if (predictResult(entry) instanceof CommandResult.Blocked blocked
+        && entry.resolution().outcomes().stream()
+            .map(Outcome::transaction)
+            .noneMatch(blocked.holder()::equals)) {
+      contendedTransactions.add(blocked.holder());
+      return Optional.of(
+          new ShardReply.Applied(LogPosition.START, store.getResolvedVersion(), List.of(blocked)));
+    }
+    return Optional.empty();
+  }
 
-private @Nullable CommandResult predictResult(ShardEntry entry) { return store.predictResult((ShardCommand.Prepare) entry.commands().getFirst()).orElse(null); }
+  private @Nullable CommandResult predictResult(ShardEntry entry) {
+    return store.predictResult((ShardCommand.Prepare) entry.commands().getFirst()).orElse(null);
+  }
 
   @Override
   public Object apply(byte[] command, LogPosition position) {

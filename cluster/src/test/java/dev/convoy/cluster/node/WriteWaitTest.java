@@ -104,8 +104,8 @@ final class WriteWaitTest {
       reservation.addRows(FlatVector.of(SqlType.BIGINT, List.of(0L)));
       reservation.publish(holder);
       // An earlier write to the table does not exempt the transaction.
-accounts.addToBalance(writer, 1, 5);
-writer.setLockTimeout(Duration.ofMillis(200));
+      accounts.addToBalance(writer, 1, 5);
+      writer.setLockTimeout(Duration.ofMillis(200));
       assertThat(start(() -> accounts.addToBalance(writer, 0, 5)))
           .succeedsWithin(TIMEOUT)
           .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);

@@ -1,15 +1,16 @@
 package dev.convoy.cluster.shard;
 
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.IntStream;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.concurrent.BlockingQueue;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.io.RecordCodec;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(20)
 final class ProposalQueueTest {
@@ -29,14 +30,19 @@ final class ProposalQueueTest {
     ProposalQueue.Submission first = submit(1, 7);
     ProposalQueue.Submission second = submit(2, 7);
     ProposalQueue.Submission third = submit(3, 8);
-    assertThat(List.of(first, second, third)).map(ProposalQueue.Submission::isIndependent).containsExactly(true, false, true);
+    assertThat(List.of(first, second, third))
+        .map(ProposalQueue.Submission::isIndependent)
+        .containsExactly(true, false, true);
 
     proposals.take().result().completeExceptionally(new IllegalStateException());
     Proposal group = proposals.take();
-    List<ShardReply> replies = List.of(new ShardReply.Incomplete(), new ShardReply.Applied(LogPosition.START, 0, List.of()));
+    List<ShardReply> replies =
+        List.of(
+            new ShardReply.Incomplete(), new ShardReply.Applied(LogPosition.START, 0, List.of()));
     group.result().complete(new EntryGroup.Replies(replies));
 
-    assertThat(RecordCodec.decode(group.command(), EntryGroup.class).entries()).containsExactly(new byte[2], new byte[3]);
+    assertThat(RecordCodec.decode(group.command(), EntryGroup.class).entries())
+        .containsExactly(new byte[2], new byte[3]);
     assertThat(first.reply()).isCompletedExceptionally();
     assertThat(List.of(second.reply().join(), third.reply().join())).isEqualTo(replies);
     assertThat(submit(1, 7).isIndependent()).isTrue();

@@ -49,7 +49,7 @@ record WriteRetrier(
             : null;
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
     int deadlockCount = 0;
-for (int retryCount = 0; ; retryCount++) {
+    for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
       context.transaction().setUsesBackgroundWrites(!isAutocommit);
       ConflictReason reason;
@@ -60,10 +60,15 @@ for (int retryCount = 0; ; retryCount++) {
       } catch (SqlException failure) {
         reason = failure.getConflictReason();
         // A statement locks its rows in no order, so its own locks may have closed the cycle.
-boolean mayBreakDeadlock = reason == ConflictReason.DEADLOCK && trace.getRowCount() > 1 && deadlockCount++ < MIN_CONFLICT_RETRY_COUNT;
-if (!canRetry
+        boolean mayBreakDeadlock =
+            reason == ConflictReason.DEADLOCK
+                && trace.getRowCount() > 1
+                && deadlockCount++ < MIN_CONFLICT_RETRY_COUNT;
+        if (!canRetry
             || failure.getState() != SqlState.SERIALIZATION_FAILURE
-            || (!isAutocommit && !mayBreakDeadlock && needsNewTransaction(failure, requireNonNull(savepoint)))
+            || (!isAutocommit
+                && !mayBreakDeadlock
+                && needsNewTransaction(failure, requireNonNull(savepoint)))
             || hasRetryTimeExpired(trace, failure, retryCount)) {
           throw failure;
         }
@@ -78,7 +83,11 @@ if (!canRetry
                   || transactions.isImplicitAndUnused()))) {
         transactions.discardWrites();
       } else {
-if (reason == ConflictReason.CONCURRENT_UPDATE) { context.transaction().restartStatement(savepoint); } else { context.transaction().rollbackToSavepoint(savepoint); }
+        if (reason == ConflictReason.CONCURRENT_UPDATE) {
+          context.transaction().restartStatement(savepoint);
+        } else {
+          context.transaction().rollbackToSavepoint(savepoint);
+        }
         if (reason == ConflictReason.DEADLOCK) {
           context.transaction().releaseLocksAfter(savepoint);
         }

@@ -118,11 +118,13 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /** See {@link PreparePreview#predictResult}. */
-public Optional<CommandResult> predictResult(ShardCommand.Prepare prepare) {
-synchronized (commandLock) {
-try { return isClosed ? Optional.empty() : PreparePreview.predictResult(state, prepare); } catch (SqlException _) {
-// Applying the prepare reports the corrupt block.
-return Optional.empty();
+  public Optional<CommandResult> predictResult(ShardCommand.Prepare prepare) {
+    synchronized (commandLock) {
+      try {
+        return isClosed ? Optional.empty() : PreparePreview.predictResult(state, prepare);
+      } catch (SqlException _) {
+        // Applying the prepare reports the corrupt block.
+        return Optional.empty();
       }
     }
   }
