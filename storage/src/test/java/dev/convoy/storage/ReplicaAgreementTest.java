@@ -11,7 +11,9 @@ import dev.convoy.storage.checkpoint.ManifestFiles;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,6 +60,7 @@ final class ReplicaAgreementTest {
   private final Map<Integer, Write> acceptedWrites = new TreeMap<>();
   private final Set<Long> repeatedRowIds = new TreeSet<>();
   private Random random;
+  private boolean usesSuccessors;
   private long version;
   private long nextRowId = 1;
   private int nextNumber = 1;
@@ -76,9 +79,10 @@ final class ReplicaAgreementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
   void acceptsTheSamePreparesWhateverTheProgressOfCompaction(long seed) throws IOException {
     random = new Random(seed);
+    usesSuccessors = seed > 8;
     Stream.of("eager", "random", "lazy")
         .forEach(name -> replicas.add(new TestShard(directory.resolve(name))));
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -190,9 +194,14 @@ final class ReplicaAgreementTest {
     BatchBuilder builder = new BatchBuilder(table.getColumnTypes());
     rows.forEach(builder::appendValues);
     LongVector rowIds = new LongVector(SqlType.BIGINT);
-    byte[] payload = PayloadEncoder.encodeRows(table, builder.toBatch(), nextRowId, rowIds, false);
+    Batch batch =
+        isReinserted && usesSuccessors
+            ? PayloadEncoder.appendColumns(
+                builder.toBatch(), FlatVector.of(SqlType.BIGINT, deletedIds))
+            : builder.toBatch();
+    byte[] payload = PayloadEncoder.encodeRows(table, batch, nextRowId, rowIds, false);
     nextRowId += rows.size();
-    if (isReinserted && payload.length > 0) {
+    if (isReinserted && !usesSuccessors && payload.length > 0) {
       PayloadEncoder.markReinserted(payload);
     }
     int number = nextNumber++;
