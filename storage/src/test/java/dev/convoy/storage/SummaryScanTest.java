@@ -27,6 +27,7 @@ import dev.convoy.types.vector.VectorHasher;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -204,6 +205,28 @@ final class SummaryScanTest {
                           shard.startScan(TestShard.requestAll(TABLE), version), statistics));
               assertThat(mergeRuns(runs.stream(), keys.size())).isEqualTo(expected.get(version));
             });
+  }
+
+  @Test
+  void derivesUnstoredStatisticsOfFrequentlyScannedSegments() {
+    // A summary has no statistics of its own key.
+    List<Statistic> statistics = new ArrayList<>(List.of(Statistic.ROW_COUNT));
+    EnumSet.range(Statistic.Kind.VALUE_COUNT, Statistic.Kind.MAXIMUM)
+        .forEach(kind -> statistics.add(new Statistic(kind, KEY)));
+    Map<List<Object>, Long> expected =
+        mergeRuns(
+            rowsByVersion.get(5).stream()
+                .map(row -> convertToRun(Collections.nCopies(row.size(), row.get(KEY)), List.of())),
+            0);
+    List<Double> estimates = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      SplittableScan scan = (SplittableScan) shard.startScan(TestShard.requestAll(TABLE), 5);
+      estimates.add(scan.estimateRowsPerRun(statistics));
+      assertThat(mergeRuns(readRows(SummaryScan.open(scan, statistics)).stream(), 0))
+          .isEqualTo(expected);
+    }
+    assertThat(estimates.getFirst()).isEqualTo(1);
+    assertThat(estimates.getLast()).isGreaterThan(16);
   }
 
   private static List<Statistic> listStatistics(List<Integer> keys) {

@@ -8,6 +8,12 @@ import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.sort.TopKeyBound;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.PlanNode;
@@ -93,8 +99,11 @@ final class WorkerScans {
         .toList();
   }
 
-  /** Asks this worker's first shard. */
+  /** Asks this worker's first shard, unless that would cost about as much as the scan. */
   double estimateRowsPerRun(SummarizedAggregation summarized, OperatorContext context) {
+    if (searchesIndexKeys(summarized.scan())) {
+      return SummarizedAggregation.MIN_ROWS_PER_UNCACHED_RUN;
+    }
     Iterator<Integer> shardIds =
         node.shards().getShardIds(summarized.scan(), workerIndex).iterator();
     if (!shardIds.hasNext()) {
@@ -105,6 +114,20 @@ final class WorkerScans {
           ? scan.estimateRowsPerRun(summarized.statistics())
           : 0;
     }
+  }
+
+  private static boolean searchesIndexKeys(Scan scan) {
+    Column key = scan.table().isIndexStorage() ? scan.findShardKey() : null;
+    for (Expression conjunct : Expressions.getConjuncts(scan.filter())) {
+      boolean isSearch =
+          conjunct instanceof InList
+              || (conjunct instanceof Comparison(var operator, _, Constant _)
+                  && operator == ComparisonOperator.EQUAL);
+      if (isSearch && conjunct.getOperands().getFirst().equals(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   BatchSource createRunScan(SummarizedAggregation summarized, OperatorContext context) {

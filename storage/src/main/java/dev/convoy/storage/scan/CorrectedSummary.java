@@ -2,6 +2,7 @@ package dev.convoy.storage.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.storage.segment.Chunk;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.KeySummary;
 import dev.convoy.storage.segment.PageReader;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,18 +55,30 @@ final class CorrectedSummary implements SegmentCache.Entry {
     }
   }
 
-  /** {@code statistics} are stored in {@code summary}, and none is a key. */
+  /**
+   * Derives those of {@code statistics} from the rows that {@code summary} lacks. None is a key.
+   */
   CorrectedSummary(
       Segment segment, KeySummary summary, Set<Statistic> statistics, Scratch scratch) {
     this.segment = segment;
     subkeyOrdinal = summary.subkeyOrdinal();
     runs = new RunTable(segment, summary, scratch.pages);
+    Map<Statistic, long[]> derived = new HashMap<>();
     for (Statistic statistic : statistics) {
-      values.put(
-          statistic,
-          scratch.pages.readAll(
-              segment, requireNonNull(summary.chunks().get(statistic)), summary.runCount()));
+      Chunk chunk = summary.findChunk(statistic);
+      if (chunk == null) {
+        derived.put(statistic, new long[summary.runCount()]);
+      } else {
+        values.put(statistic, scratch.pages.readAll(segment, chunk, summary.runCount()));
+      }
     }
+    for (int block = 0; !derived.isEmpty() && block < segment.getBlockCount(); block++) {
+      if (runs.hasRuns(block)) {
+        int[] rows = IntStream.range(0, segment.getBlockRowCount(block)).toArray();
+        new BlockCorrection(block, rows, 1, PositionSet.EMPTY, scratch).correctStatistics(derived);
+      }
+    }
+    values.putAll(derived);
   }
 
   RunTable getRuns() {
@@ -139,7 +153,7 @@ final class CorrectedSummary implements SegmentCache.Entry {
       if (runs.hasRuns(block)) {
         int[] rows = new int[changed.countMembers(position, end)];
         var _ = changed.findRows(start, end, rows);
-        new BlockCorrection(block, rows, sign, excluded, scratch).correctStatistics();
+        new BlockCorrection(block, rows, sign, excluded, scratch).correctStatistics(values);
       }
       position = changed.findNext(end);
     }
@@ -161,13 +175,13 @@ final class CorrectedSummary implements SegmentCache.Entry {
       this.scratch = scratch;
     }
 
-    void correctStatistics() {
+    void correctStatistics(Map<Statistic, long[]> statistics) {
       LongVector subkeys = subkeyOrdinal == RowLayout.NONE ? null : readChangedRows(subkeyOrdinal);
       int[] rowRuns = new int[rows.length];
       for (int i = 0; i < rows.length; i++) {
         rowRuns[i] = runs.findRun(block, rows[i], subkeys == null ? 0 : getSubkeyCode(subkeys, i));
       }
-      values.forEach((statistic, results) -> correctStatistic(statistic, rowRuns, results));
+      statistics.forEach((statistic, results) -> correctStatistic(statistic, rowRuns, results));
     }
 
     private long getSubkeyCode(LongVector subkeys, int index) {

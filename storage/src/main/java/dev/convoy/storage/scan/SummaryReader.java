@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +42,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class SummaryReader {
   private static final int MAX_SEARCHED_KEY_COUNT = 128;
+  // A scan of more segments would evict the summaries that other scans read often.
+  private static final int MAX_CACHED_SEGMENT_COUNT = 512;
+  // Deriving a statistic costs about two aggregations of the rows.
+  private static final int MIN_SCAN_COUNT_FOR_DERIVING = 16;
 
   private final ScanFilter filter;
   private final Visibility visibility;
+  private final boolean fillsCache;
   // The requested statistics, of stored ordinals.
   private final List<Statistic> storedStatistics;
   private final Map<Integer, ValueSet> valueSetsByOrdinal = new HashMap<>();
@@ -56,7 +62,9 @@ final class SummaryReader {
   private int[] selectedRuns = new int[0];
   private int[] matchingRuns = new int[0];
 
-  SummaryReader(ScanFilter filter, Visibility visibility, List<Statistic> statistics) {
+  SummaryReader(
+      ScanFilter filter, Visibility visibility, List<Statistic> statistics, int segmentCount) {
+    fillsCache = segmentCount <= MAX_CACHED_SEGMENT_COUNT;
     this.filter = filter;
     this.visibility = visibility;
     int[] ordinals = filter.getStoredOrdinals();
@@ -68,11 +76,12 @@ final class SummaryReader {
                         ? statistic
                         : new Statistic(statistic.kind(), ordinals[statistic.column()]))
             .toList();
-    filter
-        .getValueSets()
-        .forEach(
-            (index, values) ->
-                valueSetsByOrdinal.merge(ordinals[index], values, ValueSet::intersect));
+    for (Map.Entry<Integer, ValueSet> entry : filter.getValueSets().entrySet()) {
+      ValueSet other = valueSetsByOrdinal.get(ordinals[entry.getKey()]);
+      valueSetsByOrdinal.put(
+          ordinals[entry.getKey()],
+          other == null ? entry.getValue() : other.intersect(entry.getValue()));
+    }
     for (ScanRequest.ColumnKeyFilter keyFilter : filter.getRequest().keyFilters()) {
       if (keyFilter.filter().getKeys() instanceof LongVector keys
           && keys.getRowCount() <= MAX_SEARCHED_KEY_COUNT) {
@@ -83,7 +92,10 @@ final class SummaryReader {
     }
     valueSetsByOrdinal.forEach(
         (ordinal, values) -> {
-          long[] keys = values.listValues(MAX_SEARCHED_KEY_COUNT);
+          long[] keys =
+              filter.getStoredType(ordinal).kind() == TypeKind.DATE
+                  ? null
+                  : values.listValues(MAX_SEARCHED_KEY_COUNT);
           if (keys != null) {
             searchedKeysByOrdinal.put(ordinal, keys);
           }
@@ -116,18 +128,27 @@ final class SummaryReader {
     for (Statistic statistic : storedStatistics) {
       if (candidate.findChunk(statistic) == null
           && !(statistic.kind() == Statistic.Kind.KEY
-              && mayHaveConstantBlocks(segment, statistic.column()))) {
+              ? mayHaveConstantBlocks(segment, statistic.column())
+              : isWorthDeriving(segment, statistic.column()))) {
         return false;
       }
     }
     for (int ordinal : listUndecidedOrdinals(segment, candidate)) {
       if (ordinal != segment.getOrderOrdinal()
           && ordinal != Segment.VERSION_ORDINAL
+          && filter.getStoredType(ordinal).kind() != TypeKind.DATE
           && !mayHaveConstantBlocks(segment, ordinal)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether to compute a column's statistics that the segment does not store. */
+  private boolean isWorthDeriving(Segment segment, int ordinal) {
+    return fillsCache
+        && segment.getScanCount() >= MIN_SCAN_COUNT_FOR_DERIVING
+        && segment.getColumn(ordinal).format() == ColumnFormat.LONG;
   }
 
   /** True of a date that follows the order column. */
@@ -154,8 +175,8 @@ final class SummaryReader {
     return ordinals;
   }
 
-  /** Returns the stored statistics from which the requested ones, but the keys, follow. */
-  private List<Statistic> listMeasures(KeySummary summary) {
+  /** Returns the statistics from which the requested ones, but the keys, follow. */
+  private List<Statistic> listMeasures(Segment segment) {
     Set<Statistic> measures = new LinkedHashSet<>();
     measures.add(Statistic.ROW_COUNT);
     for (Statistic statistic : storedStatistics) {
@@ -163,19 +184,22 @@ final class SummaryReader {
         measures.add(statistic);
       }
       if (statistic.isNullWithoutValues() || statistic.kind() == Statistic.Kind.VALUE_COUNT) {
-        measures.add(getValueCount(summary, statistic.column()));
+        measures.add(getValueCount(segment, statistic.column()));
       }
     }
     return List.copyOf(measures);
   }
 
-  private static Statistic getValueCount(KeySummary summary, int storedOrdinal) {
-    Statistic valueCount = new Statistic(Statistic.Kind.VALUE_COUNT, storedOrdinal);
-    return summary.chunks().containsKey(valueCount) ? valueCount : Statistic.ROW_COUNT;
+  private static Statistic getValueCount(Segment segment, int storedOrdinal) {
+    return segment.getColumn(storedOrdinal).hasNulls()
+        ? new Statistic(Statistic.Kind.VALUE_COUNT, storedOrdinal)
+        : Statistic.ROW_COUNT;
   }
 
   List<Chunk> listReadRanges(Segment segment, KeySummary summary) {
-    if (SegmentCache.findEntry(segment, CorrectedSummary.class, summary.subkeyOrdinal()) != null) {
+    if (SegmentCache.PROCESS.findEntry(
+            segment.getInstanceId(), CorrectedSummary.class, summary.subkeyOrdinal())
+        != null) {
       return List.of();
     }
     List<Chunk> ranges = new ArrayList<>();
@@ -190,8 +214,13 @@ final class SummaryReader {
     }
     listUndecidedOrdinals(segment, summary)
         .forEach(ordinal -> ranges.add(segment.getColumn(ordinal).directory()));
-    listMeasures(summary)
-        .forEach(measure -> ranges.add(requireNonNull(summary.findChunk(measure))));
+    listMeasures(segment)
+        .forEach(
+            measure ->
+                ranges.add(
+                    Objects.requireNonNullElse(
+                        summary.findChunk(measure),
+                        segment.getColumn(measure.column()).getExtent())));
     for (Statistic statistic : storedStatistics) {
       if (summary.findChunk(statistic) == null) {
         ranges.add(segment.getColumn(statistic.column()).directory());
@@ -222,14 +251,10 @@ final class SummaryReader {
         });
   }
 
-  /**
-   * Moves to a segment for which {@link #findSummary} has returned {@code summary}.
-   *
-   * @param fillsCache whether to keep the decoded summary for other scans
-   */
-  SegmentRuns openSegment(StoredSegment stored, KeySummary summary, boolean fillsCache) {
+  /** Moves to a segment for which {@link #findSummary} has returned {@code summary}. */
+  SegmentRuns openSegment(StoredSegment stored, KeySummary summary) {
     stored.segment().recordScan();
-    return new SegmentRuns(stored, summary, fillsCache);
+    return new SegmentRuns(stored, summary);
   }
 
   /** The matching runs in the covered blocks of one segment. */
@@ -245,11 +270,11 @@ final class SummaryReader {
     private int nextRun;
     private int count;
 
-    private SegmentRuns(StoredSegment stored, KeySummary summary, boolean fillsCache) {
+    private SegmentRuns(StoredSegment stored, KeySummary summary) {
       segment = stored.segment();
       this.summary = summary;
-      measures = listMeasures(summary);
-      corrected = loadSummary(segment, summary, measures, fillsCache);
+      measures = listMeasures(segment);
+      corrected = loadSummary(segment, summary, measures);
       table = corrected.getRuns();
       deleted = VisibleDeletes.collectPositions(stored, visibility.seesDelete());
       BitSet coveredBlocks = findCoveredBlocks();
@@ -421,7 +446,7 @@ final class SummaryReader {
       if (statistic.equals(Statistic.ROW_COUNT)) {
         return getVector(statistic);
       }
-      Statistic valueCount = getValueCount(summary, statistic.column());
+      Statistic valueCount = getValueCount(segment, statistic.column());
       if (!statistic.isNullWithoutValues()) {
         return getVector(valueCount);
       }
@@ -464,9 +489,10 @@ final class SummaryReader {
 
   /** Returns the cached summary, or a new one with its statistics and {@code measures}. */
   private CorrectedSummary loadSummary(
-      Segment segment, KeySummary summary, List<Statistic> measures, boolean fillsCache) {
+      Segment segment, KeySummary summary, List<Statistic> measures) {
     CorrectedSummary cached =
-        SegmentCache.findEntry(segment, CorrectedSummary.class, summary.subkeyOrdinal());
+        SegmentCache.PROCESS.findEntry(
+            segment.getInstanceId(), CorrectedSummary.class, summary.subkeyOrdinal());
     if (cached != null && cached.getStatistics().containsAll(measures) && !cached.hasFailed()) {
       return cached;
     }
@@ -474,7 +500,7 @@ final class SummaryReader {
     statistics.addAll(cached == null ? Set.of() : cached.getStatistics());
     CorrectedSummary loaded = new CorrectedSummary(segment, summary, statistics, scratch);
     if (fillsCache) {
-      SegmentCache.putEntry(segment, summary.subkeyOrdinal(), loaded);
+      SegmentCache.PROCESS.putEntry(segment.getInstanceId(), summary.subkeyOrdinal(), loaded);
     }
     return loaded;
   }

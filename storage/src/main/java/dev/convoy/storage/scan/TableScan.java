@@ -38,8 +38,6 @@ public final class TableScan implements SplittableScan {
 
   // An estimate precedes the runtime filters, which may exclude nearly all segments.
   private static final int MAX_SAMPLED_SEGMENT_COUNT = 32;
-  // A scan of more segments would evict the summaries that other scans read often.
-  private static final int MAX_CACHED_SUMMARY_COUNT = 512;
 
   private final ScanFilter filter;
   private final Visibility visibility;
@@ -196,7 +194,7 @@ public final class TableScan implements SplittableScan {
 
   @Override
   public double estimateRowsPerRun(List<Statistic> statistics) {
-    SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
+    SummaryReader summaries = new SummaryReader(filter, visibility, statistics, segments.size());
     double rowCount = 1;
     double runCount = 1;
     int stride = Math.ceilDiv(segments.size(), MAX_SAMPLED_SEGMENT_COUNT);
@@ -216,7 +214,7 @@ public final class TableScan implements SplittableScan {
    * rows.
    */
   Supplier<@Nullable Batch> detachStoredRuns(List<Statistic> statistics) {
-    SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
+    SummaryReader summaries = new SummaryReader(filter, visibility, statistics, segments.size());
     Map<Segment, KeySummary> found = new HashMap<>();
     List<StoredSegment> summarized = new ArrayList<>();
     List<StoredSegment> remaining = new ArrayList<>();
@@ -242,11 +240,7 @@ public final class TableScan implements SplittableScan {
         Batch runs = isClosed || current == null ? null : current.readRuns();
         for (StoredSegment stored;
             !isClosed && runs == null && (stored = candidates.awaitNextSegment()) != null; ) {
-          current =
-              summaries.openSegment(
-                  stored,
-                  requireNonNull(found.get(stored.segment())),
-                  summarized.size() <= MAX_CACHED_SUMMARY_COUNT);
+          current = summaries.openSegment(stored, requireNonNull(found.get(stored.segment())));
           if (current.getAnsweredBlocks().cardinality() < stored.segment().getBlockCount()) {
             remaining.add(stored);
             skippedBlocksById.put(stored.id(), current.getAnsweredBlocks());

@@ -51,10 +51,11 @@ final class VisibleDeletes implements SegmentCache.Entry {
     if (filter.afterVersion() != Outcome.ABORTED) {
       return addMarks(PositionSet.EMPTY, stored.marks(), filter);
     }
-    VisibleDeletes cached = SegmentCache.findEntry(stored.segment(), VisibleDeletes.class, 0);
+    VisibleDeletes cached =
+        SegmentCache.PROCESS.findEntry(stored.segment().getInstanceId(), VisibleDeletes.class, 0);
     if (cached == null) {
       cached = new VisibleDeletes(stored.segment().getRowCount());
-      SegmentCache.putEntry(stored.segment(), 0, cached);
+      SegmentCache.PROCESS.putEntry(stored.segment().getInstanceId(), 0, cached);
     }
     return cached.derivePositions(stored.marks(), filter);
   }
