@@ -1,5 +1,15 @@
 package dev.convoy.distributed.coordinator;
 
+import dev.convoy.types.io.BatchCodec;
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.execution.ColumnLayout;
+import java.util.HashSet;
+import com.google.common.collect.Lists;
+import java.util.Optional;
+import java.util.Set;
+import dev.convoy.types.SqlType;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import dev.convoy.distributed.schedule.FetchKeys;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.worker.NodeAttempt;
@@ -31,32 +41,32 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs the {@link Routing.Fetch} exchanges of one attempt. The root fragment's thread reads the
- * coordinator's own replicas. The other shards of a fetch are read by one <em>remote query</em>, a
- * gather that chooses its replicas and retries like any query.
- */
+/** Runs the {@link Routing.Fetch} exchanges of one attempt. The root fragment's thread reads the coordinator's own replicas, and each other node gets one request.
+ * The shards that neither delivers quickly are read by one <em>remote query</em>, a gather that chooses its replicas, streams its rows and retries like any query. */
 final class Fetcher {
   // A local replica that needs longer to reach the snapshot leaves its shard to the remote query.
   private static final long CATCH_UP_TIMEOUT_MILLIS = 30;
-  // A fetch may take this CPU time, and as much again for each shard that it has read. Beyond that,
-  // idle
-  // cores read its remaining shards in the remote query.
-  private static final long LOCAL_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(8);
+// If the first local shard of a fetch takes more CPU time, idle cores read the others in the remote query.
+private static final long MAX_LOCAL_SHARD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+// With more keys, separate operators for each shard cost less than a search for the keys of other shards.
+private static final int MAX_SHARED_KEY_COUNT = 32;
 
   private final QueryRequest request;
   private final QueryCoordinator coordinator;
   private final NodeAttempt local;
   private final PlanSupervisor supervisor;
+private final FetchRequests requests;
   private final Map<Integer, CompletableFuture<TableReader>> readers = new HashMap<>();
   private final Queue<QueryStatistics> remoteStatistics = new ConcurrentLinkedQueue<>();
-  private volatile boolean hasExhaustedRetries;
+  private final Set<Integer> failedNodeIds = new HashSet<>();
+private volatile boolean hasExhaustedRetries;
 
   Fetcher(
       QueryRequest request,
       QueryCoordinator coordinator,
       NodeAttempt local,
-      PlanSupervisor supervisor) {
+      PlanSupervisor supervisor, FetchRequests requests) {
+this.requests = requests;
     this.request = request;
     this.coordinator = coordinator;
     this.local = local;
@@ -71,8 +81,9 @@ final class Fetcher {
 
   /** Complete once the attempt has its reports. */
   Collection<QueryStatistics> getRemoteStatistics() {
-    return remoteStatistics;
-  }
+    return remoteStatistics; }
+
+long getRemoteCpuNanos() { return requests.getCpuNanos() + remoteStatistics.stream().mapToLong(QueryStatistics::cpuNanos).sum(); }
 
   /**
    * Returns whether a remote query has failed although it could still retry, so that another
@@ -97,14 +108,14 @@ final class Fetcher {
     private final OperatorContext context;
     private final FetchKeys keys;
     private final Queue<Integer> localShardIds = new ArrayDeque<>();
-    private final List<Integer> remoteShardIds = new ArrayList<>();
-    private long endCpuNanos;
-    private boolean avoidsCoordinator;
+    private final Queue<FetchRequests.Request> pendingRequests = new ArrayDeque<>();
+// Includes the shards of the pending requests.
+private final Set<Integer> remainingShardIds = new TreeSet<>(); private final long startCpuNanos; private int localReadCount;
 
     Fetch(Exchange exchange, OperatorContext context) {
       this.exchange = exchange;
       this.context = context;
-      endCpuNanos = context.getTask().getCpuNanos() + LOCAL_NANOS_PER_SHARD;
+      startCpuNanos = context.getTask().getCpuNanos();
       keys = new FetchKeys(exchange, context::findRuntimeFilter, request.shardCount());
       if (keys.hasUnlistedKeys()) {
         supervisor.acceptReport(
@@ -124,35 +135,49 @@ final class Fetcher {
                     .findFirst()
                     .orElse(ThreadLocalRandom.current().nextInt(request.shardCount())));
       }
-      shardIds.forEach(shardId -> (isLocal(shardId) ? localShardIds : remoteShardIds).add(shardId));
+      shardIds.forEach(shardId -> (isLocal(shardId) ? localShardIds : remainingShardIds).add(shardId));
+pendingRequests.addAll(requests.sendRequests(exchange, keys, List.copyOf(remainingShardIds)));
     }
 
     @Nullable BatchSource openNextSource() {
-      while (!localShardIds.isEmpty()
-          && (context.getTask().getCpuNanos() < endCpuNanos || !coordinator.hasIdleCore())) {
-        endCpuNanos += LOCAL_NANOS_PER_SHARD;
-        int shardId = localShardIds.remove();
-        TableReader reader = awaitReader(shardId);
-        if (reader != null) {
-          return local.createShardReader(
-              exchange, keys.restrictInput(List.of(shardId)), shardId, reader, context.getTask());
-        }
-        avoidsCoordinator = true;
-        remoteShardIds.add(shardId);
-      }
-      List<Integer> shardIds =
-          Stream.concat(localShardIds.stream(), remoteShardIds.stream()).toList();
-      localShardIds.clear();
-      remoteShardIds.clear();
-      return shardIds.isEmpty() ? null : openRemoteQuery(shardIds);
-    }
+ if (!localShardIds.isEmpty()) { return openLocalShards(); }
+ if (!pendingRequests.isEmpty()) { return awaitReply(pendingRequests.remove()); }
+ List<Integer> shardIds = List.copyOf(remainingShardIds);
+ remainingShardIds.clear();
+ return shardIds.isEmpty() ? null : openRemoteQuery(shardIds);
+}
 
-    /**
+/** The first shard is read alone, to measure it. */
+private BatchSource openLocalShards() {
+ if (localReadCount++ == 1 && context.getTask().getCpuNanos() - startCpuNanos > MAX_LOCAL_SHARD_NANOS && coordinator.hasIdleCore()) {
+  remainingShardIds.addAll(localShardIds);
+  localShardIds.clear();
+ }
+ int maxShardCount = localReadCount == 1 || keys.getListedKeyCount() > MAX_SHARED_KEY_COUNT ? 1 : localShardIds.size();
+ Map<Integer, TableReader> readersByShard = new TreeMap<>();
+ while (!localShardIds.isEmpty() && readersByShard.size() < maxShardCount) {
+  int shardId = localShardIds.remove();
+  TableReader reader = awaitReader(shardId);
+  if (reader != null) { readersByShard.put(shardId, reader); }
+  else { failedNodeIds.add(local.getCoordinatorNodeId()); remainingShardIds.add(shardId); }
+ }
+ return readersByShard.isEmpty() ? BatchSource.of(List.of())
+   : local.createShardReader(exchange.input(), keys.restrictInput(List.copyOf(readersByShard.keySet())), readersByShard, context.getTask());
+}
+
+private BatchSource awaitReply(FetchRequests.Request sent) {
+ Optional<List<byte[]>> batches = context.getTask().await(sent.batches());
+ if (batches.isPresent()) { sent.shardIds().forEach(remainingShardIds::remove); } else { failedNodeIds.add(sent.nodeId()); }
+ List<SqlType> types = ColumnLayout.getTypes(exchange.getOutputColumns());
+ return BatchSource.of(Lists.transform(batches.orElse(List.of()), bytes -> BatchCodec.read(new ByteReader(bytes), types)));
+}
+
+/**
      * Returns null if the replica fails or is behind. Only the first such replica is waited for.
      */
     private @Nullable TableReader awaitReader(int shardId) {
       CompletableFuture<TableReader> reader = openReader(shardId);
-      if (!reader.isDone() && !avoidsCoordinator) {
+      if (!reader.isDone() && !failedNodeIds.contains(local.getCoordinatorNodeId())) {
         context
             .getTask()
             .await(
@@ -172,9 +197,7 @@ final class Fetcher {
               new Routing.Broadcast());
       QueryExecution query =
           coordinator.execute(request.withFetchedPart(new PhysicalPlan(gather, shardIds)));
-      if (avoidsCoordinator) {
-        query.avoidNode(local.getCoordinatorNodeId());
-      }
+      query.avoidNodes(failedNodeIds);
       local.includeQuery(query.getStatistics().thenAccept(this::addStatistics), query::cancel);
       return new RemoteRows(query, context.getTask());
     }

@@ -49,7 +49,8 @@ public final class QueryCoordinator implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("query-timer").factory());
-  private long tickCount;
+  private final FetchTimeout fetchTimeout = new FetchTimeout();
+private long tickCount;
 
   /** Registers the query endpoints with {@code transport}. */
   public QueryCoordinator(Transport transport, NodeResources resources, ShardOpener shardOpener) {
@@ -163,7 +164,9 @@ public final class QueryCoordinator implements AutoCloseable {
     return CompletableFuture.allOf().thenCompose(_ -> shardOpener.openShard(shardId, readToken));
   }
 
-  boolean hasIdleCore() {
+  FetchTimeout getFetchTimeout() { return fetchTimeout; }
+
+boolean hasIdleCore() {
     return resources.getRunnableTaskCount() < resources.getCoreCount();
   }
 

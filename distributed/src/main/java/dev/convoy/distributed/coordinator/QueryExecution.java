@@ -154,9 +154,7 @@ public final class QueryExecution implements BatchSource {
   }
 
   /** Prefers the replicas of other nodes. Call it before the first read. */
-  void avoidNode(int nodeId) {
-    planner.excludeNodes(Set.of(nodeId));
-  }
+  void avoidNodes(Set<Integer> nodeIds) { planner.excludeNodes(nodeIds); }
 
   private void runAttempts() {
     long firstFailureNanos = 0;

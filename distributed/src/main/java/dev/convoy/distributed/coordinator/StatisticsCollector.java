@@ -78,7 +78,7 @@ final class StatisticsCollector {
         allReports.stream().mapToLong(NodeReport::frameCount).sum(),
         allReports.stream().mapToLong(NodeReport::networkBytes).sum(),
         allReports.stream().mapToLong(NodeReport::cpuNanos).sum()
-            + fetched.stream().mapToLong(QueryStatistics::cpuNanos).sum()
+            + (last == null ? 0 : last.getFetcher().getRemoteCpuNanos())
             + checkNanos,
         reportsByAttempt.stream()
                 .mapToLong(part -> part.stream().mapToLong(NodeReport::cpuNanos).max().orElse(0))

@@ -69,4 +69,6 @@ final class ZoneSelector {
     }
     return Optional.of(shardsByNode);
   }
+
+boolean isInLocalZone(int nodeId) { return zones.stream().anyMatch(nodeIds -> nodeIds.contains(localNodeId) && nodeIds.contains(nodeId)); }
 }

@@ -80,7 +80,10 @@ public final class FetchKeys {
     return List.copyOf(keysByShard.keySet());
   }
 
-  public boolean isReplicated() {
+  /** Returns the number of shard keys that runtime filters list. */
+public int getListedKeyCount() { return valuesByColumn.getOrDefault(shardKey, Set.of()).size(); }
+
+public boolean isReplicated() {
     return scan.table().distribution() == TableDistribution.REPLICATED;
   }
 

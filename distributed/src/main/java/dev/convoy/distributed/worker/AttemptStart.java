@@ -36,7 +36,8 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
       boolean usesSummaries,
       boolean isProfiled,
       boolean isWarmUp,
-      boolean isShort) {}
+      boolean isShort) {
+public Program withRoot(PlanNode newRoot) { return new Program(newRoot, List.of(), List.of(), layout, forwarding, priority, evaluationContext, memoryLimitBytes, isCacheEnabled, usesSummaries, isProfiled, isWarmUp, isShort); } }
 
   /** Stops a node's tasks. */
   @Tag("Stop")

@@ -158,22 +158,21 @@ public final class NodeAttempt {
   }
 
   /**
-   * Returns the operators of {@code input}, a variant of the input of {@code fetch}, on one local
-   * replica.
+   * Returns the operators of {@code input}, a variant of {@code original}, on local replicas.
    */
   public BatchSource createShardReader(
-      Exchange fetch, PlanNode input, int shardId, TableReader reader, TaskContext task) {
+      PlanNode original, PlanNode input, Map<Integer, TableReader> readersByShard, TaskContext task) {
     WorkerLayout layout =
         new WorkerLayout(
-            List.of(new WorkerLayout.Worker(nodeId, List.of(shardId))),
+            List.of(new WorkerLayout.Worker(nodeId, List.copyOf(readersByShard.keySet()))),
             nodeId,
             state.program().layout().shardCount(),
             0);
     ShardScans shards = new ShardScans(layout, state.program().evaluationContext());
-    shards.addReader(shardId, reader);
+    readersByShard.forEach(shards::addReader);
     PlanProfiler profiler = state.profiler();
     if (profiler != null) {
-      profiler.addVariant(fetch.input(), input);
+      profiler.addVariant(original, input);
     }
     return new WorkerState(state.withShards(shards), 0).createFragment(input, task);
   }

@@ -115,7 +115,8 @@ public final class QueryLog {
 
   /** Must follow {@link #finishTrace}, but may wait until the client has its reply. */
   void summarizeTrace(StatementTrace trace) {
-    trace.summarizePlan();
+    if (trace.retainsPlan()) { return; }
+trace.summarizePlan();
     synchronized (this) {
       if (bytesByTrace.containsKey(trace)) {
         updateSize(trace);

@@ -31,6 +31,7 @@ public final class StatementTrace {
   private static final int MAX_PARAMETER_LENGTH = 64;
   private static final int MAX_MESSAGE_LENGTH = 1000;
   private static final int FIXED_BYTES = 1000;
+private static final int RETAINED_PLAN_BYTES = 8000;
 
   private final long id;
   private final int processId;
@@ -53,7 +54,8 @@ public final class StatementTrace {
   private volatile CompletableFuture<QueryStatistics> statistics =
       CompletableFuture.completedFuture(QueryStatistics.EMPTY);
   private volatile LongSupplier withheldBytes = () -> 0;
-  private volatile boolean readsLastQuery;
+  private volatile boolean retainsPlan;
+private volatile boolean readsLastQuery;
   private volatile boolean hidesSourceValues;
   private volatile boolean hidesKeyValues;
   private boolean endsTransaction;
@@ -205,7 +207,12 @@ public final class StatementTrace {
     return hidesSourceValues || hidesKeyValues;
   }
 
-  public void setPlan(OptimizedPlan plan) {
+  /** Call if the plan is small and shares most of its objects with a cache. It is then printed only when the log is read. */
+public void retainPlan() { retainsPlan = true; }
+
+boolean retainsPlan() { return retainsPlan; }
+
+public void setPlan(OptimizedPlan plan) {
     this.plan = plan;
   }
 
@@ -308,8 +315,7 @@ public final class StatementTrace {
 
   /** Returns the heap that the finished trace retains. */
   long estimateBytes() {
-    return FIXED_BYTES
-        + (long) Character.BYTES
+    return FIXED_BYTES + (retainsPlan ? RETAINED_PLAN_BYTES : 0) + (long) Character.BYTES
             * (sql.length() + MAX_MESSAGE_LENGTH + planSummary.estimateCharacterCount());
   }
 

@@ -19,7 +19,8 @@ import java.util.function.Supplier;
 /** Runs one SELECT statement, with a plan from another node if there is one. */
 public final class SelectRunner {
   private static final int MIN_REMOTE_SCAN_COUNT = 2;
-  private static final int MAX_VISITED_NODE_COUNT = 200;
+  private static final int MAX_RETAINED_NODE_COUNT = 32;
+private static final int MAX_VISITED_NODE_COUNT = 200;
 
   private final ParsedStatement parsed;
   private final Statement.Select statement;
@@ -51,6 +52,7 @@ public final class SelectRunner {
         context.node().preparedPlans().findPlan(parsed, parameters, context, runner.getBasis());
     if (prepared.isPresent()) {
       checkReads(prepared.get(), context);
+if (prepared.get().entry().found().estimates().size() <= MAX_RETAINED_NODE_COUNT) { context.trace().retainPlan(); }
       return runner.runSelect(prepared.get(), query);
     }
     if (pendingPlan.isEmpty()
