@@ -1,6 +1,5 @@
 package dev.convoy.correctness;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -110,15 +110,24 @@ class FetchPlanTest {
     }
   }
 
-  @Test void streamsRowsThatExceedReply() throws SQLException {
-try (SqlClient client = connect()) {
- client.execute("CREATE TABLE fetch_notes (id integer PRIMARY KEY, body text); INSERT INTO fetch_notes SELECT n, repeat(n::text || 'x', 150000) FROM generate_series(1, 9) n");
- assertThat(client.queryRows("SELECT body FROM fetch_notes WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)")).containsExactlyInAnyOrderElementsOf(
-   IntStream.rangeClosed(1, 8).mapToObj(id -> (id + "x").repeat(150_000)).toList());
- assertThat(client.queryValue("SELECT round_trip_count BETWEEN 3 AND round_trip_bound FROM convoy.last_query")).isEqualTo("t");
-}}
+  @Test
+  void streamsRowsThatExceedReply() throws SQLException {
+    try (SqlClient client = connect()) {
+      client.execute(
+          "CREATE TABLE fetch_notes (id integer PRIMARY KEY, body text); INSERT INTO fetch_notes SELECT n, repeat(n::text || 'x', 150000) FROM generate_series(1, 9) n");
+      assertThat(
+              client.queryRows("SELECT body FROM fetch_notes WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)"))
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.rangeClosed(1, 8).mapToObj(id -> (id + "x").repeat(150_000)).toList());
+      assertThat(
+              client.queryValue(
+                  "SELECT round_trip_count BETWEEN 3 AND round_trip_bound FROM convoy.last_query"))
+          .isEqualTo("t");
+    }
+  }
 
-@Test void frequentKeyDoesNotRunPlanOfRareKey() throws SQLException {
+  @Test
+  void frequentKeyDoesNotRunPlanOfRareKey() throws SQLException {
     try (SqlClient client = connect()) {
       for (int account : new int[] {500, 501, 502, 503, 1}) {
         var _ = queryPrepared(client, UNPAID, List.of(account, LocalDate.of(2020, 1, 5)));

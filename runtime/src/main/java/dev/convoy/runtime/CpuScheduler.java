@@ -24,6 +24,12 @@ final class CpuScheduler {
   private static final long STALL_NANOS = 15_000_000;
   private static final long STALLS_PER_SECOND = 1_000_000_000 / STALL_NANOS;
   private static final int MAX_EXTRA_PERMIT_COUNT = 2;
+  private static final long MAX_URGENT_WAIT_NANOS = 500_000_000;
+  // A burst or a pause leaves a shorter backlog. The first tasks run uncompiled code, and get more
+  // time.
+  private static final long OVERLOAD_NANOS = 5_000_000_000L;
+  private static final long COLD_OVERLOAD_NANOS = 30_000_000_000L;
+  private static final long COLD_PROGRESS_COUNT = 20_000;
   private static final Comparator<Waiter> ORDER =
       Comparator.<Waiter>comparingLong(waiter -> waiter.rank.deadline())
           .thenComparingLong(waiter -> waiter.sequenceNumber);
@@ -37,6 +43,8 @@ final class CpuScheduler {
   // The time that urgent tasks have taken from waiting foreground tasks, less what those had since.
   private long urgentDebtNanos;
   private long requestCount;
+  // When the urgent queue was last empty.
+  private long urgentBacklogStartNanos;
   private int runningCount;
   private long progressCount;
   private boolean isWatching;
@@ -62,7 +70,11 @@ final class CpuScheduler {
   }
 
   /** A queued request for a permit. */
-  private record Waiter(Rank rank, long sequenceNumber, Runnable grantListener) {}
+  private record Waiter(Rank rank, long sequenceNumber, Runnable grantListener, long requestNanos) {
+    Waiter(Rank rank, long sequenceNumber, Runnable grantListener) {
+      this(rank, sequenceNumber, grantListener, System.nanoTime());
+    }
+  }
 
   /** {@code watchExecutor} runs the watch for stalled tasks. */
   CpuScheduler(int permitCount, Executor watchExecutor) {
@@ -79,6 +91,7 @@ final class CpuScheduler {
       addRunning(1);
       return true;
     }
+    urgentBacklogStartNanos = urgent.isEmpty() ? System.nanoTime() : urgentBacklogStartNanos;
     getQueue(rank).add(new Waiter(rank, requestCount++, grantListener));
     if (!isWatching) {
       isWatching = true;
@@ -89,6 +102,7 @@ final class CpuScheduler {
 
   /** Moves the queued requests with one of {@code grantListeners} ahead of all others. */
   synchronized void promoteRequests(Set<Runnable> grantListeners) {
+    urgentBacklogStartNanos = urgent.isEmpty() ? System.nanoTime() : urgentBacklogStartNanos;
     List<Runnable> promoted = new ArrayList<>();
     for (PriorityQueue<Waiter> queue : List.of(urgent, foreground, background)) {
       queue.removeIf(
@@ -139,6 +153,18 @@ final class CpuScheduler {
           case FOREGROUND -> isBackgroundDue() || (!isUrgentBurstOver() && !urgent.isEmpty());
           case BACKGROUND -> !selectInteractiveQueue().isEmpty();
         };
+  }
+
+  /**
+   * Returns whether urgent tasks have a lasting backlog and wait long, at the {@link
+   * System#nanoTime} {@code nowNanos}.
+   */
+  synchronized boolean isOverloaded(long nowNanos) {
+    Waiter first = urgent.peek();
+    return first != null
+        && nowNanos - first.requestNanos() > MAX_URGENT_WAIT_NANOS
+        && nowNanos - urgentBacklogStartNanos
+            > (progressCount < COLD_PROGRESS_COUNT ? COLD_OVERLOAD_NANOS : OVERLOAD_NANOS);
   }
 
   synchronized int getRunnableCount() {

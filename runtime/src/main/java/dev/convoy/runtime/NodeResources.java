@@ -71,6 +71,11 @@ public final class NodeResources {
     return scheduler.measureLoadPercent();
   }
 
+  /** Returns whether urgent tasks have arrived faster than they end for several seconds. */
+  public boolean isOverloaded() {
+    return scheduler.isOverloaded(System.nanoTime());
+  }
+
   CpuScheduler getScheduler() {
     return scheduler;
   }

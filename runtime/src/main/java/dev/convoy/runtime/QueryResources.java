@@ -137,6 +137,11 @@ public final class QueryResources implements AutoCloseable {
     return node.getCoreCount();
   }
 
+  /** See {@link NodeResources#isOverloaded}. */
+  public boolean isNodeOverloaded() {
+    return node.isOverloaded();
+  }
+
   boolean isCancelled() {
     return cancellation.get() != null;
   }

@@ -75,6 +75,19 @@ class CpuSchedulerTest {
   }
 
   @Test
+  void onlyLastingBacklogOfUrgentTasksIsOverload() {
+    long laterNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
+    List.of(FOREGROUND, FOREGROUND).forEach(this::requestPermit);
+    assertThat(scheduler.isOverloaded(laterNanos)).isFalse();
+    long startNanos = System.nanoTime();
+    requestPermit(new Rank(CpuScheduler.Tier.URGENT, 0));
+    assertThat(scheduler.isOverloaded(startNanos + Duration.ofSeconds(4).toNanos())).isFalse();
+    assertThat(scheduler.isOverloaded(laterNanos)).isTrue();
+    scheduler.releasePermit();
+    assertThat(scheduler.isOverloaded(laterNanos)).isFalse();
+  }
+
+  @Test
   void grantsAPermitWhileAllLentOnesAreBlocked() {
     CpuScheduler watched = new CpuScheduler(1, Thread::startVirtualThread);
     for (int i = 0; i < 3; i++) {

@@ -105,6 +105,11 @@ public final class AdmissionQueue {
                   costClass == CostClass.LONG ? "long " : "",
                   Math.round(pool.getRate())));
     }
+    return enqueueQuery(queryId, shape);
+  }
+
+  /** As {@link #requestSlot}, but never refuses. */
+  public CompletableFuture<Boolean> enqueueQuery(long queryId, QueryShape shape) {
     CompletableFuture<Boolean> admission = new CompletableFuture<>();
     waiting.put(queryId, new WaitingQuery(shape, admission));
     admitWaiting();

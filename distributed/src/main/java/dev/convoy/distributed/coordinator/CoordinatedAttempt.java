@@ -108,7 +108,14 @@ final class CoordinatedAttempt implements BatchSource {
             request.virtualTables(),
             supervisor::acceptReport);
     var _ = supervisor.getStopSignal().thenRun(local::stop);
-    fetcher = new Fetcher(request, coordinator, local, supervisor, new FetchRequests(coordinator.getFetchTimeout(), transport, selector, local, program, request));
+    fetcher =
+        new Fetcher(
+            request,
+            coordinator,
+            local,
+            supervisor,
+            new FetchRequests(
+                coordinator.getFetchTimeout(), transport, selector, local, program, request));
     task = local.getResources().createTask();
     task.markUrgent();
     pendingReports.put(localId, local.getReport().thenApply(Optional::of));

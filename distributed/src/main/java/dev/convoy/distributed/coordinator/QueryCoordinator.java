@@ -50,7 +50,7 @@ public final class QueryCoordinator implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("query-timer").factory());
   private final FetchTimeout fetchTimeout = new FetchTimeout();
-private long tickCount;
+  private long tickCount;
 
   /** Registers the query endpoints with {@code transport}. */
   public QueryCoordinator(Transport transport, NodeResources resources, ShardOpener shardOpener) {
@@ -164,9 +164,11 @@ private long tickCount;
     return CompletableFuture.allOf().thenCompose(_ -> shardOpener.openShard(shardId, readToken));
   }
 
-  FetchTimeout getFetchTimeout() { return fetchTimeout; }
+  FetchTimeout getFetchTimeout() {
+    return fetchTimeout;
+  }
 
-boolean hasIdleCore() {
+  boolean hasIdleCore() {
     return resources.getRunnableTaskCount() < resources.getCoreCount();
   }
 

@@ -154,7 +154,9 @@ public final class QueryExecution implements BatchSource {
   }
 
   /** Prefers the replicas of other nodes. Call it before the first read. */
-  void avoidNodes(Set<Integer> nodeIds) { planner.excludeNodes(nodeIds); }
+  void avoidNodes(Set<Integer> nodeIds) {
+    planner.excludeNodes(nodeIds);
+  }
 
   private void runAttempts() {
     long firstFailureNanos = 0;

@@ -1,6 +1,5 @@
 package dev.convoy.distributed.placement;
 
-import java.util.function.IntFunction;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.QueryTopology;
 import dev.convoy.distributed.schedule.ScheduleBuilder;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -112,26 +112,41 @@ public final class ReplicaSelector {
         localId);
   }
 
-  /** Returns {@code shardIds} by node, on few healthy nodes other than this one. The local zone wins a tie. A shard without such a node is omitted. */
-public Map<Integer, List<Integer>> selectFewestNodes(List<Integer> shardIds, IntFunction<List<Integer>> replicaNodeIds) {
- Map<Integer, List<Integer>> unassigned = new HashMap<>();
- shardIds.forEach(shardId -> replicaNodeIds.apply(shardId).forEach(nodeId -> unassigned.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(shardId)));
- List<Map.Entry<Integer, List<Integer>>> candidates = new ArrayList<>(unassigned.entrySet());
- candidates.removeIf(entry -> entry.getKey() == transport.getLocalNodeId() || !isHealthy(entry.getKey()) || weights.isOverloaded(entry.getKey()));
- Collections.shuffle(candidates, ThreadLocalRandom.current());
- candidates.sort(Comparator.comparing(entry -> !zones.isInLocalZone(entry.getKey())));
- Map<Integer, List<Integer>> shardsByNode = new HashMap<>();
- while (!candidates.isEmpty()) {
-  Map.Entry<Integer, List<Integer>> best = Collections.max(candidates, Comparator.comparingInt(entry -> entry.getValue().size()));
-  Set<Integer> assigned = Set.copyOf(best.getValue());
-  shardsByNode.put(best.getKey(), List.copyOf(best.getValue()));
-  candidates.forEach(entry -> entry.getValue().removeAll(assigned));
-  candidates.removeIf(entry -> entry.getValue().isEmpty());
- }
- return shardsByNode;
-}
+  /**
+   * Returns {@code shardIds} by node, on few healthy nodes other than this one. The local zone wins
+   * a tie. A shard without such a node is omitted.
+   */
+  public Map<Integer, List<Integer>> selectFewestNodes(
+      List<Integer> shardIds, IntFunction<List<Integer>> replicaNodeIds) {
+    Map<Integer, List<Integer>> unassigned = new HashMap<>();
+    shardIds.forEach(
+        shardId ->
+            replicaNodeIds
+                .apply(shardId)
+                .forEach(
+                    nodeId ->
+                        unassigned.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(shardId)));
+    List<Map.Entry<Integer, List<Integer>>> candidates = new ArrayList<>(unassigned.entrySet());
+    candidates.removeIf(
+        entry ->
+            entry.getKey() == transport.getLocalNodeId()
+                || !isHealthy(entry.getKey())
+                || weights.isOverloaded(entry.getKey()));
+    Collections.shuffle(candidates, ThreadLocalRandom.current());
+    candidates.sort(Comparator.comparing(entry -> !zones.isInLocalZone(entry.getKey())));
+    Map<Integer, List<Integer>> shardsByNode = new HashMap<>();
+    while (!candidates.isEmpty()) {
+      Map.Entry<Integer, List<Integer>> best =
+          Collections.max(candidates, Comparator.comparingInt(entry -> entry.getValue().size()));
+      Set<Integer> assigned = Set.copyOf(best.getValue());
+      shardsByNode.put(best.getKey(), List.copyOf(best.getValue()));
+      candidates.forEach(entry -> entry.getValue().removeAll(assigned));
+      candidates.removeIf(entry -> entry.getValue().isEmpty());
+    }
+    return shardsByNode;
+  }
 
-/** {@code sign} is 1 when an attempt starts on {@code layout}, and -1 when it ends. */
+  /** {@code sign} is 1 when an attempt starts on {@code layout}, and -1 when it ends. */
   public void addLoad(WorkerLayout layout, int sign) {
     for (WorkerLayout.Worker worker : layout.workers()) {
       activeShardCounts.merge(worker.nodeId(), sign * worker.shardIds().size(), Integer::sum);

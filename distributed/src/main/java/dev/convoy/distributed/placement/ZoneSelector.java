@@ -70,5 +70,8 @@ final class ZoneSelector {
     return Optional.of(shardsByNode);
   }
 
-boolean isInLocalZone(int nodeId) { return zones.stream().anyMatch(nodeIds -> nodeIds.contains(localNodeId) && nodeIds.contains(nodeId)); }
+  boolean isInLocalZone(int nodeId) {
+    return zones.stream()
+        .anyMatch(nodeIds -> nodeIds.contains(localNodeId) && nodeIds.contains(nodeId));
+  }
 }

@@ -81,9 +81,11 @@ public final class FetchKeys {
   }
 
   /** Returns the number of shard keys that runtime filters list. */
-public int getListedKeyCount() { return valuesByColumn.getOrDefault(shardKey, Set.of()).size(); }
+  public int getListedKeyCount() {
+    return valuesByColumn.getOrDefault(shardKey, Set.of()).size();
+  }
 
-public boolean isReplicated() {
+  public boolean isReplicated() {
     return scan.table().distribution() == TableDistribution.REPLICATED;
   }
 

@@ -25,6 +25,7 @@ import java.util.function.IntFunction;
  * @param usesSummaries whether aggregations may read the key summaries of segments
  * @param isProfiled whether to measure each operator
  * @param isWarmUp whether a node runs the query for its warm-up, and no client waits for it
+ * @param mayBeRefused whether an overload refuses the query, or else only delays it
  */
 public record QueryRequest(
     PhysicalPlan plan,
@@ -41,6 +42,7 @@ public record QueryRequest(
     boolean usesSummaries,
     boolean isProfiled,
     boolean isWarmUp,
+    boolean mayBeRefused,
     StragglerPolicy stragglerPolicy,
     ForwardingPolicy forwarding) {
 
@@ -50,6 +52,11 @@ public record QueryRequest(
    */
   public boolean isShort() {
     return costMillis < SchedulingConfig.MAX_SHORT_COST_MILLIS || !plan.listFetches().isEmpty();
+  }
+
+  /** Returns false for a query on system tables only. */
+  public boolean readsShards() {
+    return !plan.listFetches().isEmpty() || !Fragment.collectFragments(plan.root()).isEmpty();
   }
 
   /** Returns whether the query may read and record the results of subplans. */
@@ -65,15 +72,16 @@ public record QueryRequest(
   }
 
   public QueryRequest withPlan(PhysicalPlan newPlan) {
-    return withPlan(newPlan, costMillis);
+    return withPlan(newPlan, costMillis, mayBeRefused);
   }
 
   /** Returns the short query that runs {@code part} for a fetch of this one. */
   public QueryRequest withFetchedPart(PhysicalPlan part) {
-    return withPlan(part, 0);
+    return withPlan(part, 0, false);
   }
 
-  private QueryRequest withPlan(PhysicalPlan newPlan, double newCostMillis) {
+  private QueryRequest withPlan(
+      PhysicalPlan newPlan, double newCostMillis, boolean newMayBeRefused) {
     return new QueryRequest(
         newPlan,
         replanner,
@@ -89,6 +97,7 @@ public record QueryRequest(
         usesSummaries,
         isProfiled,
         isWarmUp,
+        newMayBeRefused,
         stragglerPolicy,
         forwarding);
   }

@@ -121,7 +121,8 @@ public final class ScheduleBuilder {
     }
     for (Exchange fetch : request.plan().listFetches()) {
       // Each shard may need a fetch request, and then the request and the stream of a query.
-      streamCount += 3L * new FetchKeys(fetch, _ -> null, request.shardCount()).getShardIds().size();
+      streamCount +=
+          3L * new FetchKeys(fetch, _ -> null, request.shardCount()).getShardIds().size();
     }
     int schedulerCount = topology.usesSharedScheduler() || request.usesSubplanCache() ? 1 : 0;
     int checkCount = request.usesSubplanCache() ? nodeCount : 0;

@@ -59,9 +59,9 @@ public final class SchedulingConfig {
   public static final long MAX_WITHHELD_BYTES = 4 << 20;
 
   /** A node declines a fetch request after this time. Its coordinator waits twice as long. */
-public static final long MAX_FETCH_MILLIS = 200;
+  public static final long MAX_FETCH_MILLIS = 200;
 
-public static final int MAX_ATTEMPT_COUNT = 20;
+  public static final int MAX_ATTEMPT_COUNT = 20;
   public static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   /** Each retry from the third on waits this much longer than the previous one. */

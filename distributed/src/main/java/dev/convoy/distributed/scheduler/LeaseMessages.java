@@ -37,6 +37,7 @@ final class LeaseMessages {
       long queryId,
       QueryShape shape,
       boolean isAdmitted,
+      boolean mayBeRefused,
       ReplicaCandidates candidates,
       Set<Integer> failedNodeIds,
       List<Digest> fingerprints,

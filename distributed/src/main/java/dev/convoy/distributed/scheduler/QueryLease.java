@@ -54,6 +54,18 @@ public final class QueryLease {
       TrafficCounters counters,
       TaskContext waiter) {
     if (request.isShort()) {
+      if (!isAdmitted
+          && request.mayBeRefused()
+          && waiter.getQuery().isNodeOverloaded()
+          && request.readsShards()) {
+        scheduler.recordRefusal();
+        throw new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "the cluster is overloaded: short queries arrive at node "
+                + scheduler.getTransport().getLocalNodeId()
+                + " faster than they end; retry later");
+      }
+      isAdmitted = true;
       return new LeaseGrant(
           QueryPriority.createDefault(),
           SchedulingConfig.TICK_NANOS,
@@ -75,6 +87,7 @@ public final class QueryLease {
                     queryId,
                     shape,
                     isAdmitted,
+                    request.mayBeRefused(),
                     selector.listCandidates(request, topology, failureCountsByNode),
                     failureCountsByNode.keySet().stream()
                         .filter(nodeId -> !selector.isHealthy(nodeId))
@@ -93,6 +106,7 @@ public final class QueryLease {
                         queryId,
                         shape,
                         isAdmitted,
+                        request.mayBeRefused(),
                         ReplicaCandidates.NONE,
                         Set.of(),
                         List.of(),

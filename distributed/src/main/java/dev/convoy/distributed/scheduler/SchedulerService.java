@@ -77,7 +77,9 @@ final class SchedulerService {
     CompletableFuture<Boolean> admission =
         request.isAdmitted()
             ? CompletableFuture.completedFuture(true)
-            : queue.requestSlot(request.queryId(), admittedShape);
+            : request.mayBeRefused()
+                ? queue.requestSlot(request.queryId(), admittedShape)
+                : queue.enqueueQuery(request.queryId(), admittedShape);
     Lease lease =
         leases.computeIfAbsent(
             request.queryId(),

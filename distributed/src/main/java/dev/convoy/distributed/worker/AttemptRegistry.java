@@ -68,8 +68,12 @@ public final class AttemptRegistry {
     transport.registerReceiver(AttemptInquiry.Reply.ENDPOINT, this::handleReply);
     transport.registerReceiver(AttemptStatus.Request.ENDPOINT, this::sendStatus);
     FetchService fetches = new FetchService(this, shardOpener);
-transport.registerHandler(FetchService.ENDPOINT, (_, request) -> CompletableFuture.supplyAsync(() -> fetches.serveRequest(request), Thread::startVirtualThread));
-transport.addDisconnectListener(this::handleDisconnect);
+    transport.registerHandler(
+        FetchService.ENDPOINT,
+        (_, request) ->
+            CompletableFuture.supplyAsync(
+                () -> fetches.serveRequest(request), Thread::startVirtualThread));
+    transport.addDisconnectListener(this::handleDisconnect);
   }
 
   /** Starts this node's tasks. The caller must release the attempt. */
@@ -142,16 +146,27 @@ transport.addDisconnectListener(this::handleDisconnect);
   }
 
   private NodeAttempt startRemote(AttemptStart start) {
-    NodeAttempt attempt = startForPeer(start.attemptId(), RecordCodec.decode(start.encodedProgram(), AttemptStart.Program.class), start.readTokens());
-attempt.release(); return attempt; }
+    NodeAttempt attempt =
+        startForPeer(
+            start.attemptId(),
+            RecordCodec.decode(start.encodedProgram(), AttemptStart.Program.class),
+            start.readTokens());
+    attempt.release();
+    return attempt;
+  }
 
-/** As {@link #start}, for another coordinator. */
-NodeAttempt startForPeer(long attemptId, AttemptStart.Program program, Map<Integer, byte[]> readTokens) { return start(attemptId, program, readTokens,
-            table -> {
-              throw new IllegalArgumentException(
-                  "virtual table " + table.name() + " is readable only on the coordinator");
-            },
-            _ -> {});
+  /** As {@link #start}, for another coordinator. */
+  NodeAttempt startForPeer(
+      long attemptId, AttemptStart.Program program, Map<Integer, byte[]> readTokens) {
+    return start(
+        attemptId,
+        program,
+        readTokens,
+        table -> {
+          throw new IllegalArgumentException(
+              "virtual table " + table.name() + " is readable only on the coordinator");
+        },
+        _ -> {});
   }
 
   private void routeMessage(int peerId, StreamMessage message) {

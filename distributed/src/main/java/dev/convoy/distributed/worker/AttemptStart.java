@@ -37,7 +37,23 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
       boolean isProfiled,
       boolean isWarmUp,
       boolean isShort) {
-public Program withRoot(PlanNode newRoot) { return new Program(newRoot, List.of(), List.of(), layout, forwarding, priority, evaluationContext, memoryLimitBytes, isCacheEnabled, usesSummaries, isProfiled, isWarmUp, isShort); } }
+    public Program withRoot(PlanNode newRoot) {
+      return new Program(
+          newRoot,
+          List.of(),
+          List.of(),
+          layout,
+          forwarding,
+          priority,
+          evaluationContext,
+          memoryLimitBytes,
+          isCacheEnabled,
+          usesSummaries,
+          isProfiled,
+          isWarmUp,
+          isShort);
+    }
+  }
 
   /** Stops a node's tasks. */
   @Tag("Stop")

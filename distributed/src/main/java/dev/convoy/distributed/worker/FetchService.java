@@ -1,29 +1,31 @@
 package dev.convoy.distributed.worker;
 
-import java.util.ArrayList;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.io.BatchCodec;
-import dev.convoy.types.vector.BatchSizes;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.io.ByteWriter;
-import java.util.concurrent.CompletableFuture;
-import dev.convoy.transport.Endpoint;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.convoy.types.io.RecordCodec;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.ShardOpener;
-import dev.convoy.storage.scan.TableReader;
-import dev.convoy.types.Tag;
 import dev.convoy.runtime.TaskContext;
-import java.util.concurrent.TimeUnit;
+import dev.convoy.storage.scan.TableReader;
+import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.Tag;
+import dev.convoy.types.io.BatchCodec;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
+import dev.convoy.types.vector.BatchSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Runs the input of a fetch on some of this node's replicas, with one thread, and returns the rows in its reply. That saves the streams and workers
- * of a query. It declines a fetch that has many rows, takes long or fails; the coordinator then runs a query.
+ * Runs the input of a fetch on some of this node's replicas, with one thread, and returns the rows
+ * in its reply. That saves the streams and workers of a query. It declines a fetch that has many
+ * rows, takes long or fails; the coordinator then runs a query.
  */
 public final class FetchService {
   /** The root of the request's program is the input of the fetch, and its layout has no worker. */
@@ -46,18 +48,40 @@ public final class FetchService {
 
   /** Blocks. */
   Reply serveRequest(AttemptStart request) {
-    AttemptStart.Program program = RecordCodec.decode(request.encodedProgram(), AttemptStart.Program.class);
+    AttemptStart.Program program =
+        RecordCodec.decode(request.encodedProgram(), AttemptStart.Program.class);
     NodeAttempt attempt = registry.startForPeer(request.attemptId(), program, Map.of());
     CompletableFuture<Boolean> isTimely = new CompletableFuture<>();
-    var _ = isTimely.thenAccept(hasEnded -> { if (!hasEnded) { attempt.stop(); } });
+    var _ =
+        isTimely.thenAccept(
+            hasEnded -> {
+              if (!hasEnded) {
+                attempt.stop();
+              }
+            });
     List<byte[]> batches = null;
     try {
       TaskContext task = attempt.getResources().createTask();
       task.markUrgent();
       Map<Integer, TableReader> readers = new TreeMap<>();
-      request.readTokens().forEach((shardId, token) -> readers.put(shardId, task.await(shardOpener.openShard(shardId, token))));
-      batches = task.callWithPermit(() -> { var _ = isTimely.completeOnTimeout(false, SchedulingConfig.MAX_FETCH_MILLIS, TimeUnit.MILLISECONDS); return task.callWithCheckpoints(
-          () -> encodeRows(attempt.createShardReader(program.root(), program.root(), readers, task))); }).orElse(null);
+      request
+          .readTokens()
+          .forEach(
+              (shardId, token) ->
+                  readers.put(shardId, task.await(shardOpener.openShard(shardId, token))));
+      batches =
+          task.callWithPermit(
+                  () -> {
+                    var _ =
+                        isTimely.completeOnTimeout(
+                            false, SchedulingConfig.MAX_FETCH_MILLIS, TimeUnit.MILLISECONDS);
+                    return task.callWithCheckpoints(
+                        () ->
+                            encodeRows(
+                                attempt.createShardReader(
+                                    program.root(), program.root(), readers, task)));
+                  })
+              .orElse(null);
     } catch (RuntimeException | Error e) {
       attempt.fail(e);
     } finally {

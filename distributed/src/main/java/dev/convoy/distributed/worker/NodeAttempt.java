@@ -157,11 +157,12 @@ public final class NodeAttempt {
     return worker.createFragment(state.program().root(), task);
   }
 
-  /**
-   * Returns the operators of {@code input}, a variant of {@code original}, on local replicas.
-   */
+  /** Returns the operators of {@code input}, a variant of {@code original}, on local replicas. */
   public BatchSource createShardReader(
-      PlanNode original, PlanNode input, Map<Integer, TableReader> readersByShard, TaskContext task) {
+      PlanNode original,
+      PlanNode input,
+      Map<Integer, TableReader> readersByShard,
+      TaskContext task) {
     WorkerLayout layout =
         new WorkerLayout(
             List.of(new WorkerLayout.Worker(nodeId, List.copyOf(readersByShard.keySet()))),

@@ -137,6 +137,7 @@ final class SimulatedCluster {
         true,
         false,
         false,
+        true,
         policy,
         forwarding);
   }

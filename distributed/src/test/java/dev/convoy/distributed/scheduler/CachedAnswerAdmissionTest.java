@@ -1,6 +1,7 @@
 package dev.convoy.distributed.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.distributed.admission.AdmissionQueue;
 import dev.convoy.distributed.cache.Digest;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CachedAnswerAdmissionTest {
@@ -46,6 +48,17 @@ class CachedAnswerAdmissionTest {
     assertThat(acquireLease(CACHED)).isNotDone();
   }
 
+  @Test
+  void fullQueueRefusesReadButQueuesWrite() {
+    fillSlots(Duration.ofMillis(10));
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 2000)
+                    .forEach(_ -> assertThat(acquireLease(UNCACHED)).isNotDone()))
+        .hasMessageContaining("overloaded");
+    assertThat(acquireLease(UNCACHED, false)).isNotDone();
+  }
+
   private void fillSlots(Duration missCpuTime) {
     acquireLease(UNCACHED).join();
     scheduler.acceptNotice(
@@ -58,12 +71,17 @@ class CachedAnswerAdmissionTest {
   }
 
   private CompletableFuture<LeaseGrant> acquireLease(Digest answer) {
+    return acquireLease(answer, true);
+  }
+
+  private CompletableFuture<LeaseGrant> acquireLease(Digest answer, boolean mayBeRefused) {
     return scheduler.acquireLease(
         2,
         new LeaseMessages.Request(
             ++lastQueryId,
             new QueryShape(1, 1),
             false,
+            mayBeRefused,
             ReplicaCandidates.NONE,
             Set.of(),
             List.of(answer, SHARED_SUBPLAN),

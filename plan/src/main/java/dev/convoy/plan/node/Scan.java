@@ -6,6 +6,7 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.io.Interned;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * {@code outputCount} of which are returned, and {@code split} divides a shard among workers.
  */
 public record Scan(
-    TableDescriptor table,
+    @Interned TableDescriptor table,
     List<Column> columns,
     List<Integer> ordinals,
     int outputCount,

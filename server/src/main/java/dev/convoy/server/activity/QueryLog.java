@@ -115,8 +115,10 @@ public final class QueryLog {
 
   /** Must follow {@link #finishTrace}, but may wait until the client has its reply. */
   void summarizeTrace(StatementTrace trace) {
-    if (trace.retainsPlan()) { return; }
-trace.summarizePlan();
+    if (trace.retainsPlan()) {
+      return;
+    }
+    trace.summarizePlan();
     synchronized (this) {
       if (bytesByTrace.containsKey(trace)) {
         updateSize(trace);

@@ -31,7 +31,7 @@ public final class StatementTrace {
   private static final int MAX_PARAMETER_LENGTH = 64;
   private static final int MAX_MESSAGE_LENGTH = 1000;
   private static final int FIXED_BYTES = 1000;
-private static final int RETAINED_PLAN_BYTES = 8000;
+  private static final int RETAINED_PLAN_BYTES = 8000;
 
   private final long id;
   private final int processId;
@@ -55,7 +55,7 @@ private static final int RETAINED_PLAN_BYTES = 8000;
       CompletableFuture.completedFuture(QueryStatistics.EMPTY);
   private volatile LongSupplier withheldBytes = () -> 0;
   private volatile boolean retainsPlan;
-private volatile boolean readsLastQuery;
+  private volatile boolean readsLastQuery;
   private volatile boolean hidesSourceValues;
   private volatile boolean hidesKeyValues;
   private boolean endsTransaction;
@@ -207,12 +207,19 @@ private volatile boolean readsLastQuery;
     return hidesSourceValues || hidesKeyValues;
   }
 
-  /** Call if the plan is small and shares most of its objects with a cache. It is then printed only when the log is read. */
-public void retainPlan() { retainsPlan = true; }
+  /**
+   * Call if the plan is small and shares most of its objects with a cache. It is then printed only
+   * when the log is read.
+   */
+  public void retainPlan() {
+    retainsPlan = true;
+  }
 
-boolean retainsPlan() { return retainsPlan; }
+  boolean retainsPlan() {
+    return retainsPlan;
+  }
 
-public void setPlan(OptimizedPlan plan) {
+  public void setPlan(OptimizedPlan plan) {
     this.plan = plan;
   }
 
@@ -315,7 +322,9 @@ public void setPlan(OptimizedPlan plan) {
 
   /** Returns the heap that the finished trace retains. */
   long estimateBytes() {
-    return FIXED_BYTES + (retainsPlan ? RETAINED_PLAN_BYTES : 0) + (long) Character.BYTES
+    return FIXED_BYTES
+        + (retainsPlan ? RETAINED_PLAN_BYTES : 0)
+        + (long) Character.BYTES
             * (sql.length() + MAX_MESSAGE_LENGTH + planSummary.estimateCharacterCount());
   }
 

@@ -48,6 +48,7 @@ public final class QueryRunner {
   private final ResidentRows residentRows;
   private @Nullable PlanningBasis basis;
   private int planningRequestCount;
+  private boolean isWrite;
 
   public QueryRunner(StatementContext context) {
     this.context = context;
@@ -55,7 +56,7 @@ public final class QueryRunner {
   }
 
   public StatementResult.Rows runSelect(BoundQuery query) {
-    return createSelectResult(ResultColumns.of(query), openQuery(query));
+    return createSelectResult(ResultColumns.of(query), openRows(query));
   }
 
   /** Runs {@code remote}, and binds {@code query} only if it needs another plan. */
@@ -83,7 +84,7 @@ public final class QueryRunner {
                 context.evaluation());
     return new StatementResult.Rows(
         ResultColumns.of(query),
-        openQuery(query),
+        openRows(query),
         names,
         rowCount -> "COPY " + rowCount,
         formatters);
@@ -118,7 +119,13 @@ public final class QueryRunner {
         EXPLAIN_COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
   }
 
+  /** Opens the query of a write, which an overload delays but never refuses. */
   BatchSource openQuery(BoundQuery query) {
+    isWrite = true;
+    return openRows(query);
+  }
+
+  private BatchSource openRows(BoundQuery query) {
     return LiteralPlans.isLiteral(query.plan())
         ? LiteralPlans.openPlan(query.plan(), context)
         : openWithRetry(optimizeQuery(query), () -> query);
@@ -304,6 +311,7 @@ public final class QueryRunner {
                     context.settings().isEnabled(Setting.ENABLE_SUMMARIES),
                     isProfiled,
                     context.session().isWarmUp(),
+                    !isWrite,
                     StragglerPolicy.valueOf(
                         context
                             .settings()

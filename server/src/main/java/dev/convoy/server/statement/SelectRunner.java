@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 public final class SelectRunner {
   private static final int MIN_REMOTE_SCAN_COUNT = 2;
   private static final int MAX_RETAINED_NODE_COUNT = 32;
-private static final int MAX_VISITED_NODE_COUNT = 200;
+  private static final int MAX_VISITED_NODE_COUNT = 200;
 
   private final ParsedStatement parsed;
   private final Statement.Select statement;
@@ -52,7 +52,9 @@ private static final int MAX_VISITED_NODE_COUNT = 200;
         context.node().preparedPlans().findPlan(parsed, parameters, context, runner.getBasis());
     if (prepared.isPresent()) {
       checkReads(prepared.get(), context);
-if (prepared.get().entry().found().estimates().size() <= MAX_RETAINED_NODE_COUNT) { context.trace().retainPlan(); }
+      if (prepared.get().entry().found().estimates().size() <= MAX_RETAINED_NODE_COUNT) {
+        context.trace().retainPlan();
+      }
       return runner.runSelect(prepared.get(), query);
     }
     if (pendingPlan.isEmpty()
