@@ -42,6 +42,14 @@ public interface Transaction extends AutoCloseable {
   void deleteRows(TableDescriptor table, Batch keys);
 
   /**
+   * Deletes the rows that the statement sees and whose LONG column at {@code ordinal} has a stored
+   * value in the inclusive range, and returns their count. The log gets no row ids. Does nothing
+   * and returns no count if this transaction has written to the table, if the column was added
+   * later, or if an index lacks it or is not ready.
+   */
+  OptionalLong tryDeleteRange(TableDescriptor table, int ordinal, long minimum, long maximum);
+
+  /**
    * As {@link #deleteRows}, waits for an open transaction that has deleted one of the rows, and
    * conflicts with a committed one. It neither changes nor locks them.
    */

@@ -4,9 +4,11 @@ import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.storage.DeletedRange;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all.
@@ -23,14 +25,32 @@ record EncodedWrite(
     boolean isDeleteOptional,
     LockSet locks,
     boolean isPipelined,
-    long firstRowId) {
+    long firstRowId,
+    @Nullable DeletedRange deletedRange) {
   private static final int OVERHEAD_BYTES = 256;
+
+  static EncodedWrite createRangeDelete(
+      TableDescriptor table, int statementNumber, int writeNumber, DeletedRange range) {
+    return new EncodedWrite(
+        table,
+        statementNumber,
+        writeNumber,
+        new long[0],
+        new byte[0],
+        new long[0],
+        false,
+        new LockSet(table.tableId(), null),
+        false,
+        0,
+        range);
+  }
 
   /** See {@link RetainedWrites}. A checked row is not locked, so its check does not last. */
   boolean isRetainable() {
     return table.distribution() == TableDistribution.SHARDED
         && !table.isIndexStorage()
         && checkedRowIds.length == 0
+        && deletedRange == null
         && estimateBytes() <= ShardClient.MAX_CONTROL_BYTES;
   }
 
@@ -66,7 +86,8 @@ record EncodedWrite(
         countChunks(),
         lastChunk,
         checkedRowIds,
-        isDeleteOptional);
+        isDeleteOptional,
+        deletedRange);
   }
 
   int countChunks() {

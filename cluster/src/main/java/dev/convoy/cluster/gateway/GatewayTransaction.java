@@ -135,9 +135,20 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void deleteRows(TableDescriptor table, Batch keys) {
+    checkReadsBeforeDelete(table);
+    writes.replaceRows(table, keys, null);
+  }
+
+  @Override
+  public OptionalLong tryDeleteRange(
+      TableDescriptor table, int ordinal, long minimum, long maximum) {
+    return writes.tryDeleteRange(
+        table, ordinal, minimum, maximum, () -> checkReadsBeforeDelete(table));
+  }
+
+  private void checkReadsBeforeDelete(TableDescriptor table) {
     reads.checkDelete(table.tableId());
     reads.checkAddedColumns(table.tableId());
-    writes.replaceRows(table, keys, null);
   }
 
   /** Returns this transaction's id, for which other writers of the table then wait. */

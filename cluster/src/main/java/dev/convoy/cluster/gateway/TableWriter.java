@@ -444,7 +444,8 @@ final class TableWriter {
             isDeleteOptional,
             computeLocks(batch, rowIds),
             isPipelined && checkedIds.length == 0,
-            firstRowId);
+            firstRowId,
+            null);
       };
     }
 

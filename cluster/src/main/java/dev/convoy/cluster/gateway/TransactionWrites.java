@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -114,6 +115,29 @@ final class TransactionWrites {
     if (keys.getRowCount() > 0) {
       getWriter(table).checkRows(keys);
     }
+  }
+
+  /** See {@link Transaction#tryDeleteRange}. {@code checkReads} runs before each write. */
+  OptionalLong tryDeleteRange(
+      TableDescriptor table, int ordinal, long minimum, long maximum, Runnable checkReads) {
+    context.requireOpen();
+    List<IndexState> indexes = schema.getSchema().listIndexes(table.tableId());
+    if (hasChanges(table.tableId())
+        || writers.containsKey(table.tableId())
+        || !RangeDeleter.isApplicable(table, ordinal, indexes)) {
+      return OptionalLong.empty();
+    }
+    Runnable beforeWrite =
+        () -> {
+          checkReads.run();
+          // A writer registers the table and its indexes for the commit.
+          var _ = getWriter(table);
+        };
+    List<CommitRequest.TableChange> changes =
+        new RangeDeleter(createWriteContext(), minimum, maximum, beforeWrite)
+            .deleteRows(table, ordinal, indexes);
+    changes.forEach(this::recordChange);
+    return OptionalLong.of(changes.isEmpty() ? 0 : changes.getFirst().deletedRowCount());
   }
 
   /** Returns this transaction's id, for which other writers of the table then wait. */

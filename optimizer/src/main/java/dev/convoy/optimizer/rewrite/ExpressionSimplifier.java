@@ -38,13 +38,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Folds constants and applies the identities of three-valued logic. It keeps the order of operands.
  */
-final class ExpressionSimplifier {
+public final class ExpressionSimplifier {
   private static final long MAX_SHIFT_DAY_COUNT = 100_000;
 
   private final EvaluationContext evaluation;
   private final Set<Column> literalColumns = new HashSet<>();
 
-  ExpressionSimplifier(EvaluationContext evaluation) {
+  public ExpressionSimplifier(EvaluationContext evaluation) {
     this.evaluation = evaluation;
   }
 
@@ -59,7 +59,7 @@ final class ExpressionSimplifier {
     plan.getInputs().forEach(this::addLiteralColumns);
   }
 
-  Expression simplify(Expression expression) {
+  public Expression simplify(Expression expression) {
     Cancellation.checkCancellation();
     return Predicates.isLeaf(expression)
         ? expression

@@ -9,6 +9,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -62,6 +63,11 @@ final class ResidentTarget extends WriteTarget {
         deletedRows.set(rowId.intValue());
       }
     }
+  }
+
+  @Override
+  OptionalLong tryDeleteRange(TimeRangeDelete range) {
+    return OptionalLong.empty();
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -50,6 +51,15 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   public StatementResult runWrite(BoundStatement.Write write) {
+    TimeRangeDelete range = computedRows == null ? TimeRangeDelete.find(write, context) : null;
+    if (range != null) {
+      prepareToWrite();
+      OptionalLong rowCount = WriteTarget.open(context, write.table()).tryDeleteRange(range);
+      if (rowCount.isPresent()) {
+        context.trace().setRowCount(rowCount.getAsLong());
+        return new StatementResult.Command("DELETE " + rowCount.getAsLong());
+      }
+    }
     QueryResources resources = context.node().resources().openQuery(0);
     try {
       return runWrite(write, resources);

@@ -2,6 +2,7 @@ package dev.convoy.server.statement;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.vector.Batch;
+import java.util.OptionalLong;
 
 /** Receives one statement's changes of one table. The methods are those of {@link Transaction}. */
 sealed class WriteTarget permits ResidentTarget {
@@ -25,6 +26,12 @@ sealed class WriteTarget permits ResidentTarget {
 
   void deleteRows(Batch addresses) {
     context.transaction().deleteRows(table, addresses);
+  }
+
+  OptionalLong tryDeleteRange(TimeRangeDelete range) {
+    return context
+        .transaction()
+        .tryDeleteRange(table, range.ordinal(), range.minimum(), range.maximum());
   }
 
   void updateRows(Batch addresses, Batch rows) {

@@ -22,14 +22,14 @@ import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Translates predicates on one column to sets of codes. */
-final class PredicateSets {
+public final class PredicateSets {
   private PredicateSets() {}
 
   /**
    * Returns the values of the only column in {@code predicate}, a LONG column, for which it is
    * {@code expected}, or null if the predicate is more than comparisons with constants.
    */
-  static @Nullable ValueSet findValues(Expression predicate, boolean expected) {
+  public static @Nullable ValueSet findValues(Expression predicate, boolean expected) {
     return switch (predicate) {
       case Column _ -> ValueSet.ofValues(expected ? 1 : 0);
       case IsNull(Column _) -> expected ? ValueSet.NULL : ValueSet.NOT_NULL;

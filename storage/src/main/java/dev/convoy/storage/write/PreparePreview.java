@@ -29,6 +29,7 @@ public final class PreparePreview {
     if (table == null
         || table.findDamageError(prepare.table()).isPresent()
         || prepare.chunkCount() > 0
+        || prepare.deletedRange() != null
         || prepare.checkedRowIds().length > 0
         || (earlierWrites != null
             && (!earlierWrites.isPending()
