@@ -38,10 +38,12 @@
 ## Storage
 
 - [Audit of apply, flush, merge and checkpoint](storage/apply_audit.md)
+- [Patches to single columns, against deletes and inserts](storage/column_patches.md)
 - [Delete marks and compaction under a stream of updates](storage/compaction_under_updates.md)
 - [Freeze the old shard formats, and log the cluster version on each shard](storage/frozen_shard_formats.md)
 - [Writing and building indexes](storage/index_maintenance.md)
 - [Position indexes: a change by key costs a lookup](storage/position_indexes.md)
+- [What an update costs a replica](storage/replica_cost_of_updates.md)
 - [Storage: layout, decoding and compaction](storage/storage.md)
 - [Bounding a replica's heap and mappings](storage/storage_memory.md)
 - [Summaries in segments](storage/stored_summaries.md)

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +83,30 @@ final class SuccessorRowTest {
             .hasSize(rowCount)
             .containsOnly(createRow(revision));
       }
+    }
+  }
+
+  @Test
+  void checksTheKeyOfASuccessorWhoseDeleteCameEarlier() {
+    try (TestShard shard = new TestShard(directory)) {
+      List<List<Object>> rows = List.of(createRow(5L, 0L));
+      shard.write(TABLE, rows);
+      long oldId = shard.readRowIds(TABLE).get(5L);
+      TransactionId transaction = shard.begin();
+      assertThat(shard.prepare(transaction, TABLE, rows, oldId)).isEqualTo(CommandResult.ACCEPTED);
+      byte[] payload =
+          PayloadEncoder.encodeRows(
+              TABLE,
+              createBatch(List.of(createRow(5L, 1L, oldId))),
+              100,
+              new LongVector(SqlType.BIGINT),
+              false);
+      assertThat(
+              shard
+                  .apply(
+                      new ShardCommand.Prepare(transaction, 0, 99, TABLE, new long[0], 0, payload))
+                  .toString())
+          .contains("(5) already exists");
     }
   }
 

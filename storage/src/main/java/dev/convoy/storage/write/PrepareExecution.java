@@ -8,6 +8,7 @@ import dev.convoy.storage.RowIds;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.scan.TableScan;
+import dev.convoy.storage.segment.SearchKeys;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.RangeSearch;
@@ -24,6 +25,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -269,21 +271,30 @@ final class PrepareExecution {
                     table,
                     selectNewKeys(
                         readColumns.apply(primaryKey),
-                        readColumns.apply(List.of(Segment.ROW_ID_ORDINAL)).getVector(0)),
+                        readColumns.apply(List.of(Segment.ROW_ID_ORDINAL)).getVector(0),
+                        prepare.deletedRowIds()),
                     prepare.transaction(),
                     createKeyVisibility(),
                     this::handleLock),
             CommandResult.ACCEPTED);
   }
 
-  /** The key of a successor needs no check: the delete of its predecessor has locked it. */
-  static Batch selectNewKeys(Batch keys, Vector rowIds) {
+  /**
+   * Omits the successors of {@code deletedRowIds}, which take over a key that was never free. After
+   * an earlier delete, the transaction may have inserted the key again.
+   */
+  static Batch selectNewKeys(Batch keys, Vector rowIds, long[] deletedRowIds) {
+    long[] sortedIds = SearchKeys.ofValues(deletedRowIds).getValues();
     long[] ids = ((LongVector) rowIds.flatten()).getValues();
     int[] rows = new int[keys.getRowCount()];
     int count = 0;
     for (int row = 0; row < rows.length; row++) {
       rows[count] = row;
-      count += RowIds.isSuccessor(ids[row]) ? 0 : 1;
+      count +=
+          RowIds.isSuccessor(ids[row])
+                  && Arrays.binarySearch(sortedIds, RowIds.getPredecessor(ids[row])) >= 0
+              ? 0
+              : 1;
     }
     if (count == rows.length) {
       return keys;

@@ -67,7 +67,8 @@ public final class PreparePreview {
             ? CommandResult.ACCEPTED
             : ConflictChecks.checkPrimaryKeys(
                 table,
-                PrepareExecution.selectNewKeys(keys, rows.getVector(rows.getColumnCount() - 1)),
+                PrepareExecution.selectNewKeys(
+                    keys, rows.getVector(rows.getColumnCount() - 1), prepare.deletedRowIds()),
                 prepare.transaction(),
                 Visibility.forKeyCheck(prepare.transaction()),
                 PreparePreview::createBlocked));
