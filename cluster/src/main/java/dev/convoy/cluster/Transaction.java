@@ -7,10 +7,12 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -185,6 +187,9 @@ public interface Transaction extends AutoCloseable {
 
   /** Returns the time so far during which this transaction has waited for a row or a table. */
   long getLockWaitNanos();
+
+  /** Returns and forgets the holder of the row at which the last deadlock was found. */
+  Optional<TransactionId> pollDeadlockHolder();
 
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);

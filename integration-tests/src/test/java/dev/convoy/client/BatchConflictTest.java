@@ -10,7 +10,9 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,36 @@ class BatchConflictTest {
     other.execute("COMMIT");
     assertThat(write.get()).isEqualTo(expectedRowCount);
     assertThat(other.queryValue("SELECT sum(n) FROM batch_loads")).isEqualTo(expectedSum);
+  }
+
+  /** The holder also waits for a row of an earlier statement, so no retry can end the cycle. */
+  @Test
+  void failsAMultiRowStatementInADeadlockOfTransactions() throws Exception {
+    client.execute("INSERT INTO batch_loads (id) SELECT generate_series(3, 41)");
+    other.execute("BEGIN; UPDATE batch_loads SET n = 0 WHERE id <= 20");
+    client.execute("BEGIN; UPDATE batch_loads SET n = 0 WHERE id > 20");
+    Set<String> states = ConcurrentHashMap.newKeySet();
+    List<FutureTask<Long>> writers =
+        Stream.of(client, other)
+            .map(
+                writer ->
+                    startTask(
+                        () -> {
+                          try {
+                            writer.execute("UPDATE batch_loads SET n = 2; COMMIT");
+                          } catch (SQLException failure) {
+                            states.add(failure.getSQLState());
+                            writer.execute("ROLLBACK");
+                          }
+                          return 0L;
+                        }))
+            .toList();
+
+    for (FutureTask<Long> writer : writers) {
+      writer.get(8, TimeUnit.SECONDS);
+    }
+    assertThat(states).containsExactly("40001");
+    assertThat(other.queryValue("SELECT sum(n) FROM batch_loads")).isEqualTo("80");
   }
 
   /** The next attempt repeats the accepted writes, changes them, or has none. */

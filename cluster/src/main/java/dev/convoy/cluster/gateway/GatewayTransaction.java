@@ -18,6 +18,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -279,6 +280,11 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void setLockTimeout(Duration timeout) {
     context.getLockWaits().setLockTimeout(timeout);
+  }
+
+  @Override
+  public Optional<TransactionId> pollDeadlockHolder() {
+    return context.getLockWaits().pollDeadlockHolder();
   }
 
   @Override

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The waits of one transaction for rows and tables, and their timeout. Thread-safe. */
 final class LockWaits {
@@ -18,6 +20,7 @@ final class LockWaits {
   private volatile Duration lockTimeout = Duration.ZERO;
   private long totalNanos;
   private long firstWaitNanos;
+  private @Nullable TransactionId deadlockHolder;
   private long lastEndNanos = System.nanoTime();
 
   /** Zero means that there is none. */
@@ -38,6 +41,16 @@ final class LockWaits {
   boolean hasWaitExpired(long startNanos, Duration defaultTimeout) {
     checkLockTimeout(startNanos);
     return lockTimeout.isZero() && System.nanoTime() - startNanos > defaultTimeout.toNanos();
+  }
+
+  synchronized void recordRowDeadlock(TransactionId holder) {
+    deadlockHolder = holder;
+  }
+
+  synchronized Optional<TransactionId> pollDeadlockHolder() {
+    Optional<TransactionId> holder = Optional.ofNullable(deadlockHolder);
+    deadlockHolder = null;
+    return holder;
   }
 
   synchronized void setWait(Object waiter, LockStatus.Wait wait) {

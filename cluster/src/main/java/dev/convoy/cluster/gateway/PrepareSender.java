@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -204,9 +205,12 @@ final class PrepareSender {
         finishWait();
       }
       if (gateway.getDeadlockBreaker().reportWait(transaction, holder, firstBlockedNanos)) {
+        waits.recordRowDeadlock(holder);
         throw DeadlockBreaker.createFailure(write.table().name());
       }
-      backoffMillis = Math.clamp(2 * backoffMillis, 1, MAX_BACKOFF_MILLIS);
+      long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstBlockedNanos);
+      // The delay adds to the waits of those whom this transaction blocks.
+      backoffMillis = Math.min(1 + waitedMillis / 4, MAX_BACKOFF_MILLIS);
       var _ =
           Futures.delay(backoffMillis)
               .thenCompose(_ -> gateway.readMetadata())

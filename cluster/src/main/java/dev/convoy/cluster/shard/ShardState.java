@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -182,13 +183,15 @@ public final class ShardState implements ReplicatedState {
     boolean isComplete = resolution.baseVersion() == store.getResolvedVersion();
     List<Outcome> outcomes = new ArrayList<>();
     if (!resolution.outcomes().isEmpty() || !entry.finishedTransactions().isEmpty()) {
-      Set<TransactionId> pending = new HashSet<>(store.getPendingTransactions());
+      Set<TransactionId> decided = new HashSet<>();
+      Predicate<TransactionId> tryDecide =
+          transaction -> store.isPending(transaction) && decided.add(transaction);
       resolution.outcomes().stream()
-          .filter(outcome -> pending.remove(outcome.transaction()))
+          .filter(outcome -> tryDecide.test(outcome.transaction()))
           .forEach(outcomes::add);
       isComplete &= outcomes.size() == resolution.outcomes().size();
       entry.finishedTransactions().stream()
-          .filter(pending::remove)
+          .filter(tryDecide)
           .forEach(transaction -> outcomes.add(new Outcome(transaction, Outcome.ABORTED)));
     }
     ShardCommand.Resolve resolve =

@@ -2,6 +2,8 @@ package dev.convoy.server.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.activity.Phase;
@@ -10,6 +12,7 @@ import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -18,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the attempts of a write: after a conflict, it rolls the statement back and repeats it. */
 record WriteRetrier(
@@ -25,6 +29,9 @@ record WriteRetrier(
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;
+
+  /** For each holder. A cycle through an earlier statement recurs with the same one. */
+  private static final int MAX_DEADLOCK_RETRY_COUNT = 3;
 
   /**
    * Runs a write until its constraints are checked, or until it is committed if nothing follows it.
@@ -48,7 +55,8 @@ record WriteRetrier(
             ? transactions.getTransaction().createSavepoint()
             : null;
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
-    int deadlockCount = 0;
+    Multiset<TransactionId> deadlockHolders = HashMultiset.create();
+    long lockWaitNanos = 0;
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
       context.transaction().setUsesBackgroundWrites(!isAutocommit);
@@ -59,17 +67,23 @@ record WriteRetrier(
         return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
       } catch (SqlException failure) {
         reason = failure.getConflictReason();
+        lockWaitNanos += context.transaction().getLockWaitNanos() - previousLockWaitNanos;
+        long rowWaitNanos = Math.max(0, lockWaitNanos - trace.getTableWaitNanos());
         // A statement locks its rows in no order, so its own locks may have closed the cycle.
         boolean mayBreakDeadlock =
             reason == ConflictReason.DEADLOCK
-                && trace.getRowCount() > 1
-                && deadlockCount++ < MIN_CONFLICT_RETRY_COUNT;
+                && context
+                    .transaction()
+                    .pollDeadlockHolder()
+                    .filter(holder -> deadlockHolders.add(holder, 1) < MAX_DEADLOCK_RETRY_COUNT)
+                    .isPresent()
+                && trace.getRowCount() > 1;
         if (!canRetry
             || failure.getState() != SqlState.SERIALIZATION_FAILURE
             || (!isAutocommit
                 && !mayBreakDeadlock
                 && needsNewTransaction(failure, requireNonNull(savepoint)))
-            || hasRetryTimeExpired(trace, failure, retryCount)) {
+            || hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos)) {
           throw failure;
         }
       } finally {
@@ -93,12 +107,24 @@ record WriteRetrier(
         }
         transactions.getTemporaryTables().setState(temporaryState);
       }
-      long backoffLimit = Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10));
       LockSupport.parkNanos(
-          TimeUnit.MICROSECONDS.toNanos(ThreadLocalRandom.current().nextLong(backoffLimit)));
+          TimeUnit.MICROSECONDS.toNanos(
+              computeBackoffMicroseconds(reason, trace.getRowCount(), retryCount)));
       trace.startRetry(retryCount + 1);
       activity.getCanceller().checkCancellation();
     }
+  }
+
+  private static long computeBackoffMicroseconds(
+      @Nullable ConflictReason reason, long rowCount, int retryCount) {
+    if (reason == ConflictReason.CONCURRENT_UPDATE && rowCount > 1) {
+      // The statement keeps locks, so its delay would block others.
+      return 0;
+    }
+    // After a deadlock, the waiters must first poll the released locks.
+    return (reason == ConflictReason.DEADLOCK ? MAX_BACKOFF_MICROSECONDS : 0)
+        + ThreadLocalRandom.current()
+            .nextLong(Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10)));
   }
 
   /** Returns whether the statement would fail again if it were repeated from {@code savepoint}. */
@@ -132,7 +158,8 @@ record WriteRetrier(
    * Even a slow statement is repeated a few times after the loss of a node and, without
    * lock_timeout, after a concurrent update.
    */
-  private boolean hasRetryTimeExpired(StatementTrace trace, SqlException failure, int retryCount) {
+  private boolean hasRetryTimeExpired(
+      StatementTrace trace, SqlException failure, int retryCount, long rowWaitNanos) {
     if (failure.getConflictReason() == ConflictReason.NODE_LOSS) {
       return retryCount >= MIN_CONFLICT_RETRY_COUNT;
     }
@@ -141,7 +168,7 @@ record WriteRetrier(
     if (milliseconds > 0) {
       return elapsedNanos > TimeUnit.MILLISECONDS.toNanos(milliseconds);
     }
-    return elapsedNanos > DEFAULT_RETRY_TIMEOUT.toNanos()
+    return elapsedNanos - rowWaitNanos > DEFAULT_RETRY_TIMEOUT.toNanos()
         && (retryCount >= MIN_CONFLICT_RETRY_COUNT
             || failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE);
   }

@@ -185,6 +185,11 @@ public final class ReplicaStore implements AutoCloseable {
     return state.horizon;
   }
 
+  public boolean isPending(TransactionId transaction) {
+    TransactionState found = state.transactions.get(transaction);
+    return found != null && found.isPending();
+  }
+
   public List<TransactionId> getPendingTransactions() {
     return listTransactions(TransactionState::isPending);
   }
