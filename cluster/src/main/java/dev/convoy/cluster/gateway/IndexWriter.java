@@ -66,6 +66,8 @@ final class IndexWriter {
   private final List<ShardRows> heldRows = new ArrayList<>();
   private final @Nullable KeySample sample;
   private volatile IndexRouter router;
+  // Whether an update may leave an index row that it does not change.
+  private final boolean mayKeepRows;
   private final int indexCount;
   private long rowCount;
   private long heldBytes;
@@ -74,7 +76,13 @@ final class IndexWriter {
   private record ShardRows(Batch rows, int tableShardIndex) {}
 
   /** {@code indexCount} writers share the memory of the statement. */
-  IndexWriter(WriteContext context, TableDescriptor table, IndexState state, int indexCount) {
+  IndexWriter(
+      WriteContext context,
+      TableDescriptor table,
+      IndexState state,
+      int indexCount,
+      boolean mayKeepRows) {
+    this.mayKeepRows = mayKeepRows;
     this.indexCount = indexCount;
     this.context = context;
     IndexDescriptor index = state.descriptor();
@@ -128,7 +136,7 @@ final class IndexWriter {
   void deleteRows(AddressedRows oldRows, @Nullable Batch newRows) {
     IndexDescriptor index = projection.index();
     AddressedRows rows =
-        newRows != null && index.hasKnownRows() && oldRows.hasColumns(usedOrdinals)
+        newRows != null && mayKeepRows && index.hasKnownRows() && oldRows.hasColumns(usedOrdinals)
             ? removeUnchangedRows(oldRows, newRows)
             : oldRows;
     Batch routes = rows.selectRoutes(index.getRoutingOrdinals());

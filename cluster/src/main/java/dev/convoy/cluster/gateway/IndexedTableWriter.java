@@ -11,7 +11,6 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +32,19 @@ final class IndexedTableWriter {
       WriteContext context,
       TableDescriptor descriptor,
       List<IndexState> allIndexes,
-      Predicate<IndexState> isMaintained) {
+      MaintainedIndexes maintainedIndexes) {
     this.context = context;
     allIndexes.stream()
-        .filter(isMaintained)
+        .filter(maintainedIndexes::containsIndex)
         .forEach(
-            index -> indexes.add(new IndexWriter(context, descriptor, index, allIndexes.size())));
+            index ->
+                indexes.add(
+                    new IndexWriter(
+                        context,
+                        descriptor,
+                        index,
+                        allIndexes.size(),
+                        maintainedIndexes.wasReadyAtFirstWrite(index))));
     addressOrdinals =
         Suppliers.memoize(
             () ->

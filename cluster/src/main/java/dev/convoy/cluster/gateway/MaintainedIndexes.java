@@ -34,6 +34,12 @@ final class MaintainedIndexes {
     return initialStates.containsKey(index.descriptor().getIndexId());
   }
 
+  /** If not, the commit may repeat all of the transaction's deletes in {@code index}. */
+  synchronized boolean wasReadyAtFirstWrite(IndexState index) {
+    IndexState initial = initialStates.get(index.descriptor().getIndexId());
+    return initial != null && initial.descriptor().isReady();
+  }
+
   /** Forgets the tables whose writes were all rolled back. */
   synchronized void retainTables(Set<Long> writtenTableIds) {
     tableIds.retainAll(writtenTableIds);

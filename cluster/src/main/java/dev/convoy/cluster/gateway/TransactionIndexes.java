@@ -26,7 +26,8 @@ record TransactionIndexes(
                 writes.createWriteContext(),
                 contents.findTable(index.descriptor().tableId()).orElseThrow(),
                 index,
-                1);
+                1,
+                false);
         statement.accept(writer);
         writes.recordChange(writer.finish());
         writes.flush();

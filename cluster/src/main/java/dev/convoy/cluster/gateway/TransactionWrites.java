@@ -194,8 +194,7 @@ final class TransactionWrites {
               .getCommittedSchema()
               .findTable(tableId)
               .ifPresent(committed -> committedTableNames.put(tableId, committed.name()));
-          return new IndexedTableWriter(
-              createWriteContext(), table, indexes, maintainedIndexes::containsIndex);
+          return new IndexedTableWriter(createWriteContext(), table, indexes, maintainedIndexes);
         });
   }
 
