@@ -6,4 +6,6 @@ A documented limit, which an independent tester (a model) confirmed.
 
 **Fix.** [Write sets](../../decisions/clients/write_sets.md) are checked before any reply. `RandomPipelineTest` failed without them.
 
-**What remains.** After 4 MiB of messages without a Sync, the transaction's inserts are still buffered. It fails and stores nothing, so only the position of the error is wrong.
+**Bulk loads.** After 4 MiB without a Sync, inserts at first stayed buffered, because a transaction holds only 64 MB of small writes per shard. Now the lookahead grows with the shard count instead,
+so that each set gives each shard a segment, and `InsertBatch` is gone. Two other fixes were not built: withheld replies cannot undo a later Parse, and a lookup before each reply misses a concurrent insert.
+`BatchConflictTest` has the case.

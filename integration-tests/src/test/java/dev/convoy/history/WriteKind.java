@@ -32,7 +32,7 @@ enum WriteKind {
   SAVEPOINT_COPY(16),
   /** A transaction of two inserts into a table that another client keeps rewriting. */
   INSERT_BESIDE_REWRITE(8),
-  /** This and the next seven kinds are a {@link KeyedWrite}. */
+  /** This and the next nine kinds are a {@link KeyedWrite}. */
   UPSERT_BATCH(1),
   UPSERT_VALUES(128),
   UPDATE_BATCH(1),
@@ -40,7 +40,11 @@ enum WriteKind {
   /** Negates primary keys, which moves rows to other shards. */
   KEY_CHANGE_BATCH(1),
   MERGE(128),
-  REINSERT_BATCH(1),
+  /** COPY into a temporary table, and MERGE. */
+STAGED_MERGE(128),
+/** A batch that upserts each row twice, with parameters in its ON CONFLICT clause. */
+REPEATED_KEY_BATCH(1),
+REINSERT_BATCH(1),
   /** Single-row statements and a savepoint, whose writes are pipelined and deferred. */
   UPDATE_STATEMENTS(1),
   /** This and all later kinds are a {@link LockedWrite}. */
@@ -88,7 +92,7 @@ enum WriteKind {
           CLIENT_MIGRATION,
           INSERT_BESIDE_MIGRATION,
           REINSERT_BATCH,
-          UPDATE_STATEMENTS);
+          UPDATE_STATEMENTS, STAGED_MERGE, REPEATED_KEY_BATCH);
 
   /** Once in this many writes, a COPY and a CREATE TABLE take the place of an insert. */
   private static final int RARE_PERIOD = 200;

@@ -87,12 +87,9 @@ record LookupJoin(
                               * (firstRows.length - distinctRows.length)
                           <= BatchSizes.TARGET_BYTES);
               int[] probeRows = probeIndex.findMatches(batch);
-              for (int row = 0; row < probeRows.length; row++) {
-                if (probeRows[row] != KeyIndex.NOT_FOUND) {
-                  matches[probeRows[row]] = found.getRowCount() + row;
-                }
-              }
-              found.appendAll(batch);
+              int[] newRows = selectRows(probeRows.length, row -> probeRows[row] != KeyIndex.NOT_FOUND);
+for (int index = 0; index < newRows.length; index++) { matches[probeRows[newRows[index]]] = found.getRowCount() + index; }
+found.appendSelected(batch, newRows, 0, newRows.length);
             });
     return selectElements(matches, firstRows);
   }

@@ -1,5 +1,10 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.storage.scan.ScanTask;
+import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -170,7 +175,7 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
           requireNonNull(reader)
               .scan(
                   ScanRequest.createKeyLookup(scan.table(), scan.ordinals(), keys),
-                  Cancellation::checkCancellation),
+                  new YieldingTask()),
           consumer);
       return true;
     } catch (ExecutionException | TimeoutException | SqlException _) {
@@ -190,35 +195,24 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
   private static BoundQuery createQuery(Scan scan, Batch keys) {
     IdAllocator ids =
         new IdAllocator(scan.columns().stream().mapToInt(Column::id).max().orElseThrow() + 1);
-    List<Column> keyColumns = new ArrayList<>();
-    List<Expression> equalities = new ArrayList<>();
-    for (Column column : scan.columns().subList(0, keys.getColumnCount())) {
-      keyColumns.add(ids.createColumn(column.name(), column.type()));
-      equalities.add(new Comparison(ComparisonOperator.EQUAL, column, keyColumns.getLast()));
-    }
-    List<List<Expression>> rows =
-        IntStream.range(0, keys.getRowCount())
-            .mapToObj(
-                row ->
-                    IntStream.range(0, keyColumns.size())
-                        .<Expression>mapToObj(
-                            index ->
-                                new Constant(
-                                    keyColumns.get(index).type(),
-                                    keys.getVector(index).getValue(row)))
-                        .toList())
-            .toList();
-    return new BoundQuery(
-        new Project(
-            new Join(
-                JoinKind.INNER,
-                scan,
-                new Values(List.copyOf(keyColumns), rows),
-                Expressions.createConjunction(equalities),
-                null),
+    List<Column> keyColumns = scan.columns().subList(0, keys.getColumnCount());
+List<List<Expression>> rows = IntStream.range(0, keys.getRowCount()).mapToObj(row -> IntStream.range(0, keyColumns.size()).<Expression>mapToObj(index -> new Constant(keyColumns.get(index).type(), keys.getVector(index).getValue(row))).toList()).toList();
+PlanNode plan = new Filter(scan, Expressions.createConjunction(IntStream.range(0, keyColumns.size()).mapToObj(index -> new InList(keyColumns.get(index), rows.stream().map(row -> (Constant) row.get(index)).distinct().toList())).toList()));
+if (keyColumns.size() > 1 && rows.size() > 1) {
+List<Column> valueColumns = keyColumns.stream().map(column -> ids.createColumn(column.name(), column.type())).toList();
+plan = new Join(JoinKind.INNER, plan, new Values(valueColumns, rows), Expressions.createConjunction(Streams.zip(keyColumns.stream(), valueColumns.stream(), (key, value) -> new Comparison(ComparisonOperator.EQUAL, key, value)).toList()), null); }
+return new BoundQuery(new Project(plan,
             scan.columns().stream().map(column -> new Assignment(column, column)).toList()),
         scan.columns().stream().map(Column::name).toList(),
         ColumnLayout.getTypes(scan.columns()),
         ids);
   }
+
+/** A segment without a position index is scanned, and virtual threads are not preempted. */
+private static final class YieldingTask implements ScanTask {
+private static final long SLICE_NANOS = 2_000_000;
+
+private long sliceStartNanos = System.nanoTime();
+
+@Override public void checkpoint() { Cancellation.checkCancellation(); if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) { Thread.yield(); sliceStartNanos = System.nanoTime(); } } }
 }

@@ -121,10 +121,7 @@ public record SchemaWriter(StatementContext context) {
   public StatementResult truncateTables(BoundStatement.Truncate truncate) {
     truncate.tables().forEach(this::recordRemoval);
     for (TableDescriptor table : truncate.tables()) {
-      makeResidentIfTemporary(
-          context.residentTables().getResidentRows().hasKnownRows(table.tableId())
-              ? table
-              : context.transaction().truncateTable(table));
+      boolean isResident = context.residentTables().getResidentRows().hasKnownRows(table.tableId()); context.residentTables().removeTable(table); makeResidentIfTemporary(isResident ? table : context.transaction().truncateTable(table));
     }
     return new StatementResult.Command("TRUNCATE TABLE");
   }

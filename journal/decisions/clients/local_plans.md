@@ -1,0 +1,42 @@
+# Writes by key run as local plans
+
+## Problem
+
+Every write was a query: it paid for an optimizer run, a plan that held its constants, admission and exchanges. The [profile of write sets](write_sets.md) had 16% in encoding plans,
+12% in optimizing and 7% in parsing. The budget from the socket to the written rows is 25 µs a row, and 150 µs for a single-row statement.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Cache optimized plans with a parameter batch | Not built. Literal `VALUES` would miss the cache, and each run still needs a coordinator. |
+| Fetch plans for the whole write | They remain the fallback. Rewrites and estimates walk all 6,500 constants of 500 rows. |
+| A special executor for each form | Not built. Constraints would have to be added to each. |
+| **Interpret the bound plan** | One binder, and one translation of plan nodes for all forms |
+
+The bound plan of a keyed write is a chain: one source, projections, filters, and joins by primary key. `LocalPlanner` compiles it without any search.
+The binder's `Window` and `TopNPerKey` only handle repeated keys. A local plan checks that the key hashes are distinct, and else *declines*: the optimizer's plan runs instead.
+It also declines after any error of an expression, because an unoptimized plan may evaluate a select list on a row that PostgreSQL would have filtered first.
+Declining is safe because all rows are computed before the first write.
+
+There is no new message. Keys without a local replica go into a query, which a fetch plan serves with the usual failover.
+
+**Prepared writes** bind their parameters as columns, under an evaluation context without a clock. Anything that reads the clock or the session while it is bound is thereby detected, and not kept.
+Casts of parameters and calls such as `now()` are evaluated once per execution. The first version keyed them by catalog version, which omits the readiness of indexes; they now compare the catalog's contents by identity.
+
+**Batches do not use the prepared plan.** pgjdbc declares another type for a NULL timestamp, and psycopg for a small integer, so one batch has many signatures. Write sets convert each value to its column's type instead.
+A repeated key now defers its statement to a later round of the set, and `StatementValues` also merges `ON CONFLICT` actions.
+
+**Literal lists.** `LiteralListScanner` makes one token of a long list. It is a token of the grammar, so that a misplaced list is a syntax error and cannot be dropped silently.
+Its differential test needs the rule that `-1::int` casts before it negates. A cast of a literal no longer compiles a kernel.
+
+**Unchanged columns** are not derived by the binder, since a full-row upsert assigns all of them. The gateway compares the old and new index columns of each row.
+
+## Measurements
+
+@@
+
+## Tests
+
+`LocalWriteTest`, `LiteralListTest`, `RandomKeyedChangeTest`, `RandomPipelineTest`. The first draft of `LocalWriteTest` failed on statements with two errors: after five executions
+PostgreSQL's generic plan no longer folds a failing cast, and raises the other one. The test now forces custom plans there.
