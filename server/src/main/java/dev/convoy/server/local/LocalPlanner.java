@@ -129,19 +129,8 @@ record LocalPlanner(List<Column> parameters, EvaluationContext evaluation) {
     List<Column> argumentColumns = ImmutableLists.concatenate(inputColumns, parameters);
     NodeExpressions.getExpressions(expand)
         .forEach(argument -> LocalPlanBuilder.requireEvaluable(argument, argumentColumns));
-    Expand withParameters =
-        new Expand(new Values(argumentColumns, List.of()), expand.calls(), expand.ordinality());
-    List<Column> layout = withParameters.getOutputColumns();
-    return createBuilder(
-        expand.getOutputColumns(),
-        run ->
-            MapOperator.selectColumns(
-                new ExpandOperator(
-                    withParameters,
-                    BatchSource.of(Lists.transform(input.collectRows(run), run::appendParameters)),
-                    evaluation),
-                layout,
-                expand.getOutputColumns()));
+    // As input columns, the parameters would be copied to each output row.
+return createBuilder(expand.getOutputColumns(), run -> new ExpandOperator((Expand) NodeExpressions.mapExpressions(expand, argument -> run.fillParameters(argument, parameters)), BatchSource.of(input.collectRows(run)), evaluation));
   }
 
   private LocalPlanBuilder planFilter(

@@ -1,5 +1,9 @@
 package dev.convoy.server.local;
 
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
@@ -84,7 +88,11 @@ final class LocalRun {
     return rows.appendColumns(new Batch(rows.getRowCount(), vectors));
   }
 
-  /** Call before {@code rows} are copied. */
+  /** Returns {@code expression} with constants in place of {@code parameterColumns}. */
+Expression fillParameters(Expression expression, List<Column> parameterColumns) {
+return Expressions.rewrite(expression, node -> node instanceof Column column && parameterColumns.contains(column) ? new Constant(column.type(), parameters.get(parameterColumns.indexOf(column)).getValue(0)) : node); }
+
+/** Call before {@code rows} are copied. */
   void reserveRows(Batch rows) {
     byteCount += BatchSizes.measureRows(rows, 0, rows.getRowCount());
     declineUnless(
