@@ -107,7 +107,9 @@
 
 ## Clients
 
+- [Writes by key run as local plans](clients/local_plans.md)
 - [Passwords while the roles cannot be read](clients/passwords_during_an_outage.md)
+- [Small temporary tables stay in the session](clients/resident_temporary_tables.md)
 - [The server: connections, statements and catalogs](clients/server.md)
 - [What a session may hold, and how it ends](clients/session_limits.md)
 - [Pipelined writes run as write sets](clients/write_sets.md)

@@ -34,7 +34,9 @@ Its differential test needs the rule that `-1::int` casts before it negates. A c
 
 ## Measurements
 
-@@
+The first profile after the change had parsing at 6% of a session's CPU for a 500-row upsert, binding at 33%, and the lookup at 33%.
+
+Array parameters were at first input columns of `unnest`, whose operator measures each output row: 15,000 elements took 2.7 s. As constants they take 0.4 s.
 
 ## Tests
 

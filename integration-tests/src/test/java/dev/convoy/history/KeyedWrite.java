@@ -1,6 +1,5 @@
 package dev.convoy.history;
 
-import java.util.stream.Stream;
 import dev.convoy.bench.client.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -14,6 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Sends one write of {@link Suite#KEYED}, which changes the rows with {@code rowKeys}. */
 record KeyedWrite(Connection connection, int writeId, List<Long> rowKeys) {
@@ -67,13 +67,26 @@ record KeyedWrite(Connection connection, int writeId, List<Long> rowKeys) {
                   + assignments
                   + "? WHERE row_key IN (?, ?)",
               key -> List.of(suffix, key, -key));
-      case REPEATED_KEY_BATCH -> executeBatch("INSERT INTO history_stream AS stored (row_key, write_ids) VALUES (?, ?) ON CONFLICT (row_key) DO UPDATE SET revision = stored.revision + ?, write_ids = stored.write_ids || excluded.write_ids",
-rowKeys.stream().<List<Object>>flatMap(key -> Stream.of(List.of(key, " ", 1), List.of(key, Integer.toString(writeId), 0))).toList()) / 2;
-case STAGED_MERGE -> {
-Sql.executeStatement(connection, "CREATE TEMPORARY TABLE staged (changed_key bigint) ON COMMIT DROP");
-WorkloadClient.copyText(connection, "COPY staged FROM STDIN", formatKeys("%d").replace(", ", "\n"));
-yield executeUpdate("MERGE INTO history_stream USING staged ON row_key = changed_key WHEN MATCHED THEN UPDATE SET %s'%s'".formatted(assignments, suffix)); }
-case REINSERT_BATCH -> reinsertRows(suffix);
+      case REPEATED_KEY_BATCH ->
+          executeBatch(
+                  "INSERT INTO history_stream AS stored (row_key, write_ids) VALUES (?, ?) ON CONFLICT (row_key) DO UPDATE SET revision = stored.revision + ?, write_ids = stored.write_ids || excluded.write_ids",
+                  rowKeys.stream()
+                      .<List<Object>>flatMap(
+                          key ->
+                              Stream.of(
+                                  List.of(key, " ", 1), List.of(key, Integer.toString(writeId), 0)))
+                      .toList())
+              / 2;
+      case STAGED_MERGE -> {
+        Sql.executeStatement(
+            connection, "CREATE TEMPORARY TABLE staged (changed_key bigint) ON COMMIT DROP");
+        WorkloadClient.copyText(
+            connection, "COPY staged FROM STDIN", formatKeys("%d").replace(", ", "\n"));
+        yield executeUpdate(
+            "MERGE INTO history_stream USING staged ON row_key = changed_key WHEN MATCHED THEN UPDATE SET %s'%s'"
+                .formatted(assignments, suffix));
+      }
+      case REINSERT_BATCH -> reinsertRows(suffix);
       case UPDATE_STATEMENTS ->
           updateEachRow(
               "UPDATE history_stream SET %s'%s' WHERE row_key = ".formatted(assignments, suffix));

@@ -207,7 +207,9 @@ final class WorkloadClient implements AutoCloseable {
           UPSERT_VALUES,
           UPDATE_BATCH,
           UPDATE_STATEMENTS,
-          UPDATE_FROM, STAGED_MERGE, REPEATED_KEY_BATCH,
+          UPDATE_FROM,
+          STAGED_MERGE,
+          REPEATED_KEY_BATCH,
           KEY_CHANGE_BATCH,
           MERGE,
           REINSERT_BATCH -> {

@@ -41,10 +41,10 @@ enum WriteKind {
   KEY_CHANGE_BATCH(1),
   MERGE(128),
   /** COPY into a temporary table, and MERGE. */
-STAGED_MERGE(128),
-/** A batch that upserts each row twice, with parameters in its ON CONFLICT clause. */
-REPEATED_KEY_BATCH(1),
-REINSERT_BATCH(1),
+  STAGED_MERGE(128),
+  /** A batch that upserts each row twice, with parameters in its ON CONFLICT clause. */
+  REPEATED_KEY_BATCH(1),
+  REINSERT_BATCH(1),
   /** Single-row statements and a savepoint, whose writes are pipelined and deferred. */
   UPDATE_STATEMENTS(1),
   /** This and all later kinds are a {@link LockedWrite}. */
@@ -92,7 +92,9 @@ REINSERT_BATCH(1),
           CLIENT_MIGRATION,
           INSERT_BESIDE_MIGRATION,
           REINSERT_BATCH,
-          UPDATE_STATEMENTS, STAGED_MERGE, REPEATED_KEY_BATCH);
+          UPDATE_STATEMENTS,
+          STAGED_MERGE,
+          REPEATED_KEY_BATCH);
 
   /** Once in this many writes, a COPY and a CREATE TABLE take the place of an insert. */
   private static final int RARE_PERIOD = 200;

@@ -5,7 +5,6 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.ExpandOperator;
-import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.operator.ValuesOperator;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Case;
@@ -130,7 +129,15 @@ record LocalPlanner(List<Column> parameters, EvaluationContext evaluation) {
     NodeExpressions.getExpressions(expand)
         .forEach(argument -> LocalPlanBuilder.requireEvaluable(argument, argumentColumns));
     // As input columns, the parameters would be copied to each output row.
-return createBuilder(expand.getOutputColumns(), run -> new ExpandOperator((Expand) NodeExpressions.mapExpressions(expand, argument -> run.fillParameters(argument, parameters)), BatchSource.of(input.collectRows(run)), evaluation));
+    return createBuilder(
+        expand.getOutputColumns(),
+        run ->
+            new ExpandOperator(
+                (Expand)
+                    NodeExpressions.mapExpressions(
+                        expand, argument -> run.fillParameters(argument, parameters)),
+                BatchSource.of(input.collectRows(run)),
+                evaluation));
   }
 
   private LocalPlanBuilder planFilter(

@@ -89,10 +89,17 @@ final class LocalRun {
   }
 
   /** Returns {@code expression} with constants in place of {@code parameterColumns}. */
-Expression fillParameters(Expression expression, List<Column> parameterColumns) {
-return Expressions.rewrite(expression, node -> node instanceof Column column && parameterColumns.contains(column) ? new Constant(column.type(), parameters.get(parameterColumns.indexOf(column)).getValue(0)) : node); }
+  Expression fillParameters(Expression expression, List<Column> parameterColumns) {
+    return Expressions.rewrite(
+        expression,
+        node ->
+            node instanceof Column column && parameterColumns.contains(column)
+                ? new Constant(
+                    column.type(), parameters.get(parameterColumns.indexOf(column)).getValue(0))
+                : node);
+  }
 
-/** Call before {@code rows} are copied. */
+  /** Call before {@code rows} are copied. */
   void reserveRows(Batch rows) {
     byteCount += BatchSizes.measureRows(rows, 0, rows.getRowCount());
     declineUnless(

@@ -87,9 +87,12 @@ record LookupJoin(
                               * (firstRows.length - distinctRows.length)
                           <= BatchSizes.TARGET_BYTES);
               int[] probeRows = probeIndex.findMatches(batch);
-              int[] newRows = selectRows(probeRows.length, row -> probeRows[row] != KeyIndex.NOT_FOUND);
-for (int index = 0; index < newRows.length; index++) { matches[probeRows[newRows[index]]] = found.getRowCount() + index; }
-found.appendSelected(batch, newRows, 0, newRows.length);
+              int[] newRows =
+                  selectRows(probeRows.length, row -> probeRows[row] != KeyIndex.NOT_FOUND);
+              for (int index = 0; index < newRows.length; index++) {
+                matches[probeRows[newRows[index]]] = found.getRowCount() + index;
+              }
+              found.appendSelected(batch, newRows, 0, newRows.length);
             });
     return selectElements(matches, firstRows);
   }

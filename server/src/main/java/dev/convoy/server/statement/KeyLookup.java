@@ -1,12 +1,8 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.node.Filter;
-import dev.convoy.plan.expression.InList;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.storage.scan.ScanTask;
-import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.operator.Concatenation;
@@ -20,9 +16,12 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Values;
@@ -31,6 +30,7 @@ import dev.convoy.server.local.LocalEnvironment;
 import dev.convoy.server.local.LocalPlan;
 import dev.convoy.server.local.ResidentRows;
 import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
@@ -42,7 +42,6 @@ import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -196,23 +195,71 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
     IdAllocator ids =
         new IdAllocator(scan.columns().stream().mapToInt(Column::id).max().orElseThrow() + 1);
     List<Column> keyColumns = scan.columns().subList(0, keys.getColumnCount());
-List<List<Expression>> rows = IntStream.range(0, keys.getRowCount()).mapToObj(row -> IntStream.range(0, keyColumns.size()).<Expression>mapToObj(index -> new Constant(keyColumns.get(index).type(), keys.getVector(index).getValue(row))).toList()).toList();
-PlanNode plan = new Filter(scan, Expressions.createConjunction(IntStream.range(0, keyColumns.size()).mapToObj(index -> new InList(keyColumns.get(index), rows.stream().map(row -> (Constant) row.get(index)).distinct().toList())).toList()));
-if (keyColumns.size() > 1 && rows.size() > 1) {
-List<Column> valueColumns = keyColumns.stream().map(column -> ids.createColumn(column.name(), column.type())).toList();
-plan = new Join(JoinKind.INNER, plan, new Values(valueColumns, rows), Expressions.createConjunction(Streams.zip(keyColumns.stream(), valueColumns.stream(), (key, value) -> new Comparison(ComparisonOperator.EQUAL, key, value)).toList()), null); }
-return new BoundQuery(new Project(plan,
-            scan.columns().stream().map(column -> new Assignment(column, column)).toList()),
+    List<List<Expression>> rows =
+        IntStream.range(0, keys.getRowCount())
+            .mapToObj(
+                row ->
+                    IntStream.range(0, keyColumns.size())
+                        .<Expression>mapToObj(
+                            index ->
+                                new Constant(
+                                    keyColumns.get(index).type(),
+                                    keys.getVector(index).getValue(row)))
+                        .toList())
+            .toList();
+    PlanNode plan =
+        new Filter(
+            scan,
+            Expressions.createConjunction(
+                IntStream.range(0, keyColumns.size())
+                    .mapToObj(
+                        index ->
+                            new InList(
+                                keyColumns.get(index),
+                                rows.stream()
+                                    .map(row -> (Constant) row.get(index))
+                                    .distinct()
+                                    .toList()))
+                    .toList()));
+    if (keyColumns.size() > 1 && rows.size() > 1) {
+      List<Column> valueColumns =
+          keyColumns.stream()
+              .map(column -> ids.createColumn(column.name(), column.type()))
+              .toList();
+      plan =
+          new Join(
+              JoinKind.INNER,
+              plan,
+              new Values(valueColumns, rows),
+              Expressions.createConjunction(
+                  Streams.zip(
+                          keyColumns.stream(),
+                          valueColumns.stream(),
+                          (key, value) -> new Comparison(ComparisonOperator.EQUAL, key, value))
+                      .toList()),
+              null);
+    }
+    return new BoundQuery(
+        new Project(
+            plan, scan.columns().stream().map(column -> new Assignment(column, column)).toList()),
         scan.columns().stream().map(Column::name).toList(),
         ColumnLayout.getTypes(scan.columns()),
         ids);
   }
 
-/** A segment without a position index is scanned, and virtual threads are not preempted. */
-private static final class YieldingTask implements ScanTask {
-private static final long SLICE_NANOS = 2_000_000;
+  /** A segment without a position index is scanned, and virtual threads are not preempted. */
+  private static final class YieldingTask implements ScanTask {
+    private static final long SLICE_NANOS = 2_000_000;
 
-private long sliceStartNanos = System.nanoTime();
+    private long sliceStartNanos = System.nanoTime();
 
-@Override public void checkpoint() { Cancellation.checkCancellation(); if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) { Thread.yield(); sliceStartNanos = System.nanoTime(); } } }
+    @Override
+    public void checkpoint() {
+      Cancellation.checkCancellation();
+      if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
+        Thread.yield();
+        sliceStartNanos = System.nanoTime();
+      }
+    }
+  }
 }

@@ -121,7 +121,9 @@ public record SchemaWriter(StatementContext context) {
   public StatementResult truncateTables(BoundStatement.Truncate truncate) {
     truncate.tables().forEach(this::recordRemoval);
     for (TableDescriptor table : truncate.tables()) {
-      boolean isResident = context.residentTables().getResidentRows().hasKnownRows(table.tableId()); context.residentTables().removeTable(table); makeResidentIfTemporary(isResident ? table : context.transaction().truncateTable(table));
+      boolean isResident = context.residentTables().getResidentRows().hasKnownRows(table.tableId());
+      context.residentTables().removeTable(table);
+      makeResidentIfTemporary(isResident ? table : context.transaction().truncateTable(table));
     }
     return new StatementResult.Command("TRUNCATE TABLE");
   }
