@@ -162,12 +162,7 @@ final class DataStatementRunner {
     try (LockedStatement locked =
         LockedStatement.bindAndLock(
             boundStatement,
-            (context, readNames) -> {
-              BoundStatement.Write write = preparedWrites.selectWrite(parsed, parameters, context);
-              return write != null
-                  ? write
-                  : context.bindStatement(boundStatement, parameters, readNames);
-            },
+            preparedWrites.createBinder(parsed.withStatement(boundStatement), parameters),
             firstContext,
             () -> contexts.openContext(firstContext.trace()))) {
       BoundStatement bound = locked.bound();

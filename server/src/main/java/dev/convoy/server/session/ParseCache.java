@@ -6,11 +6,9 @@ import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
-/**
- * The syntax trees of the short texts that clients send again and again: statements with
- * parameters, BEGIN and COMMIT. Thread-safe.
- */
+/** The syntax trees of the short texts that clients send repeatedly. Thread-safe. */
 public final class ParseCache {
   private static final int MAX_SQL_LENGTH = 8192;
   private static final long MAX_BYTE_COUNT = 2 << 20;
@@ -22,7 +20,10 @@ public final class ParseCache {
               (sql, parsed) -> (int) (2L * sql.length() + SessionMemory.estimateBytes(parsed)))
           .build();
 
-  private ParseCache() {}
+  /** A text is cached when it recurs, so that those with changing literals evict nothing. */
+private static final AtomicIntegerArray RECENT_HASHES = new AtomicIntegerArray(4096);
+
+private ParseCache() {}
 
   /** As {@link SqlParser#parseStatements}. */
   public static List<ParsedStatement> parseStatements(String sql) {
@@ -34,15 +35,13 @@ public final class ParseCache {
       return List.of(cached);
     }
     List<ParsedStatement> statements = SqlParser.parseStatements(sql);
-    if (statements.size() == 1 && isLikelyRepeated(statements.getFirst())) {
+    int hash = sql.hashCode();
+// An access control statement may contain a password.
+if (statements.size() == 1 && !(statements.getFirst().statement() instanceof Statement.AccessControl) && RECENT_HASHES.getAndSet(Math.floorMod(hash, RECENT_HASHES.length()), hash) == hash) {
       STATEMENTS.put(sql, statements.getFirst());
     }
     return statements;
   }
 
-  private static boolean isLikelyRepeated(ParsedStatement parsed) {
-    return parsed.getParameterCount() > 0
-        || parsed.statement() instanceof Statement.Begin
-        || parsed.statement() instanceof Statement.Commit;
-  }
+  
 }

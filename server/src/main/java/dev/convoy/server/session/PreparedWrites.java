@@ -1,5 +1,7 @@
 package dev.convoy.server.session;
 
+import java.util.function.BiFunction;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.schema.CatalogContents;
@@ -46,19 +48,14 @@ final class PreparedWrites {
     this.memory = memory;
   }
 
-  /**
-   * Checks privileges as binding does. Returns null if {@code parsed} must be bound with its
-   * parameters.
-   */
-  BoundStatement.@Nullable Write selectWrite(
-      ParsedStatement parsed, List<Constant> parameters, StatementContext context) {
-    selected = findWrite(parsed, parameters, context);
-    if (selected == null) {
-      return null;
-    }
-    context.checkChanges((Statement.Bindable) parsed.statement(), parameters, selected.getWrite());
-    return selected.getWrite();
-  }
+  /** Returns a binder for {@link LockedStatement}, which selects a prepared write if there is one. */
+BiFunction<StatementContext, Set<CatalogContents.Name>, BoundStatement> createBinder(ParsedStatement parsed, List<Constant> parameters) {
+Statement.Bindable statement = (Statement.Bindable) parsed.statement();
+return (context, readNames) -> {
+selected = findWrite(parsed, parameters, context);
+if (selected == null) { return context.bindStatement(statement, parameters, readNames); }
+context.checkChanges(statement, parameters, selected.getWrite());
+return selected.getWrite(); }; }
 
   @SuppressWarnings("ReferenceEquality")
   boolean isSelected(BoundStatement bound) {

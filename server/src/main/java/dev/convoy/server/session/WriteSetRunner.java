@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import dev.convoy.parser.ParsedStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -54,7 +55,7 @@ final class WriteSetRunner {
 
   /** {@code setIndex} is the index of the statement's form in {@link Candidates#forms}. */
   private record Member(
-      int position, Statement.Bindable statement, List<Constant> parameters, int setIndex) {}
+      int position, ParsedStatement parsed, List<Constant> parameters, int setIndex) { Statement.Bindable getStatement() { return (Statement.Bindable) parsed.statement(); } }
 
   private record Candidates(List<Form> forms, List<Member> members) {}
 
@@ -64,7 +65,7 @@ final class WriteSetRunner {
   private final TransactionState transactions;
   private final StatementContexts contexts;
   private final WriteRetrier retrier;
-  private final PreparedStatementRunner preparedRunner;
+  private final PreparedStatementRunner preparedRunner; private final PreparedWrites preparedWrites;
   private final Deque<WriteOutcome> outcomes = new ArrayDeque<>();
   // These three limit the wasted attempts, until the predicted writes have all run.
   private int maxMemberCount = Integer.MAX_VALUE;
@@ -76,7 +77,7 @@ final class WriteSetRunner {
       TransactionState transactions,
       StatementContexts contexts,
       WriteRetrier retrier,
-      PreparedStatementRunner preparedRunner) {
+      PreparedStatementRunner preparedRunner, PreparedWrites preparedWrites) { this.preparedWrites = preparedWrites;
     this.activity = activity;
     this.transactions = transactions;
     this.contexts = contexts;
@@ -158,8 +159,7 @@ final class WriteSetRunner {
     List<Form> forms = new ArrayList<>();
     List<Member> members = new ArrayList<>();
     for (Portal portal : Iterables.limit(portals, maxMemberCount)) {
-      Statement statement = preparedRunner.getExecutableStatement(portal.getQuery()).statement();
-      Form form = Form.tryCreate(statement);
+      ParsedStatement parsed = preparedRunner.getExecutableStatement(portal.getQuery()); Form form = Form.tryCreate(parsed.statement());
       if (form == null) {
         break;
       }
@@ -175,7 +175,7 @@ final class WriteSetRunner {
       }
       members.add(
           new Member(
-              members.size(), (Statement.Bindable) statement, portal.getParameters(), setIndex));
+              members.size(), parsed, portal.getParameters(), setIndex));
     }
     return new Candidates(forms, members);
   }
@@ -188,7 +188,7 @@ final class WriteSetRunner {
       AtomicReference<Round> round = new AtomicReference<>();
       var _ =
           retrier.runWrite(
-              current.members().getFirst().statement(),
+              current.members().getFirst().getStatement(),
               trace,
               Successor.STATEMENT,
               context ->
@@ -211,9 +211,7 @@ final class WriteSetRunner {
       for (Member member : candidates.members()) {
         if (!locked.containsKey(member.setIndex())) {
           LockedStatement first =
-              LockedStatement.bindAndLock(
-                  member.statement(),
-                  member.parameters(),
+              LockedStatement.bindAndLock(member.getStatement(), preparedWrites.createBinder(member.parsed(), member.parameters()),
                   context,
                   () -> contexts.openContext(firstContext.trace()));
           locked.put(member.setIndex(), first);
@@ -257,7 +255,7 @@ final class WriteSetRunner {
                                     requireNonNull(locked.get(member.setIndex())).bound())
                                 && switch (binders
                                     .get(member.setIndex())
-                                    .addStatement(member.statement(), member.parameters())) {
+                                    .addStatement(member.getStatement(), member.parameters())) {
                                   case ADDED -> members.add(member);
                                   case DEFERRED -> deferred.add(member);
                                   case REFUSED -> false;
