@@ -21,9 +21,9 @@ public final class ParseCache {
           .build();
 
   /** A text is cached when it recurs, so that those with changing literals evict nothing. */
-private static final AtomicIntegerArray RECENT_HASHES = new AtomicIntegerArray(4096);
+  private static final AtomicIntegerArray RECENT_HASHES = new AtomicIntegerArray(4096);
 
-private ParseCache() {}
+  private ParseCache() {}
 
   /** As {@link SqlParser#parseStatements}. */
   public static List<ParsedStatement> parseStatements(String sql) {
@@ -36,12 +36,12 @@ private ParseCache() {}
     }
     List<ParsedStatement> statements = SqlParser.parseStatements(sql);
     int hash = sql.hashCode();
-// An access control statement may contain a password.
-if (statements.size() == 1 && !(statements.getFirst().statement() instanceof Statement.AccessControl) && RECENT_HASHES.getAndSet(Math.floorMod(hash, RECENT_HASHES.length()), hash) == hash) {
+    // An access control statement may contain a password.
+    if (statements.size() == 1
+        && !(statements.getFirst().statement() instanceof Statement.AccessControl)
+        && RECENT_HASHES.getAndSet(Math.floorMod(hash, RECENT_HASHES.length()), hash) == hash) {
       STATEMENTS.put(sql, statements.getFirst());
     }
     return statements;
   }
-
-  
 }

@@ -1,7 +1,5 @@
 package dev.convoy.server.session;
 
-import java.util.function.BiFunction;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.schema.CatalogContents;
@@ -20,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +48,21 @@ final class PreparedWrites {
     this.memory = memory;
   }
 
-  /** Returns a binder for {@link LockedStatement}, which selects a prepared write if there is one. */
-BiFunction<StatementContext, Set<CatalogContents.Name>, BoundStatement> createBinder(ParsedStatement parsed, List<Constant> parameters) {
-Statement.Bindable statement = (Statement.Bindable) parsed.statement();
-return (context, readNames) -> {
-selected = findWrite(parsed, parameters, context);
-if (selected == null) { return context.bindStatement(statement, parameters, readNames); }
-context.checkChanges(statement, parameters, selected.getWrite());
-return selected.getWrite(); }; }
+  /**
+   * Returns a binder for {@link LockedStatement}, which selects a prepared write if there is one.
+   */
+  BiFunction<StatementContext, Set<CatalogContents.Name>, BoundStatement> createBinder(
+      ParsedStatement parsed, List<Constant> parameters) {
+    Statement.Bindable statement = (Statement.Bindable) parsed.statement();
+    return (context, readNames) -> {
+      selected = findWrite(parsed, parameters, context);
+      if (selected == null) {
+        return context.bindStatement(statement, parameters, readNames);
+      }
+      context.checkChanges(statement, parameters, selected.getWrite());
+      return selected.getWrite();
+    };
+  }
 
   @SuppressWarnings("ReferenceEquality")
   boolean isSelected(BoundStatement bound) {

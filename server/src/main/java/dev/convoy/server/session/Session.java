@@ -80,12 +80,16 @@ public final class Session implements AutoCloseable {
             new TemporaryTables(activity.getTemporarySchema(), memory));
     contexts = new StatementContexts(node, activity, client, transactions);
     retrier = new WriteRetrier(activity, transactions, contexts);
-    PreparedWrites preparedWrites = new PreparedWrites(memory); dataRunner = new DataStatementRunner(
+    PreparedWrites preparedWrites = new PreparedWrites(memory);
+    dataRunner =
+        new DataStatementRunner(
             node, activity, client, transactions, contexts, retrier, preparedWrites);
     controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
     preparedRunner = new PreparedStatementRunner(this, objects);
     cursorRunner = new CursorRunner(this, objects, transactions);
-    writeSets = new WriteSetRunner(activity, transactions, contexts, retrier, preparedRunner, preparedWrites);
+    writeSets =
+        new WriteSetRunner(
+            activity, transactions, contexts, retrier, preparedRunner, preparedWrites);
   }
 
   public SessionActivity getActivity() {
@@ -134,8 +138,14 @@ public final class Session implements AutoCloseable {
 
   /** Makes the work up to {@link #finishCommand} cancellable, and starts its timeout. */
   public void startCommand() {
-// A statement that has run in a write set needs no timer.
-activity.getCanceller().startCommand(writeSets.peekResult() instanceof StatementResult.Command ? 0 : getSettings().getMilliseconds(Setting.STATEMENT_TIMEOUT)); }
+    // A statement that has run in a write set needs no timer.
+    activity
+        .getCanceller()
+        .startCommand(
+            writeSets.peekResult() instanceof StatementResult.Command
+                ? 0
+                : getSettings().getMilliseconds(Setting.STATEMENT_TIMEOUT));
+  }
 
   public void finishCommand() {
     activity.getCanceller().finishCommand();

@@ -1,6 +1,5 @@
 package dev.convoy.server.session;
 
-import dev.convoy.parser.ParsedStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -9,6 +8,7 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.WriteSetBinder;
 import dev.convoy.optimizer.binder.WriteSetBinder.Form;
+import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
@@ -55,7 +55,11 @@ final class WriteSetRunner {
 
   /** {@code setIndex} is the index of the statement's form in {@link Candidates#forms}. */
   private record Member(
-      int position, ParsedStatement parsed, List<Constant> parameters, int setIndex) { Statement.Bindable getStatement() { return (Statement.Bindable) parsed.statement(); } }
+      int position, ParsedStatement parsed, List<Constant> parameters, int setIndex) {
+    Statement.Bindable getStatement() {
+      return (Statement.Bindable) parsed.statement();
+    }
+  }
 
   private record Candidates(List<Form> forms, List<Member> members) {}
 
@@ -65,7 +69,8 @@ final class WriteSetRunner {
   private final TransactionState transactions;
   private final StatementContexts contexts;
   private final WriteRetrier retrier;
-  private final PreparedStatementRunner preparedRunner; private final PreparedWrites preparedWrites;
+  private final PreparedStatementRunner preparedRunner;
+  private final PreparedWrites preparedWrites;
   private final Deque<WriteOutcome> outcomes = new ArrayDeque<>();
   // These three limit the wasted attempts, until the predicted writes have all run.
   private int maxMemberCount = Integer.MAX_VALUE;
@@ -77,7 +82,9 @@ final class WriteSetRunner {
       TransactionState transactions,
       StatementContexts contexts,
       WriteRetrier retrier,
-      PreparedStatementRunner preparedRunner, PreparedWrites preparedWrites) { this.preparedWrites = preparedWrites;
+      PreparedStatementRunner preparedRunner,
+      PreparedWrites preparedWrites) {
+    this.preparedWrites = preparedWrites;
     this.activity = activity;
     this.transactions = transactions;
     this.contexts = contexts;
@@ -159,7 +166,8 @@ final class WriteSetRunner {
     List<Form> forms = new ArrayList<>();
     List<Member> members = new ArrayList<>();
     for (Portal portal : Iterables.limit(portals, maxMemberCount)) {
-      ParsedStatement parsed = preparedRunner.getExecutableStatement(portal.getQuery()); Form form = Form.tryCreate(parsed.statement());
+      ParsedStatement parsed = preparedRunner.getExecutableStatement(portal.getQuery());
+      Form form = Form.tryCreate(parsed.statement());
       if (form == null) {
         break;
       }
@@ -173,9 +181,7 @@ final class WriteSetRunner {
         setIndex = forms.size();
         forms.add(form);
       }
-      members.add(
-          new Member(
-              members.size(), parsed, portal.getParameters(), setIndex));
+      members.add(new Member(members.size(), parsed, portal.getParameters(), setIndex));
     }
     return new Candidates(forms, members);
   }
@@ -211,7 +217,9 @@ final class WriteSetRunner {
       for (Member member : candidates.members()) {
         if (!locked.containsKey(member.setIndex())) {
           LockedStatement first =
-              LockedStatement.bindAndLock(member.getStatement(), preparedWrites.createBinder(member.parsed(), member.parameters()),
+              LockedStatement.bindAndLock(
+                  member.getStatement(),
+                  preparedWrites.createBinder(member.parsed(), member.parameters()),
                   context,
                   () -> contexts.openContext(firstContext.trace()));
           locked.put(member.setIndex(), first);

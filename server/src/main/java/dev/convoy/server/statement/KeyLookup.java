@@ -253,7 +253,9 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
 
     private long sliceStartNanos = System.nanoTime();
 
-    @Override @SuppressWarnings("ThreadPriorityCheck") public void checkpoint() {
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck")
+    public void checkpoint() {
       Cancellation.checkCancellation();
       if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
         Thread.yield();

@@ -1,6 +1,7 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
@@ -9,7 +10,9 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Values;
+import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -20,19 +23,52 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates plans that consist of VALUES and projections, without the optimizer and without
- * workers.
+ * Evaluates plans that consist of VALUES and projections, or of the columns of one system table,
+ * without the optimizer and without workers.
  */
 public final class LiteralPlans {
   private LiteralPlans() {}
 
   public static boolean isLiteral(PlanNode plan) {
+    return isProjectionOfValues(plan) || findSystemScan(plan) != null;
+  }
+
+  private static boolean isProjectionOfValues(PlanNode plan) {
     return plan instanceof Values
-        || (plan instanceof Project project && isLiteral(project.input()));
+        || (plan instanceof Project project && isProjectionOfValues(project.input()));
+  }
+
+  /**
+   * A client may read {@code convoy.last_query} after each commit. System tables have negative ids.
+   */
+  private static @Nullable Scan findSystemScan(PlanNode plan) {
+    return plan instanceof Project project
+            && project.input() instanceof Scan scan
+            && scan.table().tableId() < 0
+            && project.assignments().stream()
+                .allMatch(assignment -> assignment.expression() instanceof Column)
+        ? scan
+        : null;
   }
 
   /** Evaluates {@code plan} on the reader's thread, where a cancellation can end it. */
   static BatchSource openPlan(PlanNode plan, StatementContext context) {
+    Scan scan = findSystemScan(plan);
+    if (scan != null) {
+      int[] ordinals =
+          ((Project) plan)
+              .assignments().stream()
+                  .mapToInt(
+                      assignment ->
+                          scan.ordinals().get(scan.columns().indexOf(assignment.expression())))
+                  .toArray();
+      return Concatenation.defer(
+          () ->
+              new BatchSlicer(
+                  SystemCatalog.readTable(scan.table(), context.getSystemContext())
+                      .selectColumns(ordinals)),
+          () -> {});
+    }
     BatchSource source = context.callInSlices(() -> openOperators(plan, context.evaluation()));
     return new BatchSource() {
       @Override
