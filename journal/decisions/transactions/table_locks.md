@@ -40,3 +40,4 @@ The one rule was not enough. A client read a table, a migration added and filled
 A changed definition shows most such commits. `LOCK TABLE` followed by an `UPDATE` changes none, so that commit stores its transaction id in the catalog.
 The first version also failed the swap of a table that had been copied after an unrelated migration. A transaction may now remove a table's rows if it has read their current state.
 It also failed an ordinary update after `ADD COLUMN`, which the history check reported. An update keeps the new column's values, so that case now fails only a delete.
+The id was first stored if the holder had written to any table. A migration tool records its version in the transaction of its `ADD COLUMN`, so only the locked table's own rows count now.

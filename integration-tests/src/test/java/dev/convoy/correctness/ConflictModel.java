@@ -1,5 +1,7 @@
 package dev.convoy.correctness;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.convoy.correctness.MigrationGenerator.Effect;
 import dev.convoy.correctness.MigrationGenerator.Step;
 import java.util.Collections;
@@ -15,10 +17,16 @@ final class ConflictModel {
   private final Set<String> indexedTables = new HashSet<>();
   private final Set<String> tablesChangedSinceRead = new HashSet<>();
   private final Set<String> lockedTables = new HashSet<>();
-  private final Set<String> rewrittenTables = new HashSet<>();
-  private final Set<String> tablesLockedSinceRead = new HashSet<>();
-  private final Set<String> tablesRewrittenSinceRead = new HashSet<>();
+  private final SetMultimap<String, Change> changesByTable = HashMultimap.create();
+  private final SetMultimap<String, Change> changesSinceRead = HashMultimap.create();
   private final Set<String> tablesChangedSinceBegin = new HashSet<>();
+
+  private enum Change {
+    ROWS,
+    NEW_COLUMN,
+    /** A drop, a rename, a rewrite, or a change of rows under ACCESS EXCLUSIVE. */
+    MIGRATION
+  }
 
   ConflictModel(boolean isRepeatableRead) {
     this.isRepeatableRead = isRepeatableRead;
@@ -35,10 +43,14 @@ final class ConflictModel {
     if (step.takesAccessExclusiveLock()) {
       lockedTables.add(step.table());
     }
-    if (step.effects().contains(Effect.REMOVAL)
-        || step.sql().endsWith("SET NOT NULL")
-        || (step.effects().contains(Effect.CHANGE) && updateCount > 0)) {
-      rewrittenTables.add(step.table());
+    if (step.isWrite() && step.effects().contains(Effect.CHANGE) && updateCount > 0) {
+      changesByTable.put(step.table(), Change.ROWS);
+    } else if (step.sql().contains(" ADD ")) {
+      changesByTable.put(step.table(), Change.NEW_COLUMN);
+    } else if (step.effects().contains(Effect.REMOVAL) || step.sql().endsWith("SET NOT NULL")) {
+      changesByTable.put(step.table(), Change.MIGRATION);
+    } else if (step.sql().endsWith("SET SCHEMA public")) {
+      changesByTable.remove(step.table(), Change.MIGRATION);
     }
     if (step.sql().startsWith("CREATE INDEX")) {
       indexedTables.add(step.table());
@@ -49,16 +61,29 @@ final class ConflictModel {
     tablesChangedSinceBegin.addAll(other.changedTables);
     tablesChangedSinceBegin.addAll(other.indexedTables);
     other.changedTables.stream().filter(readTables::contains).forEach(tablesChangedSinceRead::add);
-    other.lockedTables.stream().filter(readTables::contains).forEach(tablesLockedSinceRead::add);
-    other.rewrittenTables.stream()
-        .filter(readTables::contains)
-        .forEach(tablesRewrittenSinceRead::add);
+    for (String table : readTables) {
+      changesSinceRead.putAll(table, other.changesByTable.get(table));
+      if (other.lockedTables.contains(table)
+          && other.changesByTable.containsEntry(table, Change.ROWS)) {
+        changesSinceRead.put(table, Change.MIGRATION);
+      }
+    }
   }
 
-  /** Returns whether {@code step} can overwrite a migration that PostgreSQL would have delayed. */
+  /**
+   * Returns whether {@code step} can overwrite a migration that PostgreSQL would have delayed. It
+   * must then fail, unless it is a write that finds no row.
+   */
   boolean canOverwriteMigration(Step step) {
-    return step.canRemoveRows()
-        && !Collections.disjoint(tablesLockedSinceRead, tablesRewrittenSinceRead);
+    boolean isTableCurrent =
+        readTables.contains(step.table()) && !tablesChangedSinceRead.contains(step.table());
+    boolean isChecked =
+        isRepeatableRead ? step.effects().contains(Effect.REMOVAL) : step.canRemoveRows();
+    return (isChecked && !isTableCurrent && changesSinceRead.containsValue(Change.MIGRATION))
+        || (step.sql().startsWith("DELETE")
+            && changesSinceRead
+                .get(step.table())
+                .containsAll(Set.of(Change.NEW_COLUMN, Change.ROWS)));
   }
 
   boolean mustFail(Step step) {

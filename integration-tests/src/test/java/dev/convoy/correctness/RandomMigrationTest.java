@@ -199,6 +199,12 @@ final class RandomMigrationTest {
 
   private void checkSuccess(Session session, Step step, Outcome outcome) throws SQLException {
     assertThat(session.model.mustFail(step)).as("a removal follows a stale read").isFalse();
+    // The count of an upsert does not say whether it has found a row.
+    if (!step.isWrite() || (outcome.updateCount() > 0 && !step.sql().startsWith("INSERT"))) {
+      assertThat(session.model.canOverwriteMigration(step))
+          .as("a migration is overwritten")
+          .isFalse();
+    }
     session.model.recordSuccess(step, outcome.updateCount());
     if (step.isQuery()) {
       // On PostgreSQL it would take a lock.

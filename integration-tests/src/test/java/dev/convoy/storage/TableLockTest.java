@@ -133,6 +133,8 @@ class TableLockTest {
       strings = {
         "UPDATE lock_a SET amount = 20",
         "ALTER TABLE lock_a ADD note int",
+        "ALTER TABLE lock_a ADD note int; INSERT INTO lock_b VALUES (7, 70)",
+        "LOCK lock_a; INSERT INTO lock_b VALUES (7, 70); COMMIT; UPDATE lock_a SET amount = 20",
         "CREATE INDEX ON lock_a (amount); UPDATE lock_a SET amount = 20",
         "LOCK lock_a IN EXCLUSIVE MODE; UPDATE lock_a SET amount = 20",
         "TRUNCATE lock_a; ROLLBACK; UPDATE lock_a SET amount = 20",

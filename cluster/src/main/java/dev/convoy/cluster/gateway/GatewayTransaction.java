@@ -355,9 +355,9 @@ final class GatewayTransaction implements Transaction {
   /** Lets {@link TransactionReads} detect a migration of rows. */
   private void recordExclusiveWrites() {
     for (long relationId : locks.listExclusiveRelationIds()) {
-
-      if (!writes.listChanges().isEmpty()
-          && schema.getSchema().findRelation(relationId).isPresent()) {
+      if (schema.getSchema().findRelation(relationId).orElse(null)
+              instanceof RelationDescriptor.Table table
+          && writes.hasChanges(table.descriptor().tableId())) {
         schema.changeSchema(
             new SchemaChange.Put(
                 CatalogMap.EXCLUSIVE_WRITERS.createEntry(
