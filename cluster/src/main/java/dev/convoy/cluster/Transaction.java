@@ -7,12 +7,10 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -188,8 +186,11 @@ public interface Transaction extends AutoCloseable {
   /** Returns the time so far during which this transaction has waited for a row or a table. */
   long getLockWaitNanos();
 
-  /** Returns and forgets the holder of the row at which the last deadlock was found. */
-  Optional<TransactionId> pollDeadlockHolder();
+  /**
+   * Declares that the current statement can run again from {@code savepoint}. A deadlock that this
+   * would end then fails no transaction, but that statement.
+   */
+  void setRestartPoint(Savepoint savepoint);
 
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);

@@ -119,6 +119,24 @@ class BatchConflictTest {
     assertThat(other.queryValue("SELECT sum(n) FROM batch_loads")).isEqualTo("80");
   }
 
+  /**
+   * Both lock in ascending order. The older one's statement has locked later rows on other shards.
+   */
+  @Test
+  void restartsTheStatementWhoseRowsCloseACycle() throws Exception {
+    client.execute("INSERT INTO batch_loads (id) SELECT generate_series(3, 41)");
+    client.execute("BEGIN; INSERT INTO batch_loads VALUES (0, 0)");
+    other.execute("BEGIN; UPDATE batch_loads SET n = n + 1 WHERE id = 2");
+    FutureTask<Long> batch = startTask(() -> runBatch(client, UPSERT, 41));
+    assertThatThrownBy(() -> batch.get(500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+
+    other.execute("UPDATE batch_loads SET n = n + 1 WHERE id > 2; COMMIT");
+
+    assertThat(batch.get()).isEqualTo(41);
+    assertThat(client.queryValue("SELECT sum(n) FROM batch_loads")).isEqualTo("130");
+  }
+
   /** The next attempt repeats the accepted writes, changes them, or has none. */
   @ParameterizedTest
   @CsvSource(

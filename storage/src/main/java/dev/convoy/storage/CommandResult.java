@@ -16,11 +16,11 @@ public sealed interface CommandResult {
   record Accepted() implements CommandResult {}
 
   /**
-   * An undecided transaction holds a row or key. The same prepare may be sent again after its
-   * outcome.
+   * A statement of an undecided transaction holds a row or key. The same prepare may be sent again
+   * after its outcome.
    */
   @Tag("Blocked")
-  record Blocked(TransactionId holder) implements CommandResult {}
+  record Blocked(TransactionId holder, int statementNumber) implements CommandResult {}
 
   /** A committed transaction has deleted or updated a row. The statement needs a new snapshot. */
   @Tag("Conflict")

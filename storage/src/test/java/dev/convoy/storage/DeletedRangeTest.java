@@ -77,7 +77,7 @@ final class DeletedRangeTest {
           }
           if (!deleted.isEmpty()) {
             assertThat(leader.apply(createPrepare(leader, range)))
-                .isEqualTo(new CommandResult.Blocked(prepare.transaction()));
+                .hasFieldOrPropertyWithValue("holder", prepare.transaction());
           }
           leader.writeCheckpoint(directory.resolve("checkpoint" + step));
           leader.store.restoreCheckpoint(directory.resolve("checkpoint" + step));

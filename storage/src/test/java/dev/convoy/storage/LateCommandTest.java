@@ -64,7 +64,7 @@ final class LateCommandTest {
     TransactionId holder = repeatFirstInsert(400);
     long rowId = leader.readRowIds(TABLE).get(0L);
     assertThat(applyOnBoth(leader.createPrepare(leader.begin(), 0, TABLE, List.of(), rowId)))
-        .isEqualTo(new CommandResult.Blocked(holder));
+        .hasFieldOrPropertyWithValue("holder", holder);
   }
 
   @Test

@@ -76,7 +76,7 @@ class TransactionTest {
     ShardCommand.Prepare second =
         shard.createPrepare(
             shard.begin(), 0, TABLE, createKeys(storedCount - 1, storedCount - 1 + insertedCount));
-    assertThat(shard.apply(second)).isEqualTo(new CommandResult.Blocked(first));
+    assertThat(shard.apply(second)).hasFieldOrPropertyWithValue("holder", first);
     shard.commit(first);
     assertThat(shard.apply(second))
         .isEqualTo(
@@ -144,10 +144,10 @@ class TransactionTest {
     assertThat(shard.prepare(first, TABLE, List.of(), rowId))
         .isInstanceOf(CommandResult.Failed.class);
     assertThat(shard.prepare(shard.begin(), TABLE, createKeys(5, 6)))
-        .isEqualTo(new CommandResult.Blocked(first));
+        .hasFieldOrPropertyWithValue("holder", first);
     ShardCommand.Prepare update =
         shard.createPrepare(shard.begin(), 0, TABLE, createKeys(5, 6), rowId);
-    assertThat(shard.apply(update)).isEqualTo(new CommandResult.Blocked(first));
+    assertThat(shard.apply(update)).hasFieldOrPropertyWithValue("holder", first);
     shard.abort(first);
     assertThat(shard.apply(update)).isEqualTo(CommandResult.ACCEPTED);
     shard.commit(update.transaction());

@@ -8,6 +8,8 @@ public enum ConflictReason {
   NODE_LOSS,
   /** The transaction is the youngest in a cycle of waits. */
   DEADLOCK,
+  /** A cycle of waits passes through a row that the current statement has locked. */
+  STATEMENT_DEADLOCK,
   /** The transaction removes a table or column that another has changed since it was read. */
   STALE_READ,
   /** The epoch has ended, or the fixed snapshot has an old definition of a locked relation. */

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.convoy.cluster.lock.LockRequest;
 import dev.convoy.cluster.metadata.Epochs;
+import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -31,6 +31,10 @@ import java.util.stream.Stream;
  * which the waiter then ignores, and that for a logged request which is not yet granted, and which
  * then moves to the end of its queue. No probe of the first kind passes through them. The member
  * that could end such a wait sends soft probes, which pass to all transactions.
+ *
+ * <p>A statement locks its rows in no order, so it can close a cycle that PostgreSQL would not
+ * have. A wait for its rows is therefore soft too while it waits itself and can restart. The
+ * youngest such statement of a cycle does.
  */
 final class DeadlockBreaker {
   private static final Endpoint<Probes, Void> PROBES =
@@ -51,19 +55,30 @@ final class DeadlockBreaker {
   private final Cache<TransactionId, Map<Probe, Long>> receivedProbes =
       CacheBuilder.newBuilder().expireAfterAccess(RETENTION).build();
 
-  /** What the waiter for a table lock does next. */
+  /** What a waiter does next. That for a row requeues by restarting its statement. */
   enum Action {
     WAIT,
     REQUEUE,
     FAIL
   }
 
-  @Tag("Initiator")
-  private record Initiator(TransactionId transaction, boolean isSoft) {}
+  /** A restart of the statement would release the rows locked from {@code restartStatement} on. */
+  record RowWaiter(TransactionId transaction, int statementNumber, int restartStatement) {}
 
-  /** {@code requestNumber} is the receiver's logged request for which the sender waits, or 0. */
+  /** {@code statementNumber} is that of a statement which would restart, or 0. */
+  @Tag("Initiator")
+  private record Initiator(TransactionId transaction, boolean isSoft, int statementNumber) {
+    Initiator(TransactionId transaction, boolean isSoft) {
+      this(transaction, isSoft, 0);
+    }
+  }
+
+  /**
+   * The sender waits for a logged request of the receiver, or for a row of one of its statements.
+   * The other number is 0.
+   */
   @Tag("Probe")
-  private record Probe(Initiator initiator, long requestNumber) {}
+  private record Probe(Initiator initiator, long requestNumber, int statementNumber) {}
 
   @Tag("Probes")
   private record Probes(TransactionId holder, List<Probe> probes) {
@@ -80,10 +95,12 @@ final class DeadlockBreaker {
   }
 
   static SqlException createFailure(String relationName) {
+    return createFailure(ConflictReason.DEADLOCK, relationName);
+  }
+
+  static SqlException createFailure(ConflictReason reason, String relationName) {
     return SqlException.createConflict(
-        ConflictReason.DEADLOCK,
-        "could not serialize access due to a deadlock on \"" + relationName + "\"",
-        null);
+        reason, "could not serialize access due to a deadlock on \"" + relationName + "\"", null);
   }
 
   private void receiveProbes(Probes message) {
@@ -95,30 +112,56 @@ final class DeadlockBreaker {
     }
   }
 
-  /** Returns whether {@code waiter}, a transaction of this node that awaits a row, must fail. */
-  boolean reportWait(TransactionId waiter, TransactionId holder, long startNanos) {
-    return reportRowWait(new Initiator(waiter, false), holder, startNanos);
+  Action reportWait(RowWaiter waiter, CommandResult.Blocked blocked, long startNanos) {
+    TransactionId transaction = waiter.transaction();
+    Initiator failing = new Initiator(transaction, false);
+    Initiator restarting = new Initiator(transaction, true, waiter.statementNumber());
+    List<Initiator> initiators = new ArrayList<>(List.of(failing));
+    for (Probe probe : readProbes(transaction, startNanos)) {
+      Initiator initiator = probe.initiator();
+      boolean isSoftWait = probe.statementNumber() >= waiter.restartStatement();
+      if (initiator.equals(isSoftWait ? restarting : failing)) {
+        removeProbesOf(initiator);
+        return isSoftWait ? Action.REQUEUE : Action.FAIL;
+      }
+      if (isSoftWait) {
+        initiators.add(restarting);
+      }
+      boolean takesPrecedence =
+          initiator.isSoft()
+              && (initiator.statementNumber() == 0
+                  || OLDEST_FIRST.compare(transaction, initiator.transaction()) < 0);
+      if (!initiator.transaction().equals(transaction) && (!isSoftWait || takesPrecedence)) {
+        initiators.add(initiator);
+      }
+    }
+    sendProbes(blocked.holder(), 0, blocked.statementNumber(), initiators);
+    return Action.WAIT;
   }
 
   /** Returns whether {@code waiter} must ignore the reservation of {@code holder}. */
   boolean reportReservationWait(TransactionId waiter, TransactionId holder) {
-    return reportRowWait(new Initiator(waiter, true), holder, System.nanoTime());
-  }
-
-  private boolean reportRowWait(Initiator waiter, TransactionId holder, long startNanos) {
-    Set<Probe> received = readProbes(waiter.transaction(), startNanos);
-    Predicate<Probe> hasReturned = probe -> probe.initiator().equals(waiter);
-    if (received.stream().anyMatch(hasReturned)) {
-      getReceivedProbes(waiter.transaction()).keySet().removeIf(hasReturned);
+    Initiator own = new Initiator(waiter, true);
+    List<Initiator> received =
+        readProbes(waiter, System.nanoTime()).stream().map(Probe::initiator).toList();
+    if (received.contains(own)) {
+      removeProbesOf(own);
       return true;
     }
     sendProbes(
         holder,
         0,
-        Stream.concat(Stream.of(waiter), received.stream().map(Probe::initiator))
-            .filter(initiator -> initiator.isSoft() || !waiter.isSoft())
+        0,
+        Stream.concat(Stream.of(own), received.stream())
+            .filter(initiator -> initiator.isSoft() && initiator.statementNumber() == 0)
             .toList());
     return false;
+  }
+
+  private void removeProbesOf(Initiator initiator) {
+    getReceivedProbes(initiator.transaction())
+        .keySet()
+        .removeIf(probe -> probe.initiator().equals(initiator));
   }
 
   /** The transaction's requests from {@code firstPendingNumber} on have not been granted. */
@@ -144,7 +187,10 @@ final class DeadlockBreaker {
     }
     for (LockRequest blocker : blockers) {
       sendProbes(
-          blocker.transaction(), canOvertake(request, blocker) ? blocker.number() : 0, initiators);
+          blocker.transaction(),
+          canOvertake(request, blocker) ? blocker.number() : 0,
+          0,
+          initiators);
     }
     return Action.WAIT;
   }
@@ -162,7 +208,8 @@ final class DeadlockBreaker {
     receivedProbes.invalidate(transaction);
   }
 
-  private void sendProbes(TransactionId holder, long requestNumber, List<Initiator> initiators) {
+  private void sendProbes(
+      TransactionId holder, long requestNumber, int statementNumber, List<Initiator> initiators) {
     Probes message =
         new Probes(
             holder,
@@ -172,7 +219,7 @@ final class DeadlockBreaker {
                     initiator ->
                         initiator.isSoft()
                             || OLDEST_FIRST.compare(holder, initiator.transaction()) <= 0)
-                .map(initiator -> new Probe(initiator, requestNumber))
+                .map(initiator -> new Probe(initiator, requestNumber, statementNumber))
                 .toList());
     if (!message.probes().isEmpty()) {
       transport.send(router.selectNextHop(message.getTargetId()), PROBES, message);

@@ -18,7 +18,6 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -283,8 +282,8 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public Optional<TransactionId> pollDeadlockHolder() {
-    return context.getLockWaits().pollDeadlockHolder();
+  public void setRestartPoint(Savepoint savepoint) {
+    context.getLockWaits().setRestartStatement(((SavedState) savepoint).statementNumber());
   }
 
   @Override
@@ -318,12 +317,14 @@ final class GatewayTransaction implements Transaction {
   public void finishStatement() {
     flush();
     context.findParticipants().ifPresent(Participants::discardRetainedWrites);
+    context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
   }
 
   private void rollBack(Savepoint target, boolean retainsWrites) {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
     writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges(), retainsWrites);
+    context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
     context.advanceStatementNumber();
     schema.retainSchemaChanges(savepoint.schemaChangeCount());
     reads.retainRemovals(savepoint.removalCount());

@@ -9,8 +9,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The waits of one transaction for rows and tables, and their timeout. Thread-safe. */
 final class LockWaits {
@@ -20,7 +18,7 @@ final class LockWaits {
   private volatile Duration lockTimeout = Duration.ZERO;
   private long totalNanos;
   private long firstWaitNanos;
-  private @Nullable TransactionId deadlockHolder;
+  private volatile int restartStatement = Integer.MAX_VALUE;
   private long lastEndNanos = System.nanoTime();
 
   /** Zero means that there is none. */
@@ -43,14 +41,13 @@ final class LockWaits {
     return lockTimeout.isZero() && System.nanoTime() - startNanos > defaultTimeout.toNanos();
   }
 
-  synchronized void recordRowDeadlock(TransactionId holder) {
-    deadlockHolder = holder;
+  void setRestartStatement(int statementNumber) {
+    restartStatement = statementNumber;
   }
 
-  synchronized Optional<TransactionId> pollDeadlockHolder() {
-    Optional<TransactionId> holder = Optional.ofNullable(deadlockHolder);
-    deadlockHolder = null;
-    return holder;
+  /** Returns the first statement whose row locks a restart would release. */
+  int getRestartStatement() {
+    return restartStatement;
   }
 
   synchronized void setWait(Object waiter, LockStatus.Wait wait) {

@@ -8,6 +8,7 @@ import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.WriteBatch;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
@@ -188,25 +189,35 @@ final class PrepareSender {
         case CommandResult.Accepted _ -> request.succeed(() -> listener.recordAcceptance(entry));
         case CommandResult.Failed failed -> throw failed.toException();
         case CommandResult.Conflict _ -> throw SqlException.createConcurrentUpdate(null);
-        case CommandResult.Blocked(TransactionId holder) -> retryLater(holder);
+        case CommandResult.Blocked blocked -> retryLater(blocked);
       }
     }
 
     /** The next attempt carries new metadata, and so the holder's outcome if there is one. */
-    private void retryLater(TransactionId holder) {
+    private void retryLater(CommandResult.Blocked blocked) {
       if (backoffMillis == 0) {
         firstBlockedNanos = System.nanoTime();
       } else if (waits.hasWaitExpired(firstBlockedNanos, DEFAULT_LOCK_TIMEOUT)) {
         throw createConflict(
             "a row of \"" + write.table().name() + "\" that another transaction has locked");
       }
-      waits.setWait(this, new LockStatus.Wait(null, List.of(holder)));
+      waits.setWait(this, new LockStatus.Wait(null, List.of(blocked.holder())));
       if (request.getResult().isDone()) {
         finishWait();
       }
-      if (gateway.getDeadlockBreaker().reportWait(transaction, holder, firstBlockedNanos)) {
-        waits.recordRowDeadlock(holder);
-        throw DeadlockBreaker.createFailure(write.table().name());
+      // A background write belongs to an earlier statement, which cannot restart.
+      int restartStatement = waits.getRestartStatement();
+      DeadlockBreaker.RowWaiter waiter =
+          new DeadlockBreaker.RowWaiter(
+              transaction,
+              write.statementNumber(),
+              write.statementNumber() >= restartStatement ? restartStatement : Integer.MAX_VALUE);
+      switch (gateway.getDeadlockBreaker().reportWait(waiter, blocked, firstBlockedNanos)) {
+        case WAIT -> {}
+        case REQUEUE ->
+            throw DeadlockBreaker.createFailure(
+                ConflictReason.STATEMENT_DEADLOCK, write.table().name());
+        case FAIL -> throw DeadlockBreaker.createFailure(write.table().name());
       }
       long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstBlockedNanos);
       // The delay adds to the waits of those whom this transaction blocks.

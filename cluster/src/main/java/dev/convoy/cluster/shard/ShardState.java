@@ -157,7 +157,7 @@ public final class ShardState implements ReplicatedState {
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand shardCommand : entry.commands()) {
       CommandResult result = store.apply(shardCommand);
-      if (result instanceof CommandResult.Blocked(TransactionId holder)) {
+      if (result instanceof CommandResult.Blocked(TransactionId holder, _)) {
         contendedTransactions.add(holder);
       }
       results.add(result);

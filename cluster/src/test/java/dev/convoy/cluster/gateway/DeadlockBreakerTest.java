@@ -2,6 +2,7 @@ package dev.convoy.cluster.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
@@ -59,7 +60,10 @@ final class DeadlockBreakerTest {
         for (int i = 0; i + 1 < chain.size(); i++) {
           Thread.sleep(reportInterval);
           if (breaker.reportWait(
-              chain.get(i), chain.get(i + 1), continuesWaits ? startNanos : System.nanoTime())) {
+                  new DeadlockBreaker.RowWaiter(chain.get(i), 2, 2),
+                  new CommandResult.Blocked(chain.get(i + 1), 1),
+                  continuesWaits ? startNanos : System.nanoTime())
+              == DeadlockBreaker.Action.FAIL) {
             victims.add(chain.get(i).sequence());
           }
         }

@@ -88,7 +88,7 @@ final class UpgradedShardTest {
     }
 
     assertThat(applyToBoth(LOADED, createDelete(SECOND, 1)))
-        .isEqualTo(new CommandResult.Blocked(FIRST));
+        .hasFieldOrPropertyWithValue("holder", FIRST);
     assertThat(applyToBoth(createCommit(FIRST), createDelete(SECOND, 1)))
         .isEqualTo(new CommandResult.Conflict());
   }

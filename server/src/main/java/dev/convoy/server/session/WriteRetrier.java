@@ -2,8 +2,6 @@ package dev.convoy.server.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.activity.Phase;
@@ -12,7 +10,6 @@ import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
-import dev.convoy.storage.TransactionId;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -29,9 +26,6 @@ record WriteRetrier(
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;
-
-  /** For each holder. A cycle through an earlier statement recurs with the same one. */
-  private static final int MAX_DEADLOCK_RETRY_COUNT = 3;
 
   /**
    * Runs a write until its constraints are checked, or until it is committed if nothing follows it.
@@ -55,11 +49,14 @@ record WriteRetrier(
             ? transactions.getTransaction().createSavepoint()
             : null;
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
-    Multiset<TransactionId> deadlockHolders = HashMultiset.create();
+
     long lockWaitNanos = 0;
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
       context.transaction().setUsesBackgroundWrites(!isAutocommit);
+      if (savepoint != null) {
+        context.transaction().setRestartPoint(savepoint);
+      }
       ConflictReason reason;
       long previousLockWaitNanos = context.transaction().getLockWaitNanos();
       try (var _ = context.snapshot()) {
@@ -69,20 +66,10 @@ record WriteRetrier(
         reason = failure.getConflictReason();
         lockWaitNanos += context.transaction().getLockWaitNanos() - previousLockWaitNanos;
         long rowWaitNanos = Math.max(0, lockWaitNanos - trace.getTableWaitNanos());
-        // A statement locks its rows in no order, so its own locks may have closed the cycle.
-        boolean mayBreakDeadlock =
-            reason == ConflictReason.DEADLOCK
-                && context
-                    .transaction()
-                    .pollDeadlockHolder()
-                    .filter(holder -> deadlockHolders.add(holder, 1) < MAX_DEADLOCK_RETRY_COUNT)
-                    .isPresent()
-                && trace.getRowCount() > 1;
+
         if (!canRetry
             || failure.getState() != SqlState.SERIALIZATION_FAILURE
-            || (!isAutocommit
-                && !mayBreakDeadlock
-                && needsNewTransaction(failure, requireNonNull(savepoint)))
+            || (!isAutocommit && needsNewTransaction(failure, requireNonNull(savepoint)))
             || hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos)) {
           throw failure;
         }
@@ -122,7 +109,9 @@ record WriteRetrier(
       return 0;
     }
     // After a deadlock, the waiters must first poll the released locks.
-    return (reason == ConflictReason.DEADLOCK ? MAX_BACKOFF_MICROSECONDS : 0)
+    return (reason == ConflictReason.DEADLOCK || reason == ConflictReason.STATEMENT_DEADLOCK
+            ? MAX_BACKOFF_MICROSECONDS
+            : 0)
         + ThreadLocalRandom.current()
             .nextLong(Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10)));
   }
@@ -132,7 +121,7 @@ record WriteRetrier(
       SqlException failure, Transaction.Savepoint savepoint) {
     return switch (failure.getConflictReason()) {
       case null -> false;
-      case CONCURRENT_UPDATE, NODE_LOSS -> false;
+      case CONCURRENT_UPDATE, NODE_LOSS, STATEMENT_DEADLOCK -> false;
       case DEADLOCK -> savepoint.holdsLocks();
       case STALE_READ, TRANSACTION_INVALID -> true;
     };
@@ -170,6 +159,7 @@ record WriteRetrier(
     }
     return elapsedNanos - rowWaitNanos > DEFAULT_RETRY_TIMEOUT.toNanos()
         && (retryCount >= MIN_CONFLICT_RETRY_COUNT
-            || failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE);
+            || (failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE
+                && failure.getConflictReason() != ConflictReason.STATEMENT_DEADLOCK));
   }
 }

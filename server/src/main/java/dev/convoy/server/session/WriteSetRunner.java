@@ -140,17 +140,14 @@ final class WriteSetRunner {
         return;
       } catch (SqlException failure) {
         outcomes.clear();
-        if (!canSplitAfter(failure)) {
+        if (!canSplitAfter(failure)
+            || (failure.getConflictReason() == ConflictReason.DEADLOCK && savepoint.holdsLocks())) {
           throw failure;
         }
         transactions.getTransaction().rollbackToSavepoint(savepoint);
         transactions.getTransaction().releaseLocksAfter(savepoint);
         transactions.getTemporaryTables().setState(temporaryState);
-        // A set locks its rows in no order, so only single statements prove a deadlock.
-        maxMemberCount =
-            failure.getConflictReason() == ConflictReason.DEADLOCK
-                ? 1
-                : candidates.members().size() / SPLIT_FACTOR;
+        maxMemberCount = candidates.members().size() / SPLIT_FACTOR;
       }
     }
   }

@@ -96,7 +96,7 @@ final class ConflictChecks {
     for (RowLocations.RowStamps row : rows) {
       WriteStamp delete = row.delete();
       if (delete != null && delete.isPendingElsewhere(transaction)) {
-        return new CommandResult.Blocked(delete.getTransaction());
+        return new CommandResult.Blocked(delete.getTransaction(), delete.getStatementNumber());
       }
       hasConflict |= delete != null && delete.isCommitted();
     }

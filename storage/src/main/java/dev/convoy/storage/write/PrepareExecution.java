@@ -149,7 +149,7 @@ final class PrepareExecution {
       // The key is in a late duplicate of a deleted row.
       return CommandResult.ACCEPTED;
     }
-    return new CommandResult.Blocked(holder.getTransaction());
+    return new CommandResult.Blocked(holder.getTransaction(), holder.getStatementNumber());
   }
 
   private CommandResult storeWrite(byte[] payload) {

@@ -75,6 +75,6 @@ public final class PreparePreview {
   }
 
   private static CommandResult createBlocked(WriteStamp holder) {
-    return new CommandResult.Blocked(holder.getTransaction());
+    return new CommandResult.Blocked(holder.getTransaction(), holder.getStatementNumber());
   }
 }

@@ -178,7 +178,7 @@ public final class ReplicaState {
 
   /** Returns the transaction that {@code result} names as the holder of a lock. */
   Optional<TransactionState> findHolder(CommandResult result) {
-    return result instanceof CommandResult.Blocked(TransactionId holder)
+    return result instanceof CommandResult.Blocked(TransactionId holder, _)
         ? Optional.ofNullable(transactions.get(holder))
         : Optional.empty();
   }
