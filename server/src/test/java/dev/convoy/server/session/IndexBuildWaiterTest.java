@@ -1,5 +1,9 @@
 package dev.convoy.server.session;
 
+import java.util.function.Supplier;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.IndexState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,15 +100,7 @@ final class IndexBuildWaiterTest implements ClientChannel {
             INDEX.withStorage(3, STORAGE.withTableId(4)),
             INDEX.withStorage(5, STORAGE.withTableId(6)));
     List<IndexDescriptor> awaitedIndexes = new ArrayList<>();
-    Catalog catalog =
-        Reflection.newProxy(
-            Catalog.class,
-            (_, method, _) ->
-                method.getName().equals("findIndex")
-                    ? Optional.of(indexes.get(awaitedIndexes.size()))
-                    : List.of());
-    awaitBuild(
-        catalog,
+    awaitBuild(() -> Optional.of(indexes.get(awaitedIndexes.size())),
         index -> {
           awaitedIndexes.add(index);
           if (awaitedIndexes.size() < indexes.size()) {
@@ -118,20 +114,16 @@ final class IndexBuildWaiterTest implements ClientChannel {
 
   /** The catalog lacks {@link #INDEX}, and has {@code currentIndex} under its name. */
   private void awaitFailedBuild(SqlState state, Optional<IndexDescriptor> currentIndex) {
-    Catalog catalog =
-        Reflection.newProxy(
-            Catalog.class,
-            (_, method, _) -> method.getName().equals("findIndex") ? currentIndex : List.of());
-    awaitBuild(
-        catalog,
+    awaitBuild(() -> currentIndex,
         _ -> {
           throw new SqlException(state, "the build has failed");
         });
   }
 
   /** {@code buildResult} implements {@link Cluster#awaitIndex}. */
-  private void awaitBuild(Catalog catalog, Predicate<IndexDescriptor> buildResult) {
-    Snapshot snapshot = Reflection.newProxy(Snapshot.class, (_, _, _) -> catalog);
+  private void awaitBuild(Supplier<Optional<IndexDescriptor>> currentIndex, Predicate<IndexDescriptor> buildResult) {
+    Catalog catalog = Reflection.newProxy(Catalog.class, (_, _, _) -> List.of());
+    Snapshot snapshot = Reflection.newProxy(Snapshot.class, (_, method, _) -> method.getName().equals("getCatalog") ? catalog : CatalogContents.EMPTY.withEntries(currentIndex.get().stream().map(index -> CatalogMap.INDEXES.createEntry(index.getIndexId(), new IndexState(index, null))).toList()));
     Cluster cluster =
         Reflection.newProxy(
             Cluster.class,
