@@ -1,15 +1,14 @@
 package dev.convoy.server.session;
 
-import java.util.function.Supplier;
-import dev.convoy.cluster.schema.CatalogContents;
-import dev.convoy.cluster.schema.CatalogMap;
-import dev.convoy.cluster.schema.IndexState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,7 +100,8 @@ final class IndexBuildWaiterTest implements ClientChannel {
             INDEX.withStorage(3, STORAGE.withTableId(4)),
             INDEX.withStorage(5, STORAGE.withTableId(6)));
     List<IndexDescriptor> awaitedIndexes = new ArrayList<>();
-    awaitBuild(() -> Optional.of(indexes.get(awaitedIndexes.size())),
+    awaitBuild(
+        () -> Optional.of(indexes.get(awaitedIndexes.size())),
         index -> {
           awaitedIndexes.add(index);
           if (awaitedIndexes.size() < indexes.size()) {
@@ -114,16 +115,30 @@ final class IndexBuildWaiterTest implements ClientChannel {
 
   /** The catalog lacks {@link #INDEX}, and has {@code currentIndex} under its name. */
   private void awaitFailedBuild(SqlState state, Optional<IndexDescriptor> currentIndex) {
-    awaitBuild(() -> currentIndex,
+    awaitBuild(
+        () -> currentIndex,
         _ -> {
           throw new SqlException(state, "the build has failed");
         });
   }
 
   /** {@code buildResult} implements {@link Cluster#awaitIndex}. */
-  private void awaitBuild(Supplier<Optional<IndexDescriptor>> currentIndex, Predicate<IndexDescriptor> buildResult) {
+  private void awaitBuild(
+      Supplier<Optional<IndexDescriptor>> currentIndex, Predicate<IndexDescriptor> buildResult) {
     Catalog catalog = Reflection.newProxy(Catalog.class, (_, _, _) -> List.of());
-    Snapshot snapshot = Reflection.newProxy(Snapshot.class, (_, method, _) -> method.getName().equals("getCatalog") ? catalog : CatalogContents.EMPTY.withEntries(currentIndex.get().stream().map(index -> CatalogMap.INDEXES.createEntry(index.getIndexId(), new IndexState(index, null))).toList()));
+    Snapshot snapshot =
+        Reflection.newProxy(
+            Snapshot.class,
+            (_, method, _) ->
+                method.getName().equals("getCatalog")
+                    ? catalog
+                    : CatalogContents.EMPTY.withEntries(
+                        currentIndex.get().stream()
+                            .map(
+                                index ->
+                                    CatalogMap.INDEXES.createEntry(
+                                        index.getIndexId(), new IndexState(index, null)))
+                            .toList()));
     Cluster cluster =
         Reflection.newProxy(
             Cluster.class,
