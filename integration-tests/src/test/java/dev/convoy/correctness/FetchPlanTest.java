@@ -96,6 +96,45 @@ class FetchPlanTest {
   }
 
   @Test
+  void reusedPlanReadsCurrentTime() throws SQLException {
+    try (SqlClient client = connect()) {
+      client.execute("CREATE TABLE fetch_visits (id integer PRIMARY KEY, seen_at timestamptz)");
+      for (int id = 0; id < 6; id++) {
+        client.execute("BEGIN; INSERT INTO fetch_visits VALUES (" + id + ", now())");
+        assertThat(
+                queryPrepared(
+                    client,
+                    "SELECT count(*) FROM fetch_visits WHERE id = :id AND seen_at BETWEEN now() AND current_timestamp AND seen_at::date = current_date",
+                    List.of(id)))
+            .containsExactly("1");
+        assertThat(
+                queryPrepared(
+                    client,
+                    "SELECT localtimestamp::text FROM fetch_visits WHERE id = :id",
+                    List.of(id)))
+            .containsExactly(client.queryValue("SELECT localtimestamp::text"));
+        client.execute("COMMIT");
+      }
+    }
+  }
+
+  @Test
+  void untypedParameterIsPartOfPlanKey() throws SQLException {
+    try (SqlClient client = connect();
+        PreparedStatement statement =
+            client
+                .connection()
+                .prepareStatement("SELECT count(*) FROM fetch_orders WHERE id = ? AND id < ?")) {
+      for (int bound = 0; bound < 8; bound++) {
+        statement.setLong(1, 2);
+        statement.setObject(2, Integer.toString(bound), java.sql.Types.OTHER);
+        assertThat(SqlClient.readRows(statement.executeQuery()))
+            .containsExactly(bound > 2 ? "1" : "0");
+      }
+    }
+  }
+
+  @Test
   void readsOnlyShardsOfKeys() throws SQLException {
     try (SqlClient client = connect()) {
       for (long id = 10_001; id < 10_030; id += 3) {

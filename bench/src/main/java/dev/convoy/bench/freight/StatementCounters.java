@@ -1,9 +1,9 @@
 package dev.convoy.bench.freight;
 
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 
 /** A row of {@code convoy.last_query}. A version that does not apply is 0. */
 record StatementCounters(
@@ -15,10 +15,10 @@ record StatementCounters(
   static final StatementCounters NONE = new StatementCounters(0, 0, 0, 0, true);
 
   static StatementCounters read(Connection connection) throws SQLException {
-    try (Statement statement = connection.createStatement();
-        ResultSet row =
-            statement.executeQuery(
-                "SELECT snapshot_version, commit_version, cpu_ms, round_trip_count, round_trip_bound, attempt_count FROM convoy.last_query")) {
+    try (PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT snapshot_version, commit_version, cpu_ms, round_trip_count, round_trip_bound, attempt_count FROM convoy.last_query");
+        ResultSet row = statement.executeQuery()) {
       row.next();
       return new StatementCounters(
           row.getLong("snapshot_version"),

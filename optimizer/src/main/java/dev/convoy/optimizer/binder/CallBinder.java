@@ -105,6 +105,10 @@ final class CallBinder {
     if (name.equals("set_config") && arguments.size() == 3 && !disablesJit(arguments)) {
       throw SqlException.createUnsupported("PostgreSQL's function set_config");
     }
+    Expression value = arguments.isEmpty() ? context.functions.findValue(name) : null;
+    if (value != null) {
+      return value;
+    }
     Optional<SqlFunction> function = context.functions.findFunction(name, arguments.size());
     if (function.isPresent()) {
 

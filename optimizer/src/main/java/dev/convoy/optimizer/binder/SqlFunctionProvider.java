@@ -1,7 +1,9 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.format.ObjectNames;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Supplies the functions that depend on the session or the catalog, such as {@code current_user}
@@ -13,6 +15,11 @@ public interface SqlFunctionProvider {
   SqlFunctionProvider NONE = (name, argumentCount) -> Optional.empty();
 
   Optional<SqlFunction> findFunction(String name, int argumentCount);
+
+  /** Returns what replaces each call of {@code name} without arguments, or null. */
+  default @Nullable Expression findValue(String name) {
+    return null;
+  }
 
   /** Returns the names that casts from and to types such as regclass use. */
   default ObjectNames getObjectNames() {

@@ -32,6 +32,9 @@ final class FetchScanPlanner {
   private static final double SKIPPED_ROW_WORK = 1;
   private static final double SEGMENT_ROW_COUNT = 65_536;
   private static final int BLOCKS_PER_SEGMENT = 32;
+  private static final double MAX_SMALL_TABLE_ROW_COUNT = 10_000;
+  // The table may have grown since its statistics, so a scan with keys is preferred.
+  private static final double SMALL_TABLE_PENALTY = 2_000_000;
   private static final double MAX_ROWS_PER_INDEXED_KEY = 8;
 
   private final CardinalityEstimator estimator;
@@ -121,14 +124,21 @@ final class FetchScanPlanner {
         filtered, table, rows, indexes.findMatches(filtered, kept, rows.columns().keySet()));
   }
 
-  /** A scan of a sharded table without keys costs more than a fetch plan may. */
+  /** A scan of a large sharded table without keys costs more than a fetch plan may. */
   private double estimateWork(
       Scan scan, boolean isIndex, RelationEstimate table, Map<Column, Double> keyCounts) {
     double rangeRowCount = LeafPlanner.estimateReadRowCount(scan, table);
     if (scan.table().distribution() != TableDistribution.SHARDED) {
       return SHARD_WORK + MATCHED_ROW_WORK * rangeRowCount;
     }
-    double fullScanWork = FetchPlanner.MAX_WORK + MATCHED_ROW_WORK * rangeRowCount;
+    boolean isSmall =
+        table.rowCount() <= MAX_SMALL_TABLE_ROW_COUNT
+            && table.columns().values().stream().anyMatch(column -> column.statistics() != null);
+    double fullScanWork =
+        (isSmall
+                ? (SHARD_WORK + BLOCK_WORK) * shardCount + SMALL_TABLE_PENALTY
+                : FetchPlanner.MAX_WORK)
+            + MATCHED_ROW_WORK * rangeRowCount;
     Column key = scan.findShardKey();
     if (key == null) {
       return fullScanWork;

@@ -17,6 +17,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class ParameterUses {
   /** In ascending order of the value's influence on the plan. */
   enum Use {
+    NONE,
     /** An operand of numeric arithmetic. */
     OPERAND,
     /** Equated with a shard key or an index key. */
@@ -54,6 +56,7 @@ final class ParameterUses {
     boolean canHide(Constant value, Use maxUse) {
       return use.compareTo(maxUse) <= 0
           && value.value() != null
+          && value.type().kind() != TypeKind.UNKNOWN
           && (frequentHashes.isEmpty()
               || !frequentHashes.contains(VectorHasher.hashValue(value.type(), value.value())));
     }
@@ -80,7 +83,7 @@ final class ParameterUses {
         ? List.of()
         : IntStream.range(0, parameterCount)
             .mapToObj(
-                index -> uses.parameters.getOrDefault(index, new Parameter(Use.OTHER, Set.of())))
+                index -> uses.parameters.getOrDefault(index, new Parameter(Use.NONE, Set.of())))
             .toList();
   }
 

@@ -24,6 +24,7 @@ import dev.convoy.types.time.EvaluationContext;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -156,6 +157,7 @@ public final class PlanningService implements AutoCloseable {
         RemotePlan.bindWithoutSession(
             parseQuery(request.sql()),
             request.parameters(),
+            Map.of(),
             catalog,
             request.searchPath(),
             request.evaluation(),

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
@@ -11,6 +12,7 @@ import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -26,15 +28,18 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.time.EvaluationContext;
 import java.lang.ref.WeakReference;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +51,8 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedPlans {
   private static final int MAX_KEY_BYTES = 16 << 10;
   private static final int STATEMENT_BYTES = 4096;
+  private static final List<String> CLOCK_FUNCTIONS =
+      List.of("now", "current_timestamp", "current_date", "localtimestamp");
 
   private final Cache<Key, Analysis> analyses;
   private final Cache<Key, Optional<CachedPlan>> plans;
@@ -195,6 +202,8 @@ public final class PreparedPlans {
   /** One execution's use of the caches. */
   private final class Lookup {
     private final Statement.Select statement;
+    // The values of these functions follow the parameters, and are treated like them.
+    private final List<String> clockFunctions;
     private final List<Constant> values;
     private final StatementContext context;
     private final Key textKey;
@@ -205,7 +214,15 @@ public final class PreparedPlans {
         StatementContext context,
         PlanCache.Environment environment) {
       statement = (Statement.Select) parsed.statement();
-      this.values = values;
+      String lowerCaseSql = Ascii.toLowerCase(parsed.sql());
+      clockFunctions = CLOCK_FUNCTIONS.stream().filter(lowerCaseSql::contains).toList();
+      ExpressionFactory factory = new ExpressionFactory(context.evaluation());
+      this.values =
+          Stream.concat(
+                  values.stream(),
+                  clockFunctions.stream()
+                      .map(name -> (Constant) factory.createCall(name, List.of())))
+              .toList();
       this.context = context;
       // The context decides the type of an untyped value, but only that of a constant.
       textKey =
@@ -279,14 +296,24 @@ public final class PreparedPlans {
                   found.plan.entry().withRoot(fillNode(found.plan.entry().executable().root()))));
     }
 
+    private int getParameterCount() {
+      return values.size() - clockFunctions.size();
+    }
+
     private Catalog getCatalog() {
       return textKey.environment().falseStatistics().applyTo(context.getCatalog());
     }
 
     private BoundQuery bindQuery(Key key, Set<RemotePlan.RelationRead> reads) {
+      Map<String, Expression> valuesByFunction = new HashMap<>();
+      clockFunctions.forEach(
+          name ->
+              valuesByFunction.put(
+                  name, key.parameters().get(getParameterCount() + valuesByFunction.size())));
       return RemotePlan.bindWithoutSession(
           statement,
-          key.parameters(),
+          key.parameters().subList(0, getParameterCount()),
+          valuesByFunction,
           getCatalog(),
           key.searchPath(),
           context.evaluation().withoutClock(),

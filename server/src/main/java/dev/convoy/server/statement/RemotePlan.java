@@ -5,6 +5,8 @@ import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.optimizer.binder.SqlFunction;
+import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
@@ -15,6 +17,7 @@ import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +65,25 @@ record RemotePlan(
   static BoundQuery bindWithoutSession(
       Statement.Select statement,
       List<? extends Expression> parameters,
+      Map<String, Expression> valuesByFunction,
       Catalog catalog,
       SearchPath searchPath,
       EvaluationContext evaluation,
       Set<RelationRead> reads) {
+    SqlFunctionProvider functions =
+        new SqlFunctionProvider() {
+          @Override
+          public Optional<SqlFunction> findFunction(String name, int argumentCount) {
+            return SystemFunctions.findSessionlessFunction(name, argumentCount);
+          }
+
+          @Override
+          public @Nullable Expression findValue(String name) {
+            return valuesByFunction.get(name);
+          }
+        };
     return (BoundQuery)
-        new Binder(catalog, searchPath, evaluation, SystemFunctions::findSessionlessFunction)
+        new Binder(catalog, searchPath, evaluation, functions)
             .bind(
                 statement,
                 parameters,

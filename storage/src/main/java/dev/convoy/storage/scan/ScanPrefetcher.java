@@ -21,6 +21,7 @@ final class ScanPrefetcher {
   private static final int MAX_SEGMENT_COUNT = 64;
   private static final int MAX_BYTES = 4 << 20;
 
+  private static final int WINDOW_STEP = 2;
   private static final int SEGMENTS_PER_CHECKPOINT = 128;
 
   private final ListIterator<StoredSegment> segments;
@@ -29,6 +30,9 @@ final class ScanPrefetcher {
   private final Queue<Candidate> candidates = new ArrayDeque<>();
   private Function<Segment, List<Chunk>> listRanges;
   private long byteCount;
+  // It grows slowly, because the first rows may end the scan, or set a bound that excludes most
+  // segments.
+  private int windowSize = WINDOW_STEP;
 
   private record Candidate(StoredSegment stored, ResidentPages.Prefetch prefetch, long byteCount) {}
 
@@ -45,7 +49,7 @@ final class ScanPrefetcher {
 
   /** Returns the next candidate, or null. It waits for the disk while other tasks use the core. */
   @Nullable StoredSegment awaitNextSegment() {
-    while (candidates.size() < MAX_SEGMENT_COUNT && byteCount < MAX_BYTES && segments.hasNext()) {
+    while (candidates.size() < windowSize && byteCount < MAX_BYTES && segments.hasNext()) {
       StoredSegment stored = segments.next();
       if (segments.nextIndex() % SEGMENTS_PER_CHECKPOINT == 0) {
         task.checkpoint();
@@ -57,6 +61,7 @@ final class ScanPrefetcher {
     if (candidates.isEmpty()) {
       return null;
     }
+    windowSize = Math.min(MAX_SEGMENT_COUNT, windowSize + WINDOW_STEP);
     Candidate next = removeCandidate();
     next.prefetch().await(task::awaitDisk);
     return next.stored();
