@@ -33,7 +33,7 @@ final class CorrectedSummary implements SegmentCache.Entry {
   private final Segment segment;
   private final int subkeyOrdinal;
   private final RunTable runs;
-  // By run. An extreme is arbitrary while its run has no value.
+  // By run. An extreme is 0 while its run has no value.
   private final Map<Statistic, long[]> values = new HashMap<>();
   // Null after a failed correction.
   private @Nullable PositionSet deleted = PositionSet.EMPTY;
@@ -178,8 +178,9 @@ final class CorrectedSummary implements SegmentCache.Entry {
     void correctStatistics(Map<Statistic, long[]> statistics) {
       LongVector subkeys = subkeyOrdinal == RowLayout.NONE ? null : readChangedRows(subkeyOrdinal);
       int[] rowRuns = new int[rows.length];
-      for (int i = 0; i < rows.length; i++) {
-        rowRuns[i] = runs.findRun(block, rows[i], subkeys == null ? 0 : getSubkeyCode(subkeys, i));
+      for (int i = 0, keyRun = runs.getFirstRun(block); i < rows.length; i++) {
+while (runs.getKeyEndRow(keyRun) <= rows[i]) { keyRun++; }
+rowRuns[i] = subkeys == null ? keyRun : runs.findSubkeyRun(keyRun, getSubkeyCode(subkeys, i));
       }
       statistics.forEach((statistic, results) -> correctStatistic(statistic, rowRuns, results));
     }
@@ -208,7 +209,9 @@ final class CorrectedSummary implements SegmentCache.Entry {
           results[rowRuns[i]] += sign;
         } else if (statistic.kind() == Statistic.Kind.SUM) {
           results[rowRuns[i]] += sign * changed.getValues()[i];
-        } else if (sign > 0 || changed.getValues()[i] == results[rowRuns[i]]) {
+        } else if (sign > 0 && getDirection(statistic) * (changed.getValues()[i] - results[rowRuns[i]]) > 0) {
+results[rowRuns[i]] = changed.getValues()[i];
+} else if (results[rowRuns[i]] == (sign > 0 ? 0 : changed.getValues()[i])) {
           staleRuns[staleCount++] = rowRuns[i];
         }
       }
@@ -220,10 +223,12 @@ final class CorrectedSummary implements SegmentCache.Entry {
       }
     }
 
-    private long computeExtreme(Statistic statistic, int run) {
+    private static long getDirection(Statistic extreme) { return extreme.kind() == Statistic.Kind.MAXIMUM ? 1 : -1; }
+
+private long computeExtreme(Statistic statistic, int run) {
       LongVector subkeys = subkeyOrdinal == RowLayout.NONE ? null : readBlock(subkeyOrdinal);
       LongVector column = readBlock(statistic.column());
-      long direction = statistic.kind() == Statistic.Kind.MAXIMUM ? 1 : -1;
+      long direction = getDirection(statistic);
       long extreme = Long.MIN_VALUE;
       int blockStart = segment.getBlockStart(block);
       for (int row = runs.getKeyStartRow(block, run); row < runs.getKeyEndRow(run); row++) {

@@ -93,24 +93,14 @@ final class RunTable {
     return keyEndRows[run];
   }
 
-  /** Returns the run of {@code row} of {@code block}. Without a subkey, its code is ignored. */
-  int findRun(int block, int row, long subkeyCode) {
-    int low = firstRuns[block];
-    for (int high = firstRuns[block + 1] - 1; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (keyEndRows[middle] <= row) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    while (subkeyCodes.length > 0 && subkeyCodes[low] != subkeyCode) {
-      low++;
-    }
-    return low;
-  }
+  /** Returns the run with {@code subkeyCode} among those of one key, which start at {@code firstRun}. */
+int findSubkeyRun(int firstRun, long subkeyCode) {
+int run = firstRun;
+while (subkeyCodes[run] != subkeyCode) { run++; }
+return run;
+}
 
-  /** Keeps those of {@code runs} that have one of {@code searchedKeys}, if these are few. */
+/** Keeps those of {@code runs} that have one of {@code searchedKeys}, if these are few. */
   void retainKeys(long[] searchedKeys, BitSet runs) {
     if ((long) searchedKeys.length * sequenceEnds.length * RUNS_PER_SEARCH > keys.length) {
       return;

@@ -1,5 +1,6 @@
 package dev.convoy.storage.scan;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterables;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.segment.PositionSet;
@@ -63,6 +64,11 @@ final class VisibleDeletes implements SegmentCache.Entry {
   private PositionSet derivePositions(DeleteMarks marks, DeleteFilter filter) {
     long version = filter.throughVersion();
     Base base = findBase(filter);
+if (!base.isSubsetOf(filter)) {
+PositionSet reverted = tryRevertDeletes(base, marks, filter);
+if (reverted != null) { return reverted; }
+base = EMPTY_BASE;
+}
     Set<WriteStamp> pendingStamps = new HashSet<>();
     Predicate<WriteStamp> includesPending =
         stamp -> {
@@ -81,7 +87,20 @@ final class VisibleDeletes implements SegmentCache.Entry {
     return positions;
   }
 
-  private static PositionSet addMarks(PositionSet base, DeleteMarks marks, DeleteFilter filter) {
+  /** Removes the deletes of {@code base} that an older snapshot does not see, or returns null. */
+private static @Nullable PositionSet tryRevertDeletes(Base base, DeleteMarks marks, DeleteFilter filter) {
+long version = filter.throughVersion();
+int expectedSize = marks.countMarks(filter);
+if (version >= base.version() || base.positions().getSize() - expectedSize > expectedSize / 4) { return null; }
+PositionSet.Builder builder = new PositionSet.Builder(base.positions());
+marks.forEachPosition(new DeleteFilter(version, WriteStamp.PENDING, filter.includesPending().negate()), builder::removePosition);
+marks.forEachPosition(new DeleteFilter(version, version, filter.includesPending()), builder::addPosition);
+PositionSet superset = builder.buildSet();
+// It is larger if the base has an aborted delete, or one that is newer than the marks.
+return superset.getSize() == expectedSize ? superset : null;
+}
+
+private static PositionSet addMarks(PositionSet base, DeleteMarks marks, DeleteFilter filter) {
     PositionSet.Builder positions = new PositionSet.Builder(base);
     marks.forEachPosition(filter, positions::addPosition);
     return positions.buildSet();
@@ -91,7 +110,7 @@ final class VisibleDeletes implements SegmentCache.Entry {
     if (newest.isSubsetOf(filter)) {
       return newest;
     }
-    return older.isSubsetOf(filter) ? older : oldest.isSubsetOf(filter) ? oldest : EMPTY_BASE;
+    return older.isSubsetOf(filter) ? older : oldest;
   }
 
   private synchronized void offerBase(Base base) {
