@@ -1,18 +1,19 @@
 package dev.convoy.distributed.cache;
 
+import dev.convoy.types.Tag;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Suspends the cache of subplans, on one coordinator, for the queries whose rows keep changing. A
+ * Suspends the cache of subplans for the queries whose rows keep changing. A
  * <em>shape</em> stands for the tables and columns that a query reads, so it also covers constants
  * that the directory has never seen. Thread-safe.
  */
 final class CacheBackoff {
   static final int MAX_MISS_COUNT = 8;
-  private static final int MAX_SHAPE_COUNT = 4096;
+  static final int MAX_SHAPE_COUNT = 4096;
   // Unchanged subplans that read less than this part of a query's rows do not pay for a check.
   private static final int MAX_ROWS_PER_UNCHANGED_ROW = 8;
   private static final int SUSPENDED_NANOS_PER_CPU_NANO = 500;
@@ -30,11 +31,10 @@ final class CacheBackoff {
    * @param rowCount the stored rows of the checked scans
    * @param unchangedRowCount those of the subplans whose rows are as in their previous check
    */
-  record Check(boolean hasChange, long rowCount, long unchangedRowCount, long cpuNanos) {
-    static final Check NONE = new Check(false, 0, 0, 0);
-  }
+  @Tag("Check")
+record Check(boolean hasChange, long rowCount, long unchangedRowCount, long cpuNanos) {}
 
-  private static final class State {
+private static final class State {
     int missCount;
     long maxRowCount;
     long resumptionNanos;
@@ -44,14 +44,13 @@ final class CacheBackoff {
     this.clock = clock;
   }
 
-  synchronized boolean isSuspended(long shape) {
-    State state = states.getIfPresent(shape);
-    return state != null
-        && state.missCount == MAX_MISS_COUNT
-        && clock.getAsLong() - state.resumptionNanos < 0;
-  }
+  /** Returns the remaining time of the suspension of {@code shape}, or 0. */
+synchronized long getSuspensionNanos(long shape) {
+State state = states.getIfPresent(shape);
+return state == null || state.missCount < MAX_MISS_COUNT ? 0 : Math.max(0, state.resumptionNanos - clock.getAsLong());
+}
 
-  synchronized void recordCheck(long shape, Check check) {
+synchronized void recordCheck(long shape, Check check) {
     State state =
         check.hasChange()
             ? states.asMap().computeIfAbsent(shape, _ -> new State())

@@ -37,7 +37,7 @@ public final class CacheCandidates {
         : node.getInputs().stream().flatMapToLong(CacheCandidates::hashScans);
   }
 
-  long getShape() {
+  public long getShape() {
     return shape;
   }
 

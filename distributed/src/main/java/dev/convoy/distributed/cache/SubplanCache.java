@@ -1,5 +1,7 @@
 package dev.convoy.distributed.cache;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.schedule.PeerReplies;
@@ -37,7 +39,8 @@ public final class SubplanCache {
   private final NodeCache cache;
   private final InputChecker checker;
   private final SubplanDirectory directory;
-  private final CacheBackoff backoff = new CacheBackoff(System::nanoTime);
+  // The suspensions that directories have reported.
+private final Cache<Long, Long> resumptionNanosByShape = CacheBuilder.newBuilder().maximumSize(CacheBackoff.MAX_SHAPE_COUNT).build();
 
   /** Registers the cache's endpoints. {@code failureListener} gets each node that fails a check. */
   public SubplanCache(
@@ -57,7 +60,7 @@ public final class SubplanCache {
                 .awaitRecordings(lookup.fingerprints())
                 .thenApply(_ -> directory.lookUp(lookup)));
     transport.registerReceiver(
-        SubplanDirectory.RECORDING_START, (_, start) -> directory.acceptRecordingStart(start));
+        SubplanDirectory.EXECUTION_START, (_, start) -> directory.acceptExecutionStart(start));
     transport.registerReceiver(
         SubplanDirectory.REPORT, (_, report) -> directory.acceptReport(report));
   }
@@ -72,7 +75,8 @@ public final class SubplanCache {
       return null;
     }
     long shape = CacheCandidates.computeShape(request.plan().root());
-    return backoff.isSuspended(shape) ? null : new CacheCandidates(request, shape);
+    Long resumptionNanos = resumptionNanosByShape.getIfPresent(shape);
+return resumptionNanos != null && System.nanoTime() - resumptionNanos < 0 ? null : new CacheCandidates(request, shape);
   }
 
   /**
@@ -90,7 +94,7 @@ public final class SubplanCache {
     }
     int directoryNodeId = selectDirectoryNode(candidates.getShape(), request);
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(candidates.getFingerprints(), proposedLayout.getOwnerNodeIds());
+        new SubplanDirectory.Lookup(candidates.getShape(), candidates.getFingerprints(), proposedLayout.getOwnerNodeIds());
     // A timeout would make a busy cluster lose its cache, and so become busier.
     CompletableFuture<SubplanDirectory.Reply> reply =
         transport.call(directoryNodeId, SubplanDirectory.LOOKUP, lookup, null, counters);
@@ -116,7 +120,7 @@ public final class SubplanCache {
             .filter(subplan -> reply.lookupResults().containsKey(subplan.fingerprint()))
             .toList();
     if (repeated.isEmpty()) {
-      backoff.recordCheck(candidates.getShape(), CacheBackoff.Check.NONE);
+      resumptionNanosByShape.put(candidates.getShape(), System.nanoTime() + reply.suspensionNanos());
       return CachePlan.createUncached(candidates.getRoot(), layout);
     }
     Map<Digest, Scan> scans = new LinkedHashMap<>();
@@ -135,22 +139,14 @@ public final class SubplanCache {
     }
     Map<Digest, Digest> inputDigests =
         combineDigests(repeated, List.copyOf(scans.keySet()), checked.digests());
-    backoff.recordCheck(
-        candidates.getShape(),
-        summarizeCheck(repeated, reply, inputDigests, List.copyOf(scans.keySet()), checked));
     SubplanSelection selection = new SubplanSelection(reply, inputDigests, checked, layout, cache);
     CachePlan plan =
         selection.rewritePlan(
             candidates.getPlan(),
             report -> transport.send(reply.directoryNodeId(), SubplanDirectory.REPORT, report));
-    List<Digest> recorded = selection.listRecordedFingerprints();
-    if (!recorded.isEmpty()) {
-      transport.send(
-          reply.directoryNodeId(),
-          SubplanDirectory.RECORDING_START,
-          new SubplanDirectory.RecordingStart(reply.lookupNumber(), recorded));
-    }
-    return plan;
+    transport.send(reply.directoryNodeId(), SubplanDirectory.EXECUTION_START, new SubplanDirectory.ExecutionStart(reply.lookupNumber(), candidates.getShape(),
+summarizeCheck(repeated, reply, inputDigests, List.copyOf(scans.keySet()), checked), selection.listRecordedFingerprints()));
+return plan;
   }
 
   private static CacheBackoff.Check summarizeCheck(

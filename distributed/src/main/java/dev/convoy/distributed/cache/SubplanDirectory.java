@@ -33,8 +33,8 @@ public final class SubplanDirectory {
   static final Endpoint<Report, Void> REPORT =
       Endpoint.createOneWay("cache.report", TrafficClass.INTERACTIVE, Report.class);
 
-  static final Endpoint<RecordingStart, Void> RECORDING_START =
-      Endpoint.createOneWay("cache.start", TrafficClass.INTERACTIVE, RecordingStart.class);
+  static final Endpoint<ExecutionStart, Void> EXECUTION_START =
+      Endpoint.createOneWay("cache.start", TrafficClass.INTERACTIVE, ExecutionStart.class);
 
   /** The limit on a result from a coordinator, which the directory itself stores. */
   static final long MAX_STORED_ROW_BYTES = 256 << 10;
@@ -59,15 +59,16 @@ public final class SubplanDirectory {
   private final Digest seed;
   private final Cache<Digest, State> states;
   private final RunningSubplans running = new RunningSubplans(Duration.ofSeconds(1));
-  private long lookupCount;
+  private final CacheBackoff backoff = new CacheBackoff(System::nanoTime);
+private long lookupCount;
 
-  /** {@code nodeIds} holds, by shard, the replica that would run the query without the cache. */
+  /** {@code nodeIds} holds, by shard, the replica that would run the query without the cache. See {@link CacheBackoff} for {@code shape}. */
   @Tag("Lookup")
-  public record Lookup(List<Digest> fingerprints, int[] nodeIds) {}
+  public record Lookup(long shape, List<Digest> fingerprints, int[] nodeIds) {}
 
   /**
    * {@code lookupResults} omits the subplans whose inputs are not worth checking. {@code holders}
-   * are the workers that hold the partitions of its results.
+   * are the workers that hold the partitions of its results. Lookups of the same shape will find nothing for {@code suspensionNanos}.
    */
   @Tag("Reply")
   public record Reply(
@@ -75,7 +76,7 @@ public final class SubplanDirectory {
       Digest seed,
       long lookupNumber,
       Map<Digest, LookupResult> lookupResults,
-      @Nullable WorkerLayout holders) {
+      @Nullable WorkerLayout holders, long suspensionNanos) {
     /** Returns whether a result exists whose inputs have not been changing. */
     public boolean expectsHit() {
       return lookupResults.values().stream()
@@ -112,9 +113,9 @@ public final class SubplanDirectory {
       Map<Digest, CachedResult> results,
       Set<Digest> rejected) {}
 
-  /** Announces the subplans that a query records, until its {@link Report}. */
-  @Tag("RecordingStart")
-  record RecordingStart(long lookupNumber, List<Digest> fingerprints) {}
+  /** The result of a query's check, and the subplans that it records until its {@link Report}. */
+  @Tag("ExecutionStart")
+  record ExecutionStart(long lookupNumber, long shape, CacheBackoff.Check check, List<Digest> fingerprints) {}
 
   private static final class State {
     final List<CachedResult> results = new ArrayList<>();
@@ -142,10 +143,9 @@ public final class SubplanDirectory {
   }
 
   /** Returns whether the subplan has a result, and its inputs have not changed recently. */
-  public synchronized boolean hasStableResult(Digest fingerprint) {
+  public synchronized boolean hasStableResult(long shape, Digest fingerprint) {
     State state = states.getIfPresent(fingerprint);
-    return state != null && state.volatility == 0 && !state.results.isEmpty();
-  }
+    return state != null && state.volatility == 0 && !state.results.isEmpty() && backoff.getSuspensionNanos(shape) == 0; }
 
   /** Prefers the holders that are most similar to the nodes of {@code lookup}. */
   public Reply lookUp(Lookup lookup) {
@@ -154,7 +154,9 @@ public final class SubplanDirectory {
 
   /** Among the copies of a result, takes the one whose nodes have the lowest {@code holderCost}. */
   public synchronized Reply lookUp(Lookup lookup, ToDoubleFunction<int[]> holderCost) {
-    Map<Digest, State> checked = new LinkedHashMap<>();
+    long suspensionNanos = backoff.getSuspensionNanos(lookup.shape());
+if (suspensionNanos > 0) { return new Reply(nodeId, seed, ++lookupCount, Map.of(), null, suspensionNanos); }
+Map<Digest, State> checked = new LinkedHashMap<>();
     for (Digest fingerprint : lookup.fingerprints()) {
       State state = states.getIfPresent(fingerprint);
       if (state == null) {
@@ -192,7 +194,7 @@ public final class SubplanDirectory {
                                     || (holders != null && result.isReadableBy(holders)))
                         .findFirst()
                         .orElse(null))));
-    return new Reply(nodeId, seed, ++lookupCount, lookupResults, holders);
+    return new Reply(nodeId, seed, ++lookupCount, lookupResults, holders, 0);
   }
 
   /** Returns the cheapest holders, or null if a new copy on {@code proposed} is due. */
@@ -221,8 +223,8 @@ public final class SubplanDirectory {
     return running.awaitRecordings(fingerprints);
   }
 
-  void acceptRecordingStart(RecordingStart start) {
-    running.startRecordings(start.lookupNumber(), start.fingerprints());
+  void acceptExecutionStart(ExecutionStart start) {
+    backoff.recordCheck(start.shape(), start.check()); running.startRecordings(start.lookupNumber(), start.fingerprints());
   }
 
   void acceptReport(Report report) {

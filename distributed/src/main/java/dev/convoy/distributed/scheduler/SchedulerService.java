@@ -206,14 +206,14 @@ final class SchedulerService {
     return request.answerFingerprint() != null
         && (missCost.costClass() == CostClass.LIGHT || missCost.costClass() == CostClass.STANDARD)
         && missCost.coreNanos() <= MAX_UNEXPECTED_MISS_NANOS
-        && directory.hasStableResult(request.answerFingerprint());
+        && directory.hasStableResult(request.cacheShape(), request.answerFingerprint());
   }
 
   private SubplanDirectory.Reply lookUpSubplans(
       Lease lease, LeaseMessages.Request request, int[] nodeIds, long now) {
     Digest answer = lease.expectsCachedAnswer() ? request.answerFingerprint() : null;
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(
+        new SubplanDirectory.Lookup(request.cacheShape(), 
             answer == null ? request.fingerprints() : List.of(answer), nodeIds);
     ReplicaLoads.Work work = getWork(request.shape().withCacheHit(true));
     return request.candidates().prefersFirst()

@@ -15,7 +15,7 @@ final class CacheBackoffTest {
 
   private void recordMisses(int count) {
     for (int i = 0; i < count; i++) {
-      assertThat(backoff.isSuspended(SHAPE)).isFalse();
+      assertThat(backoff.getSuspensionNanos(SHAPE)).isZero();
       backoff.recordCheck(SHAPE, MISS);
     }
   }
@@ -24,18 +24,18 @@ final class CacheBackoffTest {
   void suspendsShapeInProportionToCostOfCheck() {
     recordMisses(CacheBackoff.MAX_MISS_COUNT);
     nanos += TimeUnit.SECONDS.toNanos(4);
-    assertThat(backoff.isSuspended(SHAPE)).isTrue();
-    assertThat(backoff.isSuspended(SHAPE + 1)).isFalse();
+    assertThat(backoff.getSuspensionNanos(SHAPE)).isPositive();
+    assertThat(backoff.getSuspensionNanos(SHAPE + 1)).isZero();
     nanos += TimeUnit.SECONDS.toNanos(2);
     recordMisses(1);
-    assertThat(backoff.isSuspended(SHAPE)).isTrue();
+    assertThat(backoff.getSuspensionNanos(SHAPE)).isPositive();
   }
 
   @Test
   void resumesOnlyIfLargeSubplanIsUnchanged() {
     recordMisses(CacheBackoff.MAX_MISS_COUNT);
     backoff.recordCheck(SHAPE, new CacheBackoff.Check(false, 10, 10, 0));
-    assertThat(backoff.isSuspended(SHAPE)).isTrue();
+    assertThat(backoff.getSuspensionNanos(SHAPE)).isPositive();
     backoff.recordCheck(SHAPE, new CacheBackoff.Check(true, 1000, 500, 0));
     recordMisses(CacheBackoff.MAX_MISS_COUNT);
   }

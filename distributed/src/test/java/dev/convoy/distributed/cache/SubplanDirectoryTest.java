@@ -23,7 +23,7 @@ class SubplanDirectoryTest {
 
   private SubplanDirectory.Reply lookUp(int proposedNodeId) {
     return directory.lookUp(
-        new SubplanDirectory.Lookup(
+        new SubplanDirectory.Lookup(0, 
             List.of(FINGERPRINT), createLayout(proposedNodeId).getOwnerNodeIds()));
   }
 
@@ -42,7 +42,7 @@ class SubplanDirectoryTest {
   @Test
   void advisesFromSecondRequestOn() {
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(List.of(new Digest(3, 3)), createLayout(1).getOwnerNodeIds());
+        new SubplanDirectory.Lookup(0, List.of(new Digest(3, 3)), createLayout(1).getOwnerNodeIds());
     assertThat(directory.lookUp(lookup).lookupResults()).isEmpty();
     assertThat(directory.lookUp(lookup).lookupResults()).hasSize(1);
   }
@@ -81,18 +81,18 @@ class SubplanDirectoryTest {
     reportResult(1);
     reportResult(2);
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(List.of(FINGERPRINT), new int[] {2});
+        new SubplanDirectory.Lookup(0, List.of(FINGERPRINT), new int[] {2});
     assertThat(directory.lookUp(lookup, nodeIds -> nodeIds[0]).holders())
         .isEqualTo(createLayout(1));
   }
 
   @Test
   void resultIsStableUntilItsInputsChange() {
-    assertThat(directory.hasStableResult(FINGERPRINT)).isFalse();
+    assertThat(directory.hasStableResult(0, FINGERPRINT)).isFalse();
     reportResult(1);
-    assertThat(directory.hasStableResult(FINGERPRINT)).isTrue();
+    assertThat(directory.hasStableResult(0, FINGERPRINT)).isTrue();
     reportInputs(new Digest(3, 3));
-    assertThat(directory.hasStableResult(FINGERPRINT)).isFalse();
+    assertThat(directory.hasStableResult(0, FINGERPRINT)).isFalse();
   }
 
   @Test

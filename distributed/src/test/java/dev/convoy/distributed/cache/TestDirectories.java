@@ -12,7 +12,7 @@ public final class TestDirectories {
   public static SubplanDirectory createWithAnswer(Digest fingerprint) {
     SubplanDirectory directory = new SubplanDirectory(1, 1 << 20);
     SubplanDirectory.Reply reply =
-        directory.lookUp(new SubplanDirectory.Lookup(List.of(fingerprint), new int[0]));
+        directory.lookUp(new SubplanDirectory.Lookup(0, List.of(fingerprint), new int[0]));
     CachedResult answer = new CachedResult(1, Digest.EMPTY, null, new RecordedRows(List.of()));
     directory.acceptReport(
         new SubplanDirectory.Report(

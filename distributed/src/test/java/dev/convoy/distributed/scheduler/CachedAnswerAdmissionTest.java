@@ -84,7 +84,7 @@ class CachedAnswerAdmissionTest {
             mayBeRefused,
             ReplicaCandidates.NONE,
             Set.of(),
-            List.of(answer, SHARED_SUBPLAN),
+            0, List.of(answer, SHARED_SUBPLAN),
             answer));
   }
 }
