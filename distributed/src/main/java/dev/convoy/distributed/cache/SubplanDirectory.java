@@ -1,5 +1,6 @@
 package dev.convoy.distributed.cache;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -113,9 +114,9 @@ private long lookupCount;
       Map<Digest, CachedResult> results,
       Set<Digest> rejected) {}
 
-  /** The result of a query's check, and the subplans that it records until its {@link Report}. */
+  /** The result of a query's check, if it has one, and the subplans that it records until its {@link Report}. */
   @Tag("ExecutionStart")
-  record ExecutionStart(long lookupNumber, long shape, CacheBackoff.Check check, List<Digest> fingerprints) {}
+  record ExecutionStart(long lookupNumber, long shape, CacheBackoff.@Nullable Check check, List<Digest> fingerprints) {}
 
   private static final class State {
     final List<CachedResult> results = new ArrayList<>();
@@ -194,7 +195,9 @@ Map<Digest, State> checked = new LinkedHashMap<>();
                                     || (holders != null && result.isReadableBy(holders)))
                         .findFirst()
                         .orElse(null))));
-    return new Reply(nodeId, seed, ++lookupCount, lookupResults, holders, 0);
+    // A first check can take as long as the query, so others wait from now on.
+running.startRecordings(++lookupCount, Maps.filterValues(checked, state -> state.results.isEmpty() && state.volatility == 0).keySet());
+return new Reply(nodeId, seed, lookupCount, lookupResults, holders, 0);
   }
 
   /** Returns the cheapest holders, or null if a new copy on {@code proposed} is due. */
@@ -224,12 +227,12 @@ Map<Digest, State> checked = new LinkedHashMap<>();
   }
 
   void acceptExecutionStart(ExecutionStart start) {
-    backoff.recordCheck(start.shape(), start.check()); running.startRecordings(start.lookupNumber(), start.fingerprints());
+    if (start.check() != null) { backoff.recordCheck(start.shape(), start.check()); } running.startRecordings(start.lookupNumber(), start.fingerprints()); running.endRecordings(start.lookupNumber(), start.fingerprints());
   }
 
   void acceptReport(Report report) {
     updateStates(report);
-    running.endRecordings(report.lookupNumber(), report.inputDigests().keySet());
+    running.endRecordings(report.lookupNumber(), List.of());
   }
 
   private synchronized void updateStates(Report report) {

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.coordinator;
 
+import java.util.Optional;
 import dev.convoy.distributed.cache.CacheCandidates;
 import dev.convoy.distributed.cache.CachePlan;
 import dev.convoy.distributed.cache.SubplanCache;
@@ -66,7 +67,7 @@ final class AttemptPlanner {
     queueNanos = queueNanos == 0 ? System.nanoTime() - requestNanos : queueNanos;
     PhysicalPlan correctedPlan = correctPlan(grant.misestimate());
     if (correctedPlan != null) {
-      setPlan(correctedPlan);
+      Optional.ofNullable(grant.cachedSubplans()).ifPresent(cache::abandonLookup); setPlan(correctedPlan);
       return prepareAttempt(isFirst, waiter);
     }
 
