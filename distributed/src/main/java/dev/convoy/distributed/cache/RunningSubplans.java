@@ -56,14 +56,17 @@ final class RunningSubplans {
     }
   }
 
-  /** Ends those of one query but {@code retained}. The waiting lookups continue on this thread, which must hold no lock. */
-void endRecordings(long lookupNumber, Collection<Digest> retained) {
-recordings.forEach((fingerprint, recording) -> {
-if (recording.lookupNumber() == lookupNumber && !retained.contains(fingerprint)) { recording.end().complete(true); }
-});
-}
+  /** Continues the waiting lookups on this thread, which must hold no lock. */
+  void endRecordings(long lookupNumber, Collection<Digest> fingerprints) {
+    for (Digest fingerprint : fingerprints) {
+      Recording recording = recordings.get(fingerprint);
+      if (recording != null && recording.lookupNumber() == lookupNumber) {
+        recording.end().complete(true);
+      }
+    }
+  }
 
-/** Completes when the current recordings of {@code fingerprints} have ended. It never fails. */
+  /** Completes when the current recordings of {@code fingerprints} have ended. It never fails. */
   CompletableFuture<Void> awaitRecordings(List<Digest> fingerprints) {
     return CompletableFuture.allOf(
         fingerprints.stream()

@@ -125,8 +125,8 @@ return resumptionNanos != null && System.nanoTime() - resumptionNanos < 0 ? null
     }
     Map<Digest, Scan> scans = new LinkedHashMap<>();
     repeated.forEach(subplan -> scans.putAll(subplan.scans()));
-    InputChecker.Reply checked = null;
-try { checked = checker.checkInputs(
+    InputChecker.Reply checked =
+        checker.checkInputs(
             new InputChecker.Inputs(
                 reply.seed(), List.copyOf(scans.values()), request.evaluationContext()),
             listPartitions(repeated, reply, layout),
@@ -134,8 +134,9 @@ try { checked = checker.checkInputs(
             request,
             counters,
             waiter);
-    } finally { if (checked == null) { abandonLookup(reply); } }
-if (checked == null) { return null; }
+    if (checked == null) {
+      return null;
+    }
     Map<Digest, Digest> inputDigests =
         combineDigests(repeated, List.copyOf(scans.keySet()), checked.digests());
     SubplanSelection selection = new SubplanSelection(reply, inputDigests, checked, layout, cache);
@@ -148,12 +149,7 @@ summarizeCheck(repeated, reply, inputDigests, List.copyOf(scans.keySet()), check
 return plan;
   }
 
-  /** Releases the queries that wait for the recordings of the one that got {@code reply}. */
-public void abandonLookup(SubplanDirectory.Reply reply) {
-transport.send(reply.directoryNodeId(), SubplanDirectory.EXECUTION_START, new SubplanDirectory.ExecutionStart(reply.lookupNumber(), 0, null, List.of()));
-}
-
-private static CacheBackoff.Check summarizeCheck(
+  private static CacheBackoff.Check summarizeCheck(
       List<Subplan> subplans,
       SubplanDirectory.Reply reply,
       Map<Digest, Digest> inputDigests,

@@ -1,6 +1,5 @@
 package dev.convoy.distributed.cache;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -114,9 +113,9 @@ private long lookupCount;
       Map<Digest, CachedResult> results,
       Set<Digest> rejected) {}
 
-  /** The result of a query's check, if it has one, and the subplans that it records until its {@link Report}. */
+  /** The result of a query's check, and the subplans that it records until its {@link Report}. */
   @Tag("ExecutionStart")
-  record ExecutionStart(long lookupNumber, long shape, CacheBackoff.@Nullable Check check, List<Digest> fingerprints) {}
+  record ExecutionStart(long lookupNumber, long shape, CacheBackoff.Check check, List<Digest> fingerprints) {}
 
   private static final class State {
     final List<CachedResult> results = new ArrayList<>();
@@ -195,9 +194,7 @@ Map<Digest, State> checked = new LinkedHashMap<>();
                                     || (holders != null && result.isReadableBy(holders)))
                         .findFirst()
                         .orElse(null))));
-    // A first check can take as long as the query, so others wait from now on.
-running.startRecordings(++lookupCount, Maps.filterValues(checked, state -> state.results.isEmpty() && state.volatility == 0).keySet());
-return new Reply(nodeId, seed, lookupCount, lookupResults, holders, 0);
+    return new Reply(nodeId, seed, ++lookupCount, lookupResults, holders, 0);
   }
 
   /** Returns the cheapest holders, or null if a new copy on {@code proposed} is due. */
@@ -227,12 +224,12 @@ return new Reply(nodeId, seed, lookupCount, lookupResults, holders, 0);
   }
 
   void acceptExecutionStart(ExecutionStart start) {
-    if (start.check() != null) { backoff.recordCheck(start.shape(), start.check()); } running.startRecordings(start.lookupNumber(), start.fingerprints()); running.endRecordings(start.lookupNumber(), start.fingerprints());
+    backoff.recordCheck(start.shape(), start.check()); running.startRecordings(start.lookupNumber(), start.fingerprints());
   }
 
   void acceptReport(Report report) {
     updateStates(report);
-    running.endRecordings(report.lookupNumber(), List.of());
+    running.endRecordings(report.lookupNumber(), report.inputDigests().keySet());
   }
 
   private synchronized void updateStates(Report report) {

@@ -1,6 +1,5 @@
 package dev.convoy.distributed.coordinator;
 
-import java.util.Optional;
 import dev.convoy.distributed.cache.CacheCandidates;
 import dev.convoy.distributed.cache.CachePlan;
 import dev.convoy.distributed.cache.SubplanCache;
@@ -67,7 +66,7 @@ final class AttemptPlanner {
     queueNanos = queueNanos == 0 ? System.nanoTime() - requestNanos : queueNanos;
     PhysicalPlan correctedPlan = correctPlan(grant.misestimate());
     if (correctedPlan != null) {
-      Optional.ofNullable(grant.cachedSubplans()).ifPresent(cache::abandonLookup); setPlan(correctedPlan);
+      setPlan(correctedPlan);
       return prepareAttempt(isFirst, waiter);
     }
 

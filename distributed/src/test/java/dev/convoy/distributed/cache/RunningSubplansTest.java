@@ -17,10 +17,10 @@ final class RunningSubplansTest {
     running.startRecordings(2, FINGERPRINTS);
     CompletableFuture<Void> wait = running.awaitRecordings(FINGERPRINTS);
     running.awaitRecordings(FINGERPRINTS).cancel(true);
-    running.endRecordings(2, List.of()); running.endRecordings(1,  FINGERPRINTS);
+    running.endRecordings(2, FINGERPRINTS);
     assertThat(wait).isNotDone();
     assertThat(running.awaitRecordings(List.of(Digest.EMPTY))).isCompleted();
-    running.endRecordings(1, List.of());
+    running.endRecordings(1, FINGERPRINTS);
     assertThat(wait).isCompleted();
   }
 
