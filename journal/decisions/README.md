@@ -18,6 +18,7 @@
 
 - [The cache](execution/aggregate_cache.md)
 - [The cache at 12,000 queries a minute](execution/cache_at_peak_load.md)
+- [The cache under a stream of changes](execution/cache_under_changes.md)
 - [Careless statements beside dashboards](execution/careless_use.md)
 - [Why careless statements delayed dashboards](execution/dashboard_stalls.md)
 - [Execution model: pull on virtual threads, one plan on every worker](execution/execution_model.md)
@@ -40,6 +41,7 @@
 - [Audit of apply, flush, merge and checkpoint](storage/apply_audit.md)
 - [Patches to single columns, against deletes and inserts](storage/column_patches.md)
 - [Delete marks and compaction under a stream of updates](storage/compaction_under_updates.md)
+- [Summaries under a stream of deletes](storage/corrected_summaries.md)
 - [Freeze the old shard formats, and log the cluster version on each shard](storage/frozen_shard_formats.md)
 - [Writing and building indexes](storage/index_maintenance.md)
 - [Position indexes: a change by key costs a lookup](storage/position_indexes.md)

@@ -205,23 +205,31 @@ class SubplanCacheTest {
   }
 
   @Test
-void addsNoRoundTripWhileRowsKeepChanging() throws SQLException {
-String counter = "SELECT round_trip_count FROM convoy.last_query";
-try (TestCluster single = new TestCluster(1, 2); SqlClient client = new SqlClient(single.connect(1))) {
-client.execute("CREATE TABLE readings AS SELECT i AS id, i % 9973 AS sensor FROM generate_series(1, 400000) i");
-client.execute("ANALYZE");
-String sql = "SELECT count(DISTINCT sensor + id) FROM readings";
-client.execute("SET convoy.enable_cache = off; " + sql); String uncachedCount = client.queryValue(counter); client.execute("SET convoy.enable_cache = on");
-for (int run = 0; ; run++) {
-client.execute("DELETE FROM readings WHERE id = " + run);
-client.execute(sql);
-if (client.queryValue(counter).equals(uncachedCount)) { assertThat(run).as("executions with a lookup").isGreaterThan(8); return; }
-assertThat(run).as("executions with a lookup").isLessThan(100);
-}
-}
-}
+  void addsNoRoundTripWhileRowsKeepChanging() throws SQLException {
+    String counter = "SELECT round_trip_count FROM convoy.last_query";
+    try (TestCluster single = new TestCluster(1, 2);
+        SqlClient client = new SqlClient(single.connect(1))) {
+      client.execute(
+          "CREATE TABLE readings AS SELECT i AS id, i % 9973 AS sensor FROM generate_series(1, 400000) i");
+      client.execute("ANALYZE");
+      String sql = "SELECT count(DISTINCT sensor + id) FROM readings";
+      client.execute("SET convoy.enable_cache = off; " + sql);
+      String uncachedCount = client.queryValue(counter);
+      client.execute("SET convoy.enable_cache = on");
+      for (int run = 0; ; run++) {
+        client.execute("DELETE FROM readings WHERE id = " + run);
+        client.execute(sql);
+        if (client.queryValue(counter).equals(uncachedCount)) {
+          assertThat(run).as("executions with a lookup").isGreaterThan(8);
+          return;
+        }
+        assertThat(run).as("executions with a lookup").isLessThan(100);
+      }
+    }
+  }
 
-@Test void seesOwnUncommittedWrites() throws SQLException {
+  @Test
+  void seesOwnUncommittedWrites() throws SQLException {
     String sql = WINDOW_QUERY.formatted("1.1");
     try (SqlClient client = new SqlClient(cluster.connect(3))) {
       repeatUntilCached(client, _ -> sql);

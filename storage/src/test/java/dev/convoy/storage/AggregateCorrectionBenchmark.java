@@ -1,19 +1,18 @@
 package dev.convoy.storage;
 
-import dev.convoy.plan.expression.InList;
-import dev.convoy.storage.scan.SummaryScan;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.storage.scan.ScanRequest;
-import dev.convoy.storage.segment.Statistic;
-import dev.convoy.types.SqlType;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.types.vector.LongVector;
 import static dev.convoy.storage.TestShard.createRow;
 
-import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.scan.SummaryScan;
+import dev.convoy.storage.segment.Statistic;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.LongVector;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +41,8 @@ public final class AggregateCorrectionBenchmark {
   private static final int QUERY_COUNT = 100;
   // An id, the key, the day and an amount. The table of stored sums has the same columns.
   private static final TableDescriptor TABLE =
-      TestShard.createTable(List.of(0), List.of(DAY), SqlType.BIGINT, SqlType.INTEGER, SqlType.DATE, SqlType.INTEGER);
+      TestShard.createTable(
+          List.of(0), List.of(DAY), SqlType.BIGINT, SqlType.INTEGER, SqlType.DATE, SqlType.INTEGER);
   private static final List<Statistic> STATISTICS =
       List.of(new Statistic(Statistic.Kind.KEY, 0), new Statistic(Statistic.Kind.SUM, 1));
 
@@ -96,7 +96,8 @@ public final class AggregateCorrectionBenchmark {
 
   private void deleteRows(int count) {
     List<List<Object>> deleted = Stream.generate(rows::removeLast).limit(count).toList();
-    facts.write(TABLE, List.of(), deleted.stream().map(List::getFirst).mapToLong(rowIds::get).toArray());
+    facts.write(
+        TABLE, List.of(), deleted.stream().map(List::getFirst).mapToLong(rowIds::get).toArray());
     Set<Long> groups = new HashSet<>();
     deleted.forEach(row -> groups.add(addToSum(row, -1)));
     long[] replaced = groups.stream().mapToLong(storedSums.readRowIds(TABLE)::get).toArray();
@@ -105,7 +106,8 @@ public final class AggregateCorrectionBenchmark {
         "updating stored sums",
         () -> {
           storedSums.write(TABLE, sums, replaced);
-          storedSums.setHorizon(1 + changeCount); storedSums.compactFully();
+          storedSums.setHorizon(1 + changeCount);
+          storedSums.compactFully();
         });
     changeCount++;
   }
@@ -121,26 +123,39 @@ public final class AggregateCorrectionBenchmark {
       String prefix = isSearch ? "3 keys, " : "all keys, ";
       int version = DAY_COUNT + changeCount;
       Set<Long> answers = new HashSet<>();
-      measureCpu(prefix + "corrected summaries", () -> answers.add(sumByKey(SummaryScan.open(facts.startScan(request, version), STATISTICS))));
-      measureCpu(prefix + "stored sums", () -> answers.add(sumByKey(storedSums.startScan(request, 1 + changeCount))));
+      measureCpu(
+          prefix + "corrected summaries",
+          () ->
+              answers.add(
+                  sumByKey(SummaryScan.open(facts.startScan(request, version), STATISTICS))));
+      measureCpu(
+          prefix + "stored sums",
+          () -> answers.add(sumByKey(storedSums.startScan(request, 1 + changeCount))));
       measureCpu(prefix + "rows", () -> answers.add(sumByKey(facts.startScan(request, version))));
       // A snapshot this old subtracts all its deleted rows from a copy of its own.
-      measureCpu(prefix + "subtracting all deletes", () -> sumByKey(SummaryScan.open(facts.startScan(request, DAY_COUNT + 1), STATISTICS)));
+      measureCpu(
+          prefix + "subtracting all deletes",
+          () -> sumByKey(SummaryScan.open(facts.startScan(request, DAY_COUNT + 1), STATISTICS)));
       if (answers.size() != 1) {
         throw new AssertionError("the designs have different answers: " + answers);
       }
     }
     System.out.print(deletesPerQuery + " deletes per query, µs:");
     nanosByName.computeIfPresent("updating stored sums", (_, nanos) -> nanos / 2);
-    nanosByName.forEach((name, nanos) -> System.out.print(" " + name + " " + nanos / QUERY_COUNT / 1000 + ";"));
+    nanosByName.forEach(
+        (name, nanos) -> System.out.print(" " + name + " " + nanos / QUERY_COUNT / 1000 + ";"));
     System.out.println();
   }
 
   private static ScanRequest createRequest(boolean isSearch) {
     ScanRequest all = ScanRequest.createUnfiltered(TABLE, List.of(KEY, AMOUNT));
     Expression filter =
-        new InList(all.columns().getFirst(), Stream.of(0L, 20L, 300L).map(key -> new Constant(SqlType.INTEGER, key)).toList());
-    return isSearch ? new ScanRequest(TABLE, all.columns(), all.ordinals(), 2, filter, List.of(), all.context()) : all;
+        new InList(
+            all.columns().getFirst(),
+            Stream.of(0L, 20L, 300L).map(key -> new Constant(SqlType.INTEGER, key)).toList());
+    return isSearch
+        ? new ScanRequest(TABLE, all.columns(), all.ordinals(), 2, filter, List.of(), all.context())
+        : all;
   }
 
   /** Returns a checksum of the sums by key. */
@@ -161,6 +176,9 @@ public final class AggregateCorrectionBenchmark {
   private void measureCpu(String name, Runnable action) {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     action.run();
-    nanosByName.merge(name, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos, Long::sum);
+    nanosByName.merge(
+        name,
+        ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos,
+        Long::sum);
   }
 }

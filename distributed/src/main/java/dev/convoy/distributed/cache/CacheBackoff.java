@@ -1,15 +1,15 @@
 package dev.convoy.distributed.cache;
 
-import dev.convoy.types.Tag;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.convoy.types.Tag;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Suspends the cache of subplans for the queries whose rows keep changing. A
- * <em>shape</em> stands for the tables and columns that a query reads, so it also covers constants
- * that the directory has never seen. Thread-safe.
+ * Suspends the cache of subplans for the queries whose rows keep changing. A <em>shape</em> stands
+ * for the tables and columns that a query reads, so it also covers constants that the directory has
+ * never seen. Thread-safe.
  */
 final class CacheBackoff {
   static final int MAX_MISS_COUNT = 8;
@@ -32,9 +32,9 @@ final class CacheBackoff {
    * @param unchangedRowCount those of the subplans whose rows are as in their previous check
    */
   @Tag("Check")
-record Check(boolean hasChange, long rowCount, long unchangedRowCount, long cpuNanos) {}
+  record Check(boolean hasChange, long rowCount, long unchangedRowCount, long cpuNanos) {}
 
-private static final class State {
+  private static final class State {
     int missCount;
     long maxRowCount;
     long resumptionNanos;
@@ -45,12 +45,14 @@ private static final class State {
   }
 
   /** Returns the remaining time of the suspension of {@code shape}, or 0. */
-synchronized long getSuspensionNanos(long shape) {
-State state = states.getIfPresent(shape);
-return state == null || state.missCount < MAX_MISS_COUNT ? 0 : Math.max(0, state.resumptionNanos - clock.getAsLong());
-}
+  synchronized long getSuspensionNanos(long shape) {
+    State state = states.getIfPresent(shape);
+    return state == null || state.missCount < MAX_MISS_COUNT
+        ? 0
+        : Math.max(0, state.resumptionNanos - clock.getAsLong());
+  }
 
-synchronized void recordCheck(long shape, Check check) {
+  synchronized void recordCheck(long shape, Check check) {
     State state =
         check.hasChange()
             ? states.asMap().computeIfAbsent(shape, _ -> new State())

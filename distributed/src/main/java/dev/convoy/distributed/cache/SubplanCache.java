@@ -1,9 +1,9 @@
 package dev.convoy.distributed.cache;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.convoy.distributed.schedule.PeerReplies;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.ShardOpener;
@@ -40,7 +40,8 @@ public final class SubplanCache {
   private final InputChecker checker;
   private final SubplanDirectory directory;
   // The suspensions that directories have reported.
-private final Cache<Long, Long> resumptionNanosByShape = CacheBuilder.newBuilder().maximumSize(CacheBackoff.MAX_SHAPE_COUNT).build();
+  private final Cache<Long, Long> resumptionNanosByShape =
+      CacheBuilder.newBuilder().maximumSize(CacheBackoff.MAX_SHAPE_COUNT).build();
 
   /** Registers the cache's endpoints. {@code failureListener} gets each node that fails a check. */
   public SubplanCache(
@@ -76,7 +77,9 @@ private final Cache<Long, Long> resumptionNanosByShape = CacheBuilder.newBuilder
     }
     long shape = CacheCandidates.computeShape(request.plan().root());
     Long resumptionNanos = resumptionNanosByShape.getIfPresent(shape);
-return resumptionNanos != null && System.nanoTime() - resumptionNanos < 0 ? null : new CacheCandidates(request, shape);
+    return resumptionNanos != null && System.nanoTime() - resumptionNanos < 0
+        ? null
+        : new CacheCandidates(request, shape);
   }
 
   /**
@@ -94,7 +97,8 @@ return resumptionNanos != null && System.nanoTime() - resumptionNanos < 0 ? null
     }
     int directoryNodeId = selectDirectoryNode(candidates.getShape(), request);
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(candidates.getShape(), candidates.getFingerprints(), proposedLayout.getOwnerNodeIds());
+        new SubplanDirectory.Lookup(
+            candidates.getShape(), candidates.getFingerprints(), proposedLayout.getOwnerNodeIds());
     // A timeout would make a busy cluster lose its cache, and so become busier.
     CompletableFuture<SubplanDirectory.Reply> reply =
         transport.call(directoryNodeId, SubplanDirectory.LOOKUP, lookup, null, counters);
@@ -120,7 +124,8 @@ return resumptionNanos != null && System.nanoTime() - resumptionNanos < 0 ? null
             .filter(subplan -> reply.lookupResults().containsKey(subplan.fingerprint()))
             .toList();
     if (repeated.isEmpty()) {
-      resumptionNanosByShape.put(candidates.getShape(), System.nanoTime() + reply.suspensionNanos());
+      resumptionNanosByShape.put(
+          candidates.getShape(), System.nanoTime() + reply.suspensionNanos());
       return CachePlan.createUncached(candidates.getRoot(), layout);
     }
     Map<Digest, Scan> scans = new LinkedHashMap<>();
@@ -144,9 +149,15 @@ return resumptionNanos != null && System.nanoTime() - resumptionNanos < 0 ? null
         selection.rewritePlan(
             candidates.getPlan(),
             report -> transport.send(reply.directoryNodeId(), SubplanDirectory.REPORT, report));
-    transport.send(reply.directoryNodeId(), SubplanDirectory.EXECUTION_START, new SubplanDirectory.ExecutionStart(reply.lookupNumber(), candidates.getShape(),
-summarizeCheck(repeated, reply, inputDigests, List.copyOf(scans.keySet()), checked), selection.listRecordedFingerprints()));
-return plan;
+    transport.send(
+        reply.directoryNodeId(),
+        SubplanDirectory.EXECUTION_START,
+        new SubplanDirectory.ExecutionStart(
+            reply.lookupNumber(),
+            candidates.getShape(),
+            summarizeCheck(repeated, reply, inputDigests, List.copyOf(scans.keySet()), checked),
+            selection.listRecordedFingerprints()));
+    return plan;
   }
 
   private static CacheBackoff.Check summarizeCheck(

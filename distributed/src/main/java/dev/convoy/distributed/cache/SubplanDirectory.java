@@ -60,15 +60,19 @@ public final class SubplanDirectory {
   private final Cache<Digest, State> states;
   private final RunningSubplans running = new RunningSubplans(Duration.ofSeconds(1));
   private final CacheBackoff backoff = new CacheBackoff(System::nanoTime);
-private long lookupCount;
+  private long lookupCount;
 
-  /** {@code nodeIds} holds, by shard, the replica that would run the query without the cache. See {@link CacheBackoff} for {@code shape}. */
+  /**
+   * {@code nodeIds} holds, by shard, the replica that would run the query without the cache. See
+   * {@link CacheBackoff} for {@code shape}.
+   */
   @Tag("Lookup")
   public record Lookup(long shape, List<Digest> fingerprints, int[] nodeIds) {}
 
   /**
    * {@code lookupResults} omits the subplans whose inputs are not worth checking. {@code holders}
-   * are the workers that hold the partitions of its results. Lookups of the same shape will find nothing for {@code suspensionNanos}.
+   * are the workers that hold the partitions of its results. Lookups of the same shape will find
+   * nothing for {@code suspensionNanos}.
    */
   @Tag("Reply")
   public record Reply(
@@ -76,7 +80,8 @@ private long lookupCount;
       Digest seed,
       long lookupNumber,
       Map<Digest, LookupResult> lookupResults,
-      @Nullable WorkerLayout holders, long suspensionNanos) {
+      @Nullable WorkerLayout holders,
+      long suspensionNanos) {
     /** Returns whether a result exists whose inputs have not been changing. */
     public boolean expectsHit() {
       return lookupResults.values().stream()
@@ -115,7 +120,8 @@ private long lookupCount;
 
   /** The result of a query's check, and the subplans that it records until its {@link Report}. */
   @Tag("ExecutionStart")
-  record ExecutionStart(long lookupNumber, long shape, CacheBackoff.Check check, List<Digest> fingerprints) {}
+  record ExecutionStart(
+      long lookupNumber, long shape, CacheBackoff.Check check, List<Digest> fingerprints) {}
 
   private static final class State {
     final List<CachedResult> results = new ArrayList<>();
@@ -145,7 +151,11 @@ private long lookupCount;
   /** Returns whether the subplan has a result, and its inputs have not changed recently. */
   public synchronized boolean hasStableResult(long shape, Digest fingerprint) {
     State state = states.getIfPresent(fingerprint);
-    return state != null && state.volatility == 0 && !state.results.isEmpty() && backoff.getSuspensionNanos(shape) == 0; }
+    return state != null
+        && state.volatility == 0
+        && !state.results.isEmpty()
+        && backoff.getSuspensionNanos(shape) == 0;
+  }
 
   /** Prefers the holders that are most similar to the nodes of {@code lookup}. */
   public Reply lookUp(Lookup lookup) {
@@ -155,8 +165,10 @@ private long lookupCount;
   /** Among the copies of a result, takes the one whose nodes have the lowest {@code holderCost}. */
   public synchronized Reply lookUp(Lookup lookup, ToDoubleFunction<int[]> holderCost) {
     long suspensionNanos = backoff.getSuspensionNanos(lookup.shape());
-if (suspensionNanos > 0) { return new Reply(nodeId, seed, ++lookupCount, Map.of(), null, suspensionNanos); }
-Map<Digest, State> checked = new LinkedHashMap<>();
+    if (suspensionNanos > 0) {
+      return new Reply(nodeId, seed, ++lookupCount, Map.of(), null, suspensionNanos);
+    }
+    Map<Digest, State> checked = new LinkedHashMap<>();
     for (Digest fingerprint : lookup.fingerprints()) {
       State state = states.getIfPresent(fingerprint);
       if (state == null) {
@@ -224,7 +236,8 @@ Map<Digest, State> checked = new LinkedHashMap<>();
   }
 
   void acceptExecutionStart(ExecutionStart start) {
-    backoff.recordCheck(start.shape(), start.check()); running.startRecordings(start.lookupNumber(), start.fingerprints());
+    backoff.recordCheck(start.shape(), start.check());
+    running.startRecordings(start.lookupNumber(), start.fingerprints());
   }
 
   void acceptReport(Report report) {

@@ -30,7 +30,7 @@ final class LeaseMessages {
    * @param isAdmitted whether an earlier attempt of the query was admitted
    * @param failedNodeIds the nodes that earlier attempts failed on, which other queries avoid too
    * @param cacheShape identifies the tables and columns that the query reads
- * @param fingerprints the subplans to look up in the cache's directory
+   * @param fingerprints the subplans to look up in the cache's directory
    * @param answerFingerprint the one among them that stands for the whole query
    */
   @Tag("Request")
@@ -41,7 +41,8 @@ final class LeaseMessages {
       boolean mayBeRefused,
       ReplicaCandidates candidates,
       Set<Integer> failedNodeIds,
-      long cacheShape, List<Digest> fingerprints,
+      long cacheShape,
+      List<Digest> fingerprints,
       @Nullable Digest answerFingerprint) {}
 
   /** Tells the coordinator that the reply is late because of the queue, and not of a failure. */

@@ -92,7 +92,8 @@ public final class QueryLease {
                     failureCountsByNode.keySet().stream()
                         .filter(nodeId -> !selector.isHealthy(nodeId))
                         .collect(Collectors.toSet()),
-                    subplans == null ? 0 : subplans.getShape(), subplans == null ? List.of() : subplans.getFingerprints(),
+                    subplans == null ? 0 : subplans.getShape(),
+                    subplans == null ? List.of() : subplans.getFingerprints(),
                     subplans == null ? null : subplans.getAnswerFingerprint()),
                 counters,
                 waiter);
@@ -109,7 +110,9 @@ public final class QueryLease {
                         request.mayBeRefused(),
                         ReplicaCandidates.NONE,
                         Set.of(),
-                        0, List.of(), null)));
+                        0,
+                        List.of(),
+                        null)));
       }
       isAdmitted = true;
       return grant;

@@ -213,8 +213,10 @@ final class SchedulerService {
       Lease lease, LeaseMessages.Request request, int[] nodeIds, long now) {
     Digest answer = lease.expectsCachedAnswer() ? request.answerFingerprint() : null;
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(request.cacheShape(), 
-            answer == null ? request.fingerprints() : List.of(answer), nodeIds);
+        new SubplanDirectory.Lookup(
+            request.cacheShape(),
+            answer == null ? request.fingerprints() : List.of(answer),
+            nodeIds);
     ReplicaLoads.Work work = getWork(request.shape().withCacheHit(true));
     return request.candidates().prefersFirst()
         ? directory.lookUp(lookup)

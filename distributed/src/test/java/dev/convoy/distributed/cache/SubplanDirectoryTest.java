@@ -23,8 +23,8 @@ class SubplanDirectoryTest {
 
   private SubplanDirectory.Reply lookUp(int proposedNodeId) {
     return directory.lookUp(
-        new SubplanDirectory.Lookup(0, 
-            List.of(FINGERPRINT), createLayout(proposedNodeId).getOwnerNodeIds()));
+        new SubplanDirectory.Lookup(
+            0, List.of(FINGERPRINT), createLayout(proposedNodeId).getOwnerNodeIds()));
   }
 
   private void reportInputs(Digest inputs) {
@@ -42,7 +42,8 @@ class SubplanDirectoryTest {
   @Test
   void advisesFromSecondRequestOn() {
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(0, List.of(new Digest(3, 3)), createLayout(1).getOwnerNodeIds());
+        new SubplanDirectory.Lookup(
+            0, List.of(new Digest(3, 3)), createLayout(1).getOwnerNodeIds());
     assertThat(directory.lookUp(lookup).lookupResults()).isEmpty();
     assertThat(directory.lookUp(lookup).lookupResults()).hasSize(1);
   }

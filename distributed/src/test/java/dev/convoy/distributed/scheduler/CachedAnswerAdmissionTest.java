@@ -84,7 +84,8 @@ class CachedAnswerAdmissionTest {
             mayBeRefused,
             ReplicaCandidates.NONE,
             Set.of(),
-            0, List.of(answer, SHARED_SUBPLAN),
+            0,
+            List.of(answer, SHARED_SUBPLAN),
             answer));
   }
 }

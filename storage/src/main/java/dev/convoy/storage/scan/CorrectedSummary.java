@@ -179,8 +179,11 @@ final class CorrectedSummary implements SegmentCache.Entry {
       LongVector subkeys = subkeyOrdinal == RowLayout.NONE ? null : readChangedRows(subkeyOrdinal);
       int[] rowRuns = new int[rows.length];
       for (int i = 0, keyRun = runs.getFirstRun(block); i < rows.length; i++) {
-while (runs.getKeyEndRow(keyRun) <= rows[i]) { keyRun++; }
-rowRuns[i] = subkeys == null ? keyRun : runs.findSubkeyRun(keyRun, getSubkeyCode(subkeys, i));
+        while (runs.getKeyEndRow(keyRun) <= rows[i]) {
+          keyRun++;
+        }
+        rowRuns[i] =
+            subkeys == null ? keyRun : runs.findSubkeyRun(keyRun, getSubkeyCode(subkeys, i));
       }
       statistics.forEach((statistic, results) -> correctStatistic(statistic, rowRuns, results));
     }
@@ -209,9 +212,10 @@ rowRuns[i] = subkeys == null ? keyRun : runs.findSubkeyRun(keyRun, getSubkeyCode
           results[rowRuns[i]] += sign;
         } else if (statistic.kind() == Statistic.Kind.SUM) {
           results[rowRuns[i]] += sign * changed.getValues()[i];
-        } else if (sign > 0 && getDirection(statistic) * (changed.getValues()[i] - results[rowRuns[i]]) > 0) {
-results[rowRuns[i]] = changed.getValues()[i];
-} else if (results[rowRuns[i]] == (sign > 0 ? 0 : changed.getValues()[i])) {
+        } else if (sign > 0
+            && getDirection(statistic) * (changed.getValues()[i] - results[rowRuns[i]]) > 0) {
+          results[rowRuns[i]] = changed.getValues()[i];
+        } else if (results[rowRuns[i]] == (sign > 0 ? 0 : changed.getValues()[i])) {
           staleRuns[staleCount++] = rowRuns[i];
         }
       }
@@ -223,9 +227,11 @@ results[rowRuns[i]] = changed.getValues()[i];
       }
     }
 
-    private static long getDirection(Statistic extreme) { return extreme.kind() == Statistic.Kind.MAXIMUM ? 1 : -1; }
+    private static long getDirection(Statistic extreme) {
+      return extreme.kind() == Statistic.Kind.MAXIMUM ? 1 : -1;
+    }
 
-private long computeExtreme(Statistic statistic, int run) {
+    private long computeExtreme(Statistic statistic, int run) {
       LongVector subkeys = subkeyOrdinal == RowLayout.NONE ? null : readBlock(subkeyOrdinal);
       LongVector column = readBlock(statistic.column());
       long direction = getDirection(statistic);

@@ -93,14 +93,19 @@ final class RunTable {
     return keyEndRows[run];
   }
 
-  /** Returns the run with {@code subkeyCode} among those of one key, which start at {@code firstRun}. */
-int findSubkeyRun(int firstRun, long subkeyCode) {
-int run = firstRun;
-while (subkeyCodes[run] != subkeyCode) { run++; }
-return run;
-}
+  /**
+   * Returns the run with {@code subkeyCode} among those of one key, which start at {@code
+   * firstRun}.
+   */
+  int findSubkeyRun(int firstRun, long subkeyCode) {
+    int run = firstRun;
+    while (subkeyCodes[run] != subkeyCode) {
+      run++;
+    }
+    return run;
+  }
 
-/** Keeps those of {@code runs} that have one of {@code searchedKeys}, if these are few. */
+  /** Keeps those of {@code runs} that have one of {@code searchedKeys}, if these are few. */
   void retainKeys(long[] searchedKeys, BitSet runs) {
     if ((long) searchedKeys.length * sequenceEnds.length * RUNS_PER_SEARCH > keys.length) {
       return;

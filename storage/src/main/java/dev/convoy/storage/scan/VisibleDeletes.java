@@ -1,6 +1,5 @@
 package dev.convoy.storage.scan;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Iterables;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.segment.PositionSet;
@@ -11,6 +10,7 @@ import dev.convoy.storage.table.WriteStamp;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the rows of a segment that a snapshot sees as deleted. It starts from a cached
@@ -64,11 +64,13 @@ final class VisibleDeletes implements SegmentCache.Entry {
   private PositionSet derivePositions(DeleteMarks marks, DeleteFilter filter) {
     long version = filter.throughVersion();
     Base base = findBase(filter);
-if (!base.isSubsetOf(filter)) {
-PositionSet reverted = tryRevertDeletes(base, marks, filter);
-if (reverted != null) { return reverted; }
-base = EMPTY_BASE;
-}
+    if (!base.isSubsetOf(filter)) {
+      PositionSet reverted = tryRevertDeletes(base, marks, filter);
+      if (reverted != null) {
+        return reverted;
+      }
+      base = EMPTY_BASE;
+    }
     Set<WriteStamp> pendingStamps = new HashSet<>();
     Predicate<WriteStamp> includesPending =
         stamp -> {
@@ -88,19 +90,25 @@ base = EMPTY_BASE;
   }
 
   /** Removes the deletes of {@code base} that an older snapshot does not see, or returns null. */
-private static @Nullable PositionSet tryRevertDeletes(Base base, DeleteMarks marks, DeleteFilter filter) {
-long version = filter.throughVersion();
-int expectedSize = marks.countMarks(filter);
-if (version >= base.version() || base.positions().getSize() - expectedSize > expectedSize / 4) { return null; }
-PositionSet.Builder builder = new PositionSet.Builder(base.positions());
-marks.forEachPosition(new DeleteFilter(version, WriteStamp.PENDING, filter.includesPending().negate()), builder::removePosition);
-marks.forEachPosition(new DeleteFilter(version, version, filter.includesPending()), builder::addPosition);
-PositionSet superset = builder.buildSet();
-// It is larger if the base has an aborted delete, or one that is newer than the marks.
-return superset.getSize() == expectedSize ? superset : null;
-}
+  private static @Nullable PositionSet tryRevertDeletes(
+      Base base, DeleteMarks marks, DeleteFilter filter) {
+    long version = filter.throughVersion();
+    int expectedSize = marks.countMarks(filter);
+    if (version >= base.version() || base.positions().getSize() - expectedSize > expectedSize / 4) {
+      return null;
+    }
+    PositionSet.Builder builder = new PositionSet.Builder(base.positions());
+    marks.forEachPosition(
+        new DeleteFilter(version, WriteStamp.PENDING, filter.includesPending().negate()),
+        builder::removePosition);
+    marks.forEachPosition(
+        new DeleteFilter(version, version, filter.includesPending()), builder::addPosition);
+    PositionSet superset = builder.buildSet();
+    // It is larger if the base has an aborted delete, or one that is newer than the marks.
+    return superset.getSize() == expectedSize ? superset : null;
+  }
 
-private static PositionSet addMarks(PositionSet base, DeleteMarks marks, DeleteFilter filter) {
+  private static PositionSet addMarks(PositionSet base, DeleteMarks marks, DeleteFilter filter) {
     PositionSet.Builder positions = new PositionSet.Builder(base);
     marks.forEachPosition(filter, positions::addPosition);
     return positions.buildSet();

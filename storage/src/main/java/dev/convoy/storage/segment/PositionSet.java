@@ -28,9 +28,9 @@ public final class PositionSet {
     private final PositionSet base;
     private long[][] pages;
     private int size;
-// The page that was written last.
-private int writablePageIndex = -1;
-private long[] writablePage = EMPTY_PAGE;
+    // The page that was written last.
+    private int writablePageIndex = -1;
+    private long[] writablePage = EMPTY_PAGE;
 
     public Builder(PositionSet base) {
       this.base = base;
@@ -39,16 +39,20 @@ private long[] writablePage = EMPTY_PAGE;
     }
 
     public void addPosition(int position) {
-if (position >>> PAGE_SHIFT == writablePageIndex) {
-int index = (position >>> 6) & (PAGE_WORD_COUNT - 1);
-size += (int) (~writablePage[index] >>> position) & 1;
-writablePage[index] |= 1L << position;
-} else { setWord(position >>> 6, getWord(pages, position >>> 6) | (1L << position)); }
-}
+      if (position >>> PAGE_SHIFT == writablePageIndex) {
+        int index = (position >>> 6) & (PAGE_WORD_COUNT - 1);
+        size += (int) (~writablePage[index] >>> position) & 1;
+        writablePage[index] |= 1L << position;
+      } else {
+        setWord(position >>> 6, getWord(pages, position >>> 6) | (1L << position));
+      }
+    }
 
-public void removePosition(int position) { setWord(position >>> 6, getWord(pages, position >>> 6) & ~(1L << position)); }
+    public void removePosition(int position) {
+      setWord(position >>> 6, getWord(pages, position >>> 6) & ~(1L << position));
+    }
 
-private void setWord(int wordIndex, long word) {
+    private void setWord(int wordIndex, long word) {
       long previous = getWord(pages, wordIndex);
       if (word != previous) {
         getWritablePage(wordIndex / PAGE_WORD_COUNT)[wordIndex % PAGE_WORD_COUNT] = word;
@@ -64,7 +68,10 @@ private void setWord(int wordIndex, long word) {
       }
       if (pages[pageIndex] == getPage(base.pages, pageIndex)) {
         pages[pageIndex] = pages[pageIndex].clone();
-      } writablePageIndex = pageIndex; writablePage = pages[pageIndex]; return writablePage;
+      }
+      writablePageIndex = pageIndex;
+      writablePage = pages[pageIndex];
+      return writablePage;
     }
 
     /** Returns {@code base} itself if nothing has changed. The builder must not be used again. */
