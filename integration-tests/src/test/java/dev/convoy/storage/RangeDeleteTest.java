@@ -2,8 +2,16 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.SqlClient;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,5 +103,39 @@ class RangeDeleteTest extends IndexedEventsFixture {
                 "SELECT count(*) FROM convoy_index.events_by_amount WHERE " + OLD_DAYS))
         .isEqualTo("1");
     assertThat(client.queryValue(COUNT_INDEX_DIFFERENCES)).isEqualTo("0");
+  }
+
+  @Test
+  void commitsBesideAStreamOfUpdates() throws Exception {
+    AtomicBoolean isUpdating = new AtomicBoolean(true);
+    CountDownLatch firstUpdates = new CountDownLatch(100);
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<Object>> updaters =
+          IntStream.range(0, 8)
+              .mapToObj(
+                  first ->
+                      executor.submit(
+                          () -> {
+                            try (SqlClient session = connect(2)) {
+                              for (int id = first; isUpdating.get(); id = (id + 8) % 1600) {
+                                session.execute(
+                                    "UPDATE indexed_events SET amount = amount + 1 WHERE id = "
+                                        + id);
+                                firstUpdates.countDown();
+                              }
+                            }
+                            return null;
+                          }))
+              .toList();
+      try {
+        assertThat(firstUpdates.await(1, TimeUnit.MINUTES)).isTrue();
+        deleteAndCheck(OLD_DAYS);
+      } finally {
+        isUpdating.set(false);
+      }
+      for (Future<Object> updater : updaters) {
+        updater.get();
+      }
+    }
   }
 }

@@ -21,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  * inclusive range.
  */
 record TimeRangeDelete(int ordinal, long minimum, long maximum) {
-  /** Returns null unless {@code write} is such a statement, without RETURNING. */
+  /**
+   * Returns null unless {@code write} is such a statement, without RETURNING. After a conflict, it
+   * must run by row, which reserves its rows and waits for the reservations of others.
+   */
   static @Nullable TimeRangeDelete find(BoundStatement.Write write, StatementContext context) {
-    if (write.kind() != BoundStatement.WriteKind.DELETE || !write.returningNames().isEmpty()) {
+    if (write.kind() != BoundStatement.WriteKind.DELETE
+        || !write.returningNames().isEmpty()
+        || context.trace().getRetryCount() > 0) {
       return null;
     }
     PlanNode plan = write.query().plan();
