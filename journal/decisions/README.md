@@ -12,6 +12,7 @@
 - [Plan search: a memo by node identity, with a set of winners per group](optimizer/plan_search.md)
 - [Planning on nodes without shards](optimizer/remote_planning.md)
 - [Wrong estimates and frequent keys at run time](optimizer/replanning.md)
+- [Plan cliffs of plain subqueries](optimizer/subquery_cliffs.md)
 - [Unnesting: from Apply to a choice of forms](optimizer/unnesting.md)
 
 ## Execution

@@ -8,6 +8,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.types.PhysicalType;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,8 @@ public final class CostModel {
 
   private static final double CACHE_MISS_WORK = 35;
   private static final double CACHED_ENTRY_COUNT = 50_000;
+  private static final double TEXT_KEY_WORK = 50;
+  private static final double MAX_DICTIONARY_VALUE_COUNT = 1_000;
   private static final double INSERT_WORK = 25;
   private static final double PAIR_WORK = 4;
   private static final double ACCUMULATE_WORK = 0.8;
@@ -263,6 +266,21 @@ public final class CostModel {
     return rowCount
         * (CACHED_LOOKUP_WORK * (keyCount <= 1 ? 1 : 1.5 * keyCount)
             + CACHE_MISS_WORK * missFraction);
+  }
+
+  /**
+   * Returns the extra work of hashing and comparing the text among the {@code keys} of {@code
+   * rows}. Few distinct values are looked up by their dictionary codes.
+   */
+  public static double getTextKeyWork(RelationEstimate rows, List<Column> keys) {
+    double work = 0;
+    for (Column key : keys) {
+      if (TypeCoercion.isString(key.type())
+          && rows.getColumn(key).distinctCount() > MAX_DICTIONARY_VALUE_COUNT) {
+        work += TEXT_KEY_WORK;
+      }
+    }
+    return rows.rowCount() * work;
   }
 
   public static double getInsertWork(RelationEstimate rows) {

@@ -77,6 +77,7 @@ public final class MemoSearch {
           new SplitAggregateAtSpreadKeys(),
           new SplitOrderedSetAggregate(),
           new PushAggregateBelowJoin(),
+          new GroupByCaseSelectors(),
           new BypassJoin(),
           new PushLimitBelowJoin(),
           new ReplaceWindowByJoin(),

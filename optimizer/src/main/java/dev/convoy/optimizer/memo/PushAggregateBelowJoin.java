@@ -21,6 +21,7 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -74,7 +75,19 @@ final class PushAggregateBelowJoin implements ExplorationRule {
   }
 
   /** Input {@code side} of {@code join}, to be grouped by {@code keys}. */
-  private record Target(Join join, int side, List<Column> keys, double removedRowCount) {}
+  private record Target(Join join, int side, List<Column> keys, double removedRowCount) {
+    /** Text keys cost many times as much as the integer keys that determine them. */
+    boolean isBetterThan(@Nullable Target other) {
+      return other == null
+          || (hasTextKey() == other.hasTextKey()
+              ? removedRowCount > other.removedRowCount
+              : other.hasTextKey());
+    }
+
+    private boolean hasTextKey() {
+      return keys.stream().anyMatch(key -> TypeCoercion.isString(key.type()));
+    }
+  }
 
   /** Moves one list of partial calls down to the first join, in each form of a subquery. */
   private static final class Pushdown {
@@ -168,11 +181,7 @@ final class PushAggregateBelowJoin implements ExplorationRule {
             && Determinism.isDeterministic(join)) {
           for (int side = 0; side < (join.kind() == JoinKind.INNER ? 2 : 1); side++) {
             Target target = findTarget(join, side, used, arguments);
-            best =
-                target != null
-                        && (best == null || target.removedRowCount() > best.removedRowCount())
-                    ? target
-                    : best;
+            best = target != null && target.isBetterThan(best) ? target : best;
           }
         }
       }

@@ -358,6 +358,7 @@ public final class KeyedPlanner {
       work +=
           CostModel.getLookupWork(
                   rowCount, countWorkerRows(input, estimate, model), aggregate.keys().size())
+              + fraction * CostModel.getTextKeyWork(input.estimate, aggregate.keys())
               + CostModel.getInsertWork(estimate);
     }
     for (AggregateCall call : aggregate.aggregates()) {

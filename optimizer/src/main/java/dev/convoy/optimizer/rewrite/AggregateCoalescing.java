@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -34,15 +35,71 @@ import java.util.Set;
 final class AggregateCoalescing {
   private final RewriteContext context;
 
+  /** The conjuncts of each merged call, by its output, that the common filter lacks. */
+  private final Map<Column, List<Expression>> callConjuncts = new HashMap<>();
+
   AggregateCoalescing(RewriteContext context) {
     this.context = context;
   }
 
-  /** {@code apply} returns {@code aggregate}, which has no keys, for each outer row. */
-  PlanNode coalesce(Apply apply, Aggregate aggregate) {
-    return context.properties.isVolatile(aggregate)
-        ? apply
-        : absorb(apply.left(), apply, aggregate).orElse(apply);
+  /** Merges the scalar aggregates of {@code plan}. */
+  PlanNode coalesceAggregates(PlanNode plan) {
+    return Plans.rewriteBottomUp(
+        Plans.rewriteBottomUp(
+            plan,
+            node ->
+                node instanceof Apply apply
+                        && Plans.findScalarAggregate(apply) instanceof Aggregate aggregate
+                        && !context.properties.isVolatile(aggregate)
+                    ? absorb(apply.left(), apply, aggregate).orElse(apply)
+                    : node),
+        node ->
+            node instanceof Apply apply
+                    && Plans.findScalarAggregate(apply) instanceof Aggregate aggregate
+                ? addFilters(apply, aggregate)
+                : node);
+  }
+
+  /**
+   * Follows all merges: the conjuncts in which the merged subqueries differ become FILTER clauses,
+   * and their disjunction filters the input.
+   */
+  private PlanNode addFilters(Apply apply, Aggregate aggregate) {
+    List<Expression> conditions =
+        aggregate.aggregates().stream()
+            .map(
+                call ->
+                    Expressions.createConjunction(
+                        callConjuncts.getOrDefault(call.output(), List.of())))
+            .toList();
+    if (conditions.stream().allMatch(Constant.TRUE::equals)) {
+      return apply;
+    }
+    Projection input =
+        context.createProjection(
+            new PredicatePushdown(context, false)
+                .rewrite(new Filter(aggregate.input(), new Or(conditions))));
+    Map<Expression, Column> filters = new HashMap<>();
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : aggregate.aggregates()) {
+      Expression condition = conditions.get(calls.size());
+      Column filter =
+          condition.equals(Constant.TRUE)
+              ? call.filter()
+              : filters.computeIfAbsent(
+                  call.filter() == null ? condition : new And(List.of(condition, call.filter())),
+                  value -> input.addColumn("filter", value));
+      calls.add(
+          new AggregateCall(
+              call.output(),
+              call.name(),
+              call.arguments(),
+              call.isDistinct(),
+              filter,
+              call.order()));
+    }
+    return apply.withInputs(
+        List.of(apply.left(), Plans.createAggregate(input.build(), List.of(), List.copyOf(calls))));
   }
 
   /** Merges {@code node} into an earlier Apply if both look up the same row. */
@@ -121,17 +178,15 @@ final class AggregateCoalescing {
       return merge(first.input(), second.input(), allowsDifference)
           .map(
               input -> {
-                Projection projection = context.createProjection(input);
                 List<AggregateCall> renamed =
                     ((Aggregate)
                             NodeExpressions.mapColumns(
                                 second, column -> renames.getOrDefault(column, column)))
                         .aggregates();
-                List<AggregateCall> calls =
-                    ImmutableLists.concatenate(
-                        addFilter(first.aggregates(), firstOnly, projection),
-                        addFilter(renamed, secondOnly, projection));
-                return Plans.createAggregate(projection.build(), List.of(), calls);
+                List<AggregateCall> calls = ImmutableLists.concatenate(first.aggregates(), renamed);
+                recordConjuncts(first.aggregates(), firstOnly);
+                recordConjuncts(renamed, secondOnly);
+                return Plans.createAggregate(input, List.of(), calls);
               });
     }
 
@@ -148,27 +203,11 @@ final class AggregateCoalescing {
                           .toList()));
     }
 
-    private List<AggregateCall> addFilter(
-        List<AggregateCall> calls, List<Expression> conjuncts, Projection projection) {
-      return conjuncts.isEmpty()
-          ? calls
-          : calls.stream()
-              .map(
-                  call -> {
-                    Expression filter =
-                        Expressions.createConjunction(
-                            call.filter() == null
-                                ? conjuncts
-                                : ImmutableLists.concatenate(conjuncts, List.of(call.filter())));
-                    return new AggregateCall(
-                        call.output(),
-                        call.name(),
-                        call.arguments(),
-                        call.isDistinct(),
-                        projection.addColumn("filter", filter),
-                        call.order());
-                  })
-              .toList();
+    private void recordConjuncts(List<AggregateCall> calls, List<Expression> conjuncts) {
+      if (!conjuncts.isEmpty()) {
+        calls.forEach(
+            call -> callConjuncts.merge(call.output(), conjuncts, ImmutableLists::concatenate));
+      }
     }
 
     private Optional<PlanNode> merge(PlanNode first, PlanNode second, boolean allowsDifference) {
@@ -233,8 +272,10 @@ final class AggregateCoalescing {
     private Optional<PlanNode> mergeFilters(
         PlanNode input, List<Expression> first, List<Expression> second, boolean allowsDifference) {
       List<Expression> common = first.stream().filter(second::contains).toList();
+      // The node remains even without conjuncts, so that further subqueries match it.
+      Filter merged = new Filter(input, Expressions.createConjunction(common));
       if (common.containsAll(first) && common.containsAll(second)) {
-        return Optional.of(Plans.createFilter(input, common));
+        return Optional.of(merged);
       }
       firstOnly = first.stream().filter(conjunct -> !common.contains(conjunct)).toList();
       secondOnly = second.stream().filter(conjunct -> !common.contains(conjunct)).toList();
@@ -243,13 +284,7 @@ final class AggregateCoalescing {
               .allMatch(conjunct -> context.isComputable(conjunct, input))) {
         return Optional.empty();
       }
-      Expression either =
-          new Or(
-              List.of(
-                  Expressions.createConjunction(firstOnly),
-                  Expressions.createConjunction(secondOnly)));
-      return Optional.of(
-          Plans.createFilter(input, ImmutableLists.concatenate(common, List.of(either))));
+      return Optional.of(merged);
     }
 
     private Scan mergeScans(Scan first, Scan second) {

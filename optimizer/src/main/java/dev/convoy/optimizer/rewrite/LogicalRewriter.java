@@ -27,7 +27,10 @@ public final class LogicalRewriter {
     PlanNode plan =
         canonicalizer.rewrite(
             RepeatedAggregates.shareAggregates(
-                TimeDifferenceSpeculation.rewrite(boundPlan, context), context),
+                Plans.rewriteBottomUp(
+                    TimeDifferenceSpeculation.rewrite(boundPlan, context),
+                    node -> UncorrelatedScalars.rewrite(node, context)),
+                context),
             true);
     List<Assignment> results =
         boundPlan.getOutputColumns().stream()
@@ -47,7 +50,9 @@ public final class LogicalRewriter {
     if (Plans.containsMatch(plan, Apply.class::isInstance)) {
       plan = normalize(new SubqueryNormalizer(context).rewrite(plan), required, context);
       plan = new PerKeyEvaluation(context).moveExpressions(plan);
-      plan = new Unnester(context).rewrite(plan, required);
+      plan = new Unnester(context).rewrite(joinKeyLists(plan, context), required);
+    } else {
+      plan = joinKeyLists(plan, context);
     }
     return plan.getOutputColumns().equals(boundPlan.getOutputColumns())
         ? plan
@@ -104,6 +109,13 @@ public final class LogicalRewriter {
       plan = applyRule(plan, rule, required, context);
     }
     return plan;
+  }
+
+  /**
+   * Follows the last normalization, which would move conjuncts that can fail below the new joins.
+   */
+  private static PlanNode joinKeyLists(PlanNode plan, RewriteContext context) {
+    return Plans.rewriteBottomUp(plan, node -> KeyListJoins.rewrite(node, context));
   }
 
   private static PlanNode applyRule(

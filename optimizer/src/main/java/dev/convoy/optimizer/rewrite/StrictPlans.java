@@ -39,6 +39,7 @@ import java.util.stream.Stream;
  * occur, and evaluates their sources on rows that the query may never read:
  *
  * <ul>
+ *   <li>a second row of an uncorrelated scalar subquery;
  *   <li>the overflow of a floating-point or interval aggregate;
  *   <li>the overflow of the inner operand of a correlation, and any error of its outer operand;
  *   <li>the overflow of an operand in the condition of a join with correlated rows;
@@ -123,7 +124,9 @@ public final class StrictPlans {
 
   private static PlanNode removeSpeculations(
       PlanNode boundPlan, ErrorClass errors, RewriteContext context) {
-    PlanNode plan = boundPlan;
+    PlanNode plan =
+        Plans.rewriteBottomUp(
+            boundPlan, node -> UncorrelatedScalars.requireOuterRow(node, context));
     if (errors.includes(ErrorClass.TIME_RANGE)) {
       plan = Plans.rewriteBottomUp(plan, StrictPlans::markTimeArithmetic);
     }

@@ -56,7 +56,7 @@ final class SubqueryNormalizer {
                   default -> node;
                 });
     result = rewriteScalarAggregates(result, new ConditionalArguments(context)::convertToFilters);
-    result = rewriteScalarAggregates(result, new AggregateCoalescing(context)::coalesce);
+    result = new AggregateCoalescing(context).coalesceAggregates(result);
     result = separateOuterConditions(result);
     result = rewriteScalarAggregates(result, new ErrorDeferral(context)::deferErrors);
     result = rewriteScalarAggregates(result, new CorrelationSplitting(context)::split);

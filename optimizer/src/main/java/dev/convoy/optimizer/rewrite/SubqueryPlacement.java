@@ -13,6 +13,8 @@ import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -96,21 +98,16 @@ final class SubqueryPlacement {
    * rows that supply {@code key}.
    */
   private Optional<PlanNode> placeSubquery(PlanNode node, PlanNode subquery, Expression key) {
-    if (node instanceof Join join && join.kind() == JoinKind.INNER) {
-      for (int keySide = 0; keySide < 2; keySide++) {
-        PlanNode keyed = join.getInputs().get(keySide);
-        PlanNode other = join.getInputs().get(1 - keySide);
-        if (context.isComputable(key, keyed)) {
-          return detachSubquery(subquery, keyed, join.condition())
-              .map(detached -> join.withInputs(List.of(createApply(other, detached), keyed)))
-              .or(
-                  () ->
-                      readsOutput(subquery, other)
-                          ? Optional.empty()
-                          : placeSubquery(keyed, subquery, key)
-                              .map(input -> join.withInputs(List.of(other, input))));
-        }
-      }
+    InnerJoinBlock block = InnerJoinBlock.flattenJoins(node);
+    if (block.relations().size() > 1) {
+      return block.relations().stream()
+          .filter(relation -> context.isComputable(key, relation))
+          .findFirst()
+          .flatMap(keyed -> placeInBlock(block, keyed, subquery, key))
+          .map(
+              inputs ->
+                  Plans.createFilter(
+                      block.joinInputs(inputs, context), block.listLocalConjuncts(context)));
     }
     if (node instanceof Filter filter
         && !properties.isCorrelated(filter.input())
@@ -132,6 +129,33 @@ final class SubqueryPlacement {
                 .noneMatch(column -> context.isAppendedBy(column, node))
         ? placeSubquery(node.getInputs().getFirst(), subquery, key)
             .map(input -> Plans.replaceFirstInput(node, input))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the inputs of {@code block}, one of which evaluates {@code subquery}. Empty if the
+   * relations that it reads are connected only through {@code keyed}, since their join would be a
+   * cross product.
+   */
+  private Optional<List<PlanNode>> placeInBlock(
+      InnerJoinBlock block, PlanNode keyed, PlanNode subquery, Expression key) {
+    List<PlanNode> others =
+        block.listComponents(keyed, context).stream()
+            .map(component -> block.joinInputs(component, context))
+            .toList();
+    Optional<PlanNode> detached =
+        detachSubquery(subquery, keyed, Expressions.createConjunction(block.conjuncts()));
+    List<PlanNode> sources =
+        others.stream().filter(other -> readsOutput(detached.orElse(subquery), other)).toList();
+    if (detached.isPresent() && sources.size() <= 1) {
+      PlanNode source = (sources.isEmpty() ? others : sources).getFirst();
+      List<PlanNode> inputs = new ArrayList<>(List.of(createApply(source, detached.get()), keyed));
+      others.stream().filter(other -> !Plans.isSameNode(other, source)).forEach(inputs::add);
+      return Optional.of(inputs);
+    }
+    return sources.isEmpty()
+        ? placeSubquery(keyed, subquery, key)
+            .map(input -> ImmutableLists.concatenate(others, List.of(input)))
         : Optional.empty();
   }
 

@@ -40,6 +40,7 @@ final class JunctionEvaluator implements CompiledExpression {
    * Records one operand's values for the first {@code count} rows, and keeps those that stay
    * undecided.
    */
+  @SuppressWarnings("ShortCircuitBoolean")
   private int mergeOperand(LongVector operand, int count) {
     long[] source = operand.getValues();
     long[] values = result.getValues();
@@ -56,13 +57,13 @@ final class JunctionEvaluator implements CompiledExpression {
     boolean[] nulls = result.getWritableNulls();
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      if (!operand.isNull(i) && source[i] == decidingValue) {
-        values[row] = decidingValue;
-        nulls[row] = false;
-      } else {
-        nulls[row] |= operand.isNull(i);
-        rows[remainingCount++] = row;
-      }
+      // The deciding rows are unpredictable, so the loop avoids branches.
+      boolean isNull = operand.isNull(i);
+      int isUndecided = (int) ((source[i] ^ decidingValue) & 1) | (isNull ? 1 : 0);
+      values[row] = decidingValue ^ isUndecided;
+      nulls[row] = (nulls[row] | isNull) & (isUndecided != 0);
+      rows[remainingCount] = row;
+      remainingCount += isUndecided;
     }
     return remainingCount;
   }
