@@ -24,6 +24,7 @@
 - [Why careless statements delayed dashboards](execution/dashboard_stalls.md)
 - [Execution model: pull on virtual threads, one plan on every worker](execution/execution_model.md)
 - [Expression evaluation](execution/expression_evaluation.md)
+- [Queries about a few keys](execution/fetch_plans.md)
 - [Fewer messages: forwarded exchanges, trees and shared packets](execution/forwarded_exchanges.md)
 - [Hash aggregation and hash joins](execution/hash_operators.md)
 - [Returning millions of ordered rows](execution/large_results.md)
