@@ -30,6 +30,12 @@ public interface TableLocks {
    */
   Optional<TableDescriptor> findLaterDefinition(long tableId);
 
+  /**
+   * Throws 40001 if the snapshot lacks a commit to {@code table}, on which this transaction holds a
+   * lock that excludes writers.
+   */
+  void requireLatestRows(TableDescriptor table);
+
   /** Releases a lock that the current statement has acquired and has not used. */
   void releaseLock(RelationLock lock);
 

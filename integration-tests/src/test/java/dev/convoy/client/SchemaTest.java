@@ -2,7 +2,6 @@ package dev.convoy.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -172,19 +170,8 @@ final class SchemaTest {
     try (SqlClient postgres = new SqlClient(ReferenceServer.getShared().connect())) {
       postgres.execute(DEFINITIONS);
       List<String> expected = postgres.queryRows(CONTENTS);
-      CommandResult.run(
-              Map.of(),
-              List.of(
-                  "pg_dump",
-                  "--host=127.0.0.1",
-                  "--port=" + ReferenceServer.getShared().getPort(),
-                  "--username=convoy",
-                  "--schema=depot",
-                  "--schema=\"Depot.Mart\"",
-                  dumpOption,
-                  "--file=" + dump,
-                  "postgres"))
-          .getCheckedOutput();
+      TransferCommands.dumpReferenceServer(
+          dump, "--schema=depot", "--schema=\"Depot.Mart\"", dumpOption);
       postgres.execute(DROP_SCHEMAS);
       TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput();
       assertThat(administrator.queryRows(CONTENTS)).isEqualTo(expected);

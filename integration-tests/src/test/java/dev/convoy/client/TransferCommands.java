@@ -5,14 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.cli.ConvoyCommand;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.ObjectKind;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.TimeZone;
 import java.util.stream.Stream;
 
@@ -71,5 +76,20 @@ final class TransferCommands {
       System.setErr(previousError);
       TimeZone.setDefault(previousZone);
     }
+  }
+
+  static void dumpReferenceServer(Path file, String... options) throws IOException {
+    CommandResult.run(
+            Map.of(),
+            ImmutableLists.concatenate(
+                List.of(
+                    "pg_dump",
+                    "--host=127.0.0.1",
+                    "--port=" + ReferenceServer.getShared().getPort(),
+                    "--username=convoy",
+                    "--dbname=postgres",
+                    "--file=" + file),
+                List.of(options)))
+        .getCheckedOutput();
   }
 }

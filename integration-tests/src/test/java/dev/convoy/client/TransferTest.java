@@ -264,13 +264,13 @@ class TransferTest {
             "left out: CREATE SEQUENCE",
             "left out: CREATE INDEX",
             "FOREIGN KEY",
-            "CHECK",
             "import_orders.details: the type jsonb; the column is text");
     client.execute("SET search_path = public, sales");
     assertThat(client.queryValue("SELECT pg_typeof(updated_at)::text FROM import_orders LIMIT 1"))
         .isEqualTo("timestamp with time zone");
     assertThat(client.queryRows("SELECT * FROM import_totals")).containsExactly("2|12.50");
     assertThat(client.queryValue("SELECT \"Text\" FROM \"Import Notes\"")).isEqualTo("a;\nb");
+    client.assertFails("23514", "UPDATE import_orders SET total = -1");
     client.assertFails(
         "23505", "INSERT INTO import_orders (order_id, placed_on) VALUES (1, current_date)");
     assertThat(

@@ -170,15 +170,16 @@ public final class QueryRenamer {
     int start = node.getStart().getStartIndex();
     int stop = node.getStop().getStopIndex();
     replacements.put(
-        Interval.of(start, stop), getSeparator(start - 1) + text + getSeparator(stop + 1));
+        Interval.of(start, stop),
+        getSeparator(tree, start - 1) + text + getSeparator(tree, stop + 1));
   }
 
   void appendText(ParserRuleContext node, String text) {
     int stop = node.getStop().getStopIndex();
-    replacements.put(Interval.of(stop + 1, stop), text + getSeparator(stop + 1));
+    replacements.put(Interval.of(stop + 1, stop), text + getSeparator(tree, stop + 1));
   }
 
-  private String getSeparator(int neighborIndex) {
+  static String getSeparator(ParserRuleContext tree, int neighborIndex) {
     return neighborIndex >= 0
             && tree.getStart()
                 .getInputStream()

@@ -8,13 +8,16 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.Strings;
+import dev.convoy.types.function.StringFunctions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
@@ -181,11 +184,7 @@ public final class SqlParser {
     ParserRuleContext tree =
         BoundedParser.parse(
             new StatementTokenizer(sql).readStatement(), PostgresParser::singleStatement);
-    return replaceRanges(
-        sql,
-        finder.apply(tree),
-        node -> Interval.of(node.getStart().getStartIndex(), node.getStop().getStopIndex()),
-        replacer);
+    return replaceRanges(sql, finder.apply(tree), SqlParser::getRange, replacer);
   }
 
   /**
@@ -206,6 +205,43 @@ public final class SqlParser {
       copiedEnd = sql.offsetByCodePoints(start, copiedCodePointCount - startIndex);
     }
     return text.append(sql, copiedEnd, sql.length()).toString();
+  }
+
+  /**
+   * Returns the expression {@code sql}, which reads one table and has no subquery, with an
+   * unqualified name from {@code renamer} for each column reference.
+   */
+  public static String renameColumns(String sql, UnaryOperator<String> renamer) {
+    ParserRuleContext tree =
+        BoundedParser.parse(
+            new StatementTokenizer(sql).readStatement(), PostgresParser::singleExpression);
+    return replaceRanges(
+        sql,
+        QueryScopes.findNodes(tree, PostgresParser.NameContext.class),
+        SqlParser::getRange,
+        name -> {
+          Interval range = getRange(name);
+          return QueryRenamer.getSeparator(tree, range.a - 1)
+              + StringFunctions.quoteIdentifier(renamer.apply(Lexemes.getTokenName(name.getStop())))
+              + QueryRenamer.getSeparator(tree, range.b + 1);
+        });
+  }
+
+  /** Returns the names that {@link #renameColumns} would replace, in the order of the text. */
+  public static Set<String> listColumnNames(String sql) {
+    Set<String> names = new LinkedHashSet<>();
+    var _ =
+        renameColumns(
+            sql,
+            name -> {
+              names.add(name);
+              return name;
+            });
+    return names;
+  }
+
+  private static Interval getRange(ParserRuleContext node) {
+    return Interval.of(node.getStart().getStartIndex(), node.getStop().getStopIndex());
   }
 
   /** Parses one value expression, such as a column default. */

@@ -38,7 +38,6 @@ final class SyntaxErrors {
   /** By the word at which parsing stops, or that word and the one before it. */
   private static final Map<String, String> UNSUPPORTED_CLAUSES =
       Map.ofEntries(
-          Map.entry("CHECK", "a CHECK constraint"),
           Map.entry("UNIQUE", "a UNIQUE constraint"),
           Map.entry("REFERENCES", "a foreign key"),
           Map.entry("FOREIGN", "a foreign key"),

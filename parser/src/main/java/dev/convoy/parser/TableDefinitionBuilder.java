@@ -2,8 +2,8 @@ package dev.convoy.parser;
 
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.Option;
-import dev.convoy.parser.syntax.PrimaryKey;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Builds CREATE TABLE and ALTER TABLE. */
@@ -38,10 +39,10 @@ final class TableDefinitionBuilder {
     QualifiedName name =
         getTableName(context.qualifiedName(), context.temporary(), context.onCommit());
     List<TableElement> elements = new ArrayList<>();
-    List<PrimaryKey> primaryKeys = new ArrayList<>();
+    List<ConstraintDefinition> constraints = new ArrayList<>();
     for (PostgresParser.TableElementContext element : context.tableElement()) {
-      if (element.primaryKey() != null) {
-        primaryKeys.add(buildPrimaryKey(element.primaryKey()));
+      if (element.tableConstraint() != null) {
+        constraints.add(buildConstraint(element.tableConstraint()));
         continue;
       }
       if (element.LIKE() != null) {
@@ -49,24 +50,20 @@ final class TableDefinitionBuilder {
             new TableElement.Like(
                 Lexemes.getQualifiedName(element.qualifiedName()),
                 isIncluded("defaults", element.likeOption()),
+                isIncluded("constraints", element.likeOption()),
                 isIncluded("indexes", element.likeOption()),
                 isIncluded("comments", element.likeOption())));
         continue;
       }
       ColumnDefinition column = buildColumn(element.columnDefinition());
       elements.add(column);
-      findPrimaryKey(element.columnDefinition()).ifPresent(primaryKeys::add);
-    }
-    if (primaryKeys.size() > 1) {
-      throw new SqlException(
-          SqlState.INVALID_TABLE_DEFINITION,
-          "multiple primary keys for table \"" + name.name() + "\" are not allowed");
+      constraints.addAll(listConstraints(element.columnDefinition()));
     }
     return new Statement.CreateTable(
         name,
         context.ifNotExists() != null,
         List.copyOf(elements),
-        primaryKeys.isEmpty() ? PrimaryKey.NONE : primaryKeys.getFirst(),
+        List.copyOf(constraints),
         options);
   }
 
@@ -108,7 +105,11 @@ final class TableDefinitionBuilder {
     List<TableChange> changes =
         context.tableChange().stream().map(TableDefinitionBuilder::buildChange).toList();
     if (changes.size() > 1
-        && changes.stream().anyMatch(TableChange.RenameColumn.class::isInstance)) {
+        && changes.stream()
+            .anyMatch(
+                change ->
+                    change instanceof TableChange.RenameColumn
+                        || change instanceof TableChange.RenameConstraint)) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "RENAME must be the only action of an ALTER TABLE statement");
     }
@@ -125,13 +126,30 @@ final class TableDefinitionBuilder {
 
   private static TableChange buildChange(PostgresParser.TableChangeContext context) {
     return switch (context) {
-      case PostgresParser.AddPrimaryKeyContext add ->
-          new TableChange.AddPrimaryKey(buildPrimaryKey(add.primaryKey()));
+      case PostgresParser.AddConstraintContext add ->
+          new TableChange.AddConstraint(buildConstraint(add.tableConstraint()));
+      case PostgresParser.DropConstraintContext drop ->
+          new TableChange.DropConstraint(
+              Lexemes.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);
+      case PostgresParser.RenameConstraintContext rename ->
+          new TableChange.RenameConstraint(
+              Lexemes.getName(rename.identifier(0)), Lexemes.getName(rename.identifier(1)));
+      case PostgresParser.ValidateConstraintContext validate ->
+          new TableChange.ValidateConstraint(Lexemes.getName(validate.identifier()));
+      case PostgresParser.SetTypeContext set -> {
+        Optional.ofNullable(set.qualifiedName()).ifPresent(Lexemes::checkCollation);
+        yield new TableChange.SetType(
+            Lexemes.getName(set.identifier()),
+            Lexemes.getTypeName(set.typeName()),
+            set.expression() == null
+                ? null
+                : new QueryBuilder().getTermBuilder().buildTerm(set.expression()));
+      }
       case PostgresParser.AddColumnContext add ->
           new TableChange.AddColumn(
               buildColumn(add.columnDefinition()),
               add.ifNotExists() != null,
-              findPrimaryKey(add.columnDefinition()).orElse(PrimaryKey.NONE));
+              listConstraints(add.columnDefinition()));
       case PostgresParser.DropColumnContext drop ->
           new TableChange.DropColumn(
               Lexemes.getName(drop.identifier()), drop.ifExists() != null, drop.CASCADE() != null);
@@ -149,21 +167,48 @@ final class TableDefinitionBuilder {
     };
   }
 
-  private static PrimaryKey buildPrimaryKey(PostgresParser.PrimaryKeyContext context) {
-    return new PrimaryKey(
-        Lexemes.findName(context.identifier()), Lexemes.getNames(context.identifierList()));
+  private static ConstraintDefinition buildConstraint(
+      PostgresParser.TableConstraintContext context) {
+    String name = Lexemes.findName(context.identifier());
+    if (context.check() != null) {
+      return buildCheck(name, context.check(), context.notValid() == null);
+    }
+    return new ConstraintDefinition.PrimaryKey(name, Lexemes.getNames(context.identifierList()));
   }
 
-  private static Optional<PrimaryKey> findPrimaryKey(
+  private static List<ConstraintDefinition> listConstraints(
       PostgresParser.ColumnDefinitionContext context) {
-    return context.columnConstraint().stream()
-        .filter(constraint -> constraint.PRIMARY() != null)
-        .findFirst()
-        .map(
-            constraint ->
-                new PrimaryKey(
-                    Lexemes.findName(constraint.identifier()),
-                    List.of(Lexemes.getName(context.identifier()))));
+    List<String> columnNames = List.of(Lexemes.getName(context.identifier()));
+    List<ConstraintDefinition> constraints = new ArrayList<>();
+    for (PostgresParser.ColumnConstraintContext constraint : context.columnConstraint()) {
+      String name = Lexemes.findName(constraint.identifier());
+      if (constraint.PRIMARY() != null) {
+        constraints.add(new ConstraintDefinition.PrimaryKey(name, columnNames));
+      } else if (constraint.check() != null) {
+        constraints.add(buildCheck(name, constraint.check(), true));
+      }
+    }
+    return List.copyOf(constraints);
+  }
+
+  private static ConstraintDefinition buildCheck(
+      @Nullable String name, PostgresParser.CheckContext context, boolean isValidated) {
+    if (context.subquery() != null) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "CHECK requires a condition, not a query");
+    }
+    return new ConstraintDefinition.Check(
+        name, Lexemes.getSourceText(removeParentheses(context.expression())), isValidated);
+  }
+
+  private static ParserRuleContext removeParentheses(ParserRuleContext node) {
+    if (node instanceof PostgresParser.ParenthesizedContext list
+        && list.DOT() == null
+        && list.expressions().expression().size() == 1) {
+      return removeParentheses(list.expressions());
+    }
+    return node.getChildCount() == 1 && node.getChild(0) instanceof ParserRuleContext child
+        ? removeParentheses(child)
+        : node;
   }
 
   private static ColumnDefinition buildColumn(PostgresParser.ColumnDefinitionContext context) {

@@ -30,8 +30,8 @@ final class UnsupportedClauses {
   private static final List<Rule> RULES =
       List.of(
           new Rule(
-              "ALTER TABLE .* @(SET|RESET|OWNER|TYPE|DATA|CONSTRAINT|INHERIT|ENABLE|DISABLE|ATTACH|DETACH|CLUSTER|RESTART|OPTIONS|OF|NOT OF"
-                  + "|REPLICA|VALIDATE|CASCADE|FORCE|NO \\w+|STATISTICS|STORAGE|COMPRESSION|ADD GENERATED|IDENTITY|EXPRESSION|USING INDEX|INCLUDE) ",
+              "ALTER TABLE .* @(SET|RESET|OWNER|CONSTRAINT|INHERIT|ENABLE|DISABLE|ATTACH|DETACH|CLUSTER|RESTART|OPTIONS|OF|NOT OF"
+                  + "|REPLICA|CASCADE|FORCE|NO \\w+|STATISTICS|STORAGE|COMPRESSION|ADD GENERATED|IDENTITY|EXPRESSION|USING INDEX|INCLUDE) ",
               "ALTER TABLE ... $1"),
           new Rule(
               "ALTER TABLE .* SET @(WITHOUT|(?:UN)?LOGGED|TABLESPACE|ACCESS METHOD) ",
@@ -44,7 +44,7 @@ final class UnsupportedClauses {
           new Rule("TRUNCATE .* , @ONLY ", "ONLY before a further table"),
           new Rule("(?:\\]|\\) \\. \\w+) @\\. \\w", "a field of a composite value"),
           new Rule("PRIMARY KEY (?:\\( [^()]*\\) )?@WITH \\( ", "an option of a primary key"),
-          new Rule("@NOT DEFERRABLE ", "NOT DEFERRABLE"),
+          new Rule("INITIALLY @DEFERRED ", "a DEFERRABLE constraint"),
           new Rule(" TOAST @\\. ", "a TOAST option"),
           new Rule(
               "@\\( (?:INSERT|UPDATE|DELETE|MERGE) ", "a data-modifying statement in WITH or COPY"),

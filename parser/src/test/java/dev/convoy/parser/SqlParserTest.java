@@ -130,7 +130,7 @@ class SqlParserTest {
         "CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ 1; $$",
         "0A000",
         "CREATE OR REPLACE FUNCTION");
-    assertFails("CREATE TABLE t (a int CHECK (a > 0))", "0A000", "CHECK");
+    assertFails("CREATE TABLE t (a int REFERENCES u)", "0A000", "foreign key");
     assertFails("SELECT * FROM t FOR UPDATE", "0A000", "FOR UPDATE");
     assertFails("WITH d AS (DELETE FROM t RETURNING a) TABLE d", "0A000", "data-modifying");
   }

@@ -96,6 +96,7 @@ final class TransactionLocks implements TableLocks {
         && latest instanceof RelationDescriptor.Table latestTable
         && relation instanceof RelationDescriptor.Table table
         && latestTable.descriptor().tableId() == table.descriptor().tableId()
+        && latestTable.constraints().equals(table.constraints())
         && latest.name().equals(relation.name())) {
       laterDefinitionsByTableId.put(table.descriptor().tableId(), latestTable.descriptor());
     } else {
@@ -109,6 +110,21 @@ final class TransactionLocks implements TableLocks {
   @Override
   public Optional<TableDescriptor> findLaterDefinition(long tableId) {
     return Optional.ofNullable(laterDefinitionsByTableId.get(tableId));
+  }
+
+  @Override
+  public void requireLatestRows(TableDescriptor table) {
+    if (gateway
+            .getMetadataReader()
+            .getLatestMetadata()
+            .tableVersions()
+            .getOrDefault(table.tableId(), 0L)
+        > context.getMetadata().version()) {
+      throw SqlException.createConflict(
+          ConflictReason.STALE_READ,
+          CatalogContents.createConcurrentWriteFailure(table.name()).getMessage(),
+          null);
+    }
   }
 
   @Override

@@ -78,6 +78,11 @@ public final class CatalogEditor {
         createdTableIds.add(table.tableId());
       }
       case SchemaChange.AlterTable(var previous, var table) -> alterTable(previous, table);
+      case SchemaChange.SetConstraints(var table, var previous, var constraints) -> {
+        RelationDescriptor.Table stored = getUnchangedTable(table);
+        requireUnchanged(stored.constraints().equals(previous), table.name());
+        putRelation(stored.withConstraints(constraints));
+      }
       case SchemaChange.CreateObject(RelationDescriptor object) -> putRelation(object);
       case SchemaChange.ReplaceObject(RelationDescriptor object) -> {
         SchemaChange.RequireName.of(object).checkContents(contents);
@@ -91,7 +96,11 @@ public final class CatalogEditor {
         RelationDescriptor.Table stored = getUnchangedTable(table);
         putRelation(
             new RelationDescriptor.Table(
-                stored.relationId(), table, stored.droppedColumnIds(), materialization));
+                stored.relationId(),
+                table,
+                stored.droppedColumnIds(),
+                materialization,
+                stored.constraints()));
       }
       case SchemaChange.CreateIndex(TableDescriptor table, IndexDescriptor index) -> {
         requireUnused(

@@ -3,10 +3,13 @@ package dev.convoy.cluster.schema;
 import com.google.common.base.Strings;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +109,7 @@ public final class CatalogLimit {
       case SchemaChange.CreateTable(var table) -> measureTable(table);
       case SchemaChange.AlterTable(_, var table) -> measureTable(table);
       case SchemaChange.ReplaceStorage replacement -> measureTable(replacement.table());
+      case SchemaChange.SetConstraints set -> measureConstraints(set.constraints());
       case SchemaChange.CreateObject(var object) -> measureRelation(object);
       case SchemaChange.Materialize(_, var materialization) -> measureView(materialization.query());
       case SchemaChange.ReplaceObject(var object) -> measureRelation(object);
@@ -124,6 +128,7 @@ public final class CatalogLimit {
       case RelationDescriptor.Schema schema -> measureText(schema.name());
       case RelationDescriptor.Table table ->
           measureTable(table.descriptor())
+              + measureConstraints(table.constraints())
               + table.findQuery().map(CatalogLimit::measureView).orElse(0L);
       case RelationDescriptor.View view -> measureView(view.descriptor());
     };
@@ -152,5 +157,11 @@ public final class CatalogLimit {
 
   private static long measureText(@Nullable String text) {
     return BYTES_PER_STRING + (long) Strings.nullToEmpty(text).length();
+  }
+
+  private static long measureConstraints(List<TableConstraint> constraints) {
+    return constraints.stream()
+        .mapToLong(constraint -> RecordCodec.encode((Record) constraint).length)
+        .sum();
   }
 }

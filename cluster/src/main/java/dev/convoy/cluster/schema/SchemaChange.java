@@ -4,6 +4,7 @@ import com.google.common.base.CaseFormat;
 import com.google.common.hash.Hashing;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -53,6 +54,15 @@ public sealed interface SchemaChange {
   /** {@code previous} detects a concurrent change of the same table. */
   @Tag("AlterTable")
   record AlterTable(TableDescriptor previous, TableDescriptor table) implements SchemaChange {}
+
+  /**
+   * Replaces the constraints of {@code table}. {@code previous} detects a concurrent change of
+   * them.
+   */
+  @Tag("SetConstraints")
+  record SetConstraints(
+      TableDescriptor table, List<TableConstraint> previous, List<TableConstraint> constraints)
+      implements SchemaChange {}
 
   /** For an object without rows. */
   @Tag("CreateObject")

@@ -1,24 +1,35 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.Option;
-import dev.convoy.parser.syntax.PrimaryKey;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.TimeRanges;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -33,14 +44,18 @@ final class AlterTableBinder {
   /** The order in which PostgreSQL runs the actions. Within a pass, it is the written order. */
   private enum Pass {
     DROP,
+    SET_TYPE,
     ADD_COLUMN,
-    ADD_CONSTRAINT
+    ADD_CONSTRAINT,
+    VALIDATE
   }
 
   private final BindingContext context;
   private final DefinitionBinder definitions;
   private final StoredViews storedViews;
+  private final RelationDescriptor.Table relation;
   private final TableDescriptor table;
+  private final ConstraintDraft constraints;
   private final Scan scan;
   private final List<ColumnDescriptor> columns;
 
@@ -54,12 +69,26 @@ final class AlterTableBinder {
   private final Set<RelationDescriptor> dependents = new LinkedHashSet<>();
   private final String name;
   private List<String> primaryKey;
-  private @Nullable PrimaryKey addedPrimaryKey;
+  private String primaryKeyName;
+  private ConstraintDefinition.@Nullable PrimaryKey addedPrimaryKey;
+  private final List<TableChange> pendingChanges = new ArrayList<>();
+
+  /** The new values of the columns of {@code scan} whose type changes. */
+  private final Map<Expression, Expression> conversions = new HashMap<>();
+
   private boolean rewritesRows;
 
   AlterTableBinder(BindingContext context, TableDescriptor table) {
     this.context = context;
     this.table = table;
+    relation =
+        (RelationDescriptor.Table)
+            context
+                .catalog
+                .findRelation(table.schema(), table.name())
+                .orElseGet(() -> new RelationDescriptor.Table(table.tableId(), table, List.of()));
+    constraints = new ConstraintDraft(context, relation.constraints());
+    primaryKeyName = table.getPrimaryKeyName();
     definitions = new DefinitionBinder(context);
     storedViews = new StoredViews(context);
     scan = FromBinder.createScan(context, table, false);
@@ -71,14 +100,81 @@ final class AlterTableBinder {
   }
 
   BoundStatement bindChanges(List<TableChange> changes) {
-    changes.stream()
-        .sorted(Comparator.comparing(AlterTableBinder::getPass))
-        .forEachOrdered(this::applyChange);
+    pendingChanges.addAll(changes);
+    for (Pass pass : Pass.values()) {
+      pendingChanges.stream()
+          .filter(change -> getPass(change) == pass)
+          .toList()
+          .forEach(this::applyChange);
+    }
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.SetType set) {
+        constraints.changeColumnType(createDraft(), set.columnName());
+      }
+    }
     Set<Integer> droppedOrdinals =
         IntStream.range(0, table.columns().size())
             .filter(ordinal -> !sources.contains(scan.columns().get(ordinal)))
             .boxed()
             .collect(Collectors.toUnmodifiableSet());
+    TableDescriptor draft = createDraft();
+    BoundStatement.Drop drop =
+        new DropBinder(storedViews, context.catalog)
+            .bindCascade(List.of(), List.copyOf(dependents), "ALTER TABLE");
+    List<Expression> values =
+        sources.stream().map(source -> conversions.getOrDefault(source, source)).toList();
+    Relation rows = new Relation(scan, FromBinder.getColumnNames(draft), values, List.of());
+    return new BoundStatement.AlterTable(
+        table,
+        rewritesRows ? draft : keepStorage(draft),
+        droppedOrdinals,
+        rewritesRows ? Binder.createQuery(context, rows) : null,
+        drop,
+        constraints.getConstraints(),
+        rewritesRows || constraints.listPendingChecks().isEmpty()
+            ? null
+            : bindViolatedCheck(draft, rows));
+  }
+
+  private TableDescriptor keepStorage(TableDescriptor draft) {
+    return new TableDescriptor(
+        table.tableId(),
+        draft.schema(),
+        draft.name(),
+        draft.columns(),
+        draft.distribution(),
+        draft.shardKey(),
+        draft.primaryKey(),
+        draft.sortKey(),
+        history.equals(table.getHistory()) ? table.history() : history,
+        draft.primaryKeyName());
+  }
+
+  private BoundQuery bindViolatedCheck(TableDescriptor draft, Relation rows) {
+    PlanBuilder builder = new PlanBuilder(context, rows.plan());
+    RowExpressions expressions =
+        new RowExpressions(
+            context, draft, rows.values().stream().map(builder::computeColumn).toList());
+    List<Expression> branches = new ArrayList<>();
+    for (TableConstraint.Check check : constraints.listPendingChecks()) {
+      Collections.addAll(
+          branches, expressions.bindViolation(check), new Constant(SqlType.TEXT, check.name()));
+    }
+    branches.add(new Constant(SqlType.TEXT, null));
+    Column checkName = builder.computeColumn(new Case(branches));
+    builder.addFilter(new Not(new IsNull(checkName)));
+    Limit first =
+        new Limit(
+            builder.getPlan(),
+            List.of(),
+            new Constant(SqlType.BIGINT, 1L),
+            new Constant(SqlType.BIGINT, 0L),
+            false);
+    return Binder.createQuery(
+        context, new Relation(first, List.of("name"), List.of(checkName), List.of()));
+  }
+
+  private TableDescriptor createDraft() {
     List<Option> options =
         new ArrayList<>(List.of(new Option("sort_key", getCurrentNames(table.sortKey()))));
     if (table.distribution() == TableDistribution.REPLICATED) {
@@ -91,48 +187,17 @@ final class AlterTableBinder {
       }
     }
     TableDescriptor draft =
-        assignKeyName(
-            definitions.createTable(name, columns, primaryKey, options).withSchema(table.schema()));
-    BoundStatement.Drop drop =
-        new DropBinder(storedViews, context.catalog)
-            .bindCascade(List.of(), List.copyOf(dependents), "ALTER TABLE");
-    if (!rewritesRows) {
-      return new BoundStatement.AlterTable(
-          table,
-          new TableDescriptor(
-              table.tableId(),
-              draft.schema(),
-              draft.name(),
-              draft.columns(),
-              draft.distribution(),
-              draft.shardKey(),
-              draft.primaryKey(),
-              draft.sortKey(),
-              history.equals(table.getHistory()) ? table.history() : history,
-              draft.primaryKeyName()),
-          droppedOrdinals,
-          null,
-          drop);
-    }
-    return new BoundStatement.AlterTable(
-        table,
-        draft,
-        droppedOrdinals,
-        Binder.createQuery(
-            context,
-            new Relation(scan, FromBinder.getColumnNames(draft), List.copyOf(sources), List.of())),
-        drop);
-  }
-
-  private TableDescriptor assignKeyName(TableDescriptor draft) {
+        definitions.createTable(name, columns, primaryKey, options).withSchema(table.schema());
     return addedPrimaryKey == null
-        ? draft.withPrimaryKeyName(table.getPrimaryKeyName())
+        ? draft.withPrimaryKeyName(primaryKeyName)
         : PrimaryKeyNames.assignName(context.catalog, draft, addedPrimaryKey.name());
   }
 
   private static Pass getPass(TableChange change) {
     return switch (change) {
-      case TableChange.DropColumn _ -> Pass.DROP;
+      case TableChange.DropColumn _, TableChange.DropConstraint _ -> Pass.DROP;
+      case TableChange.SetType _ -> Pass.SET_TYPE;
+      case TableChange.ValidateConstraint _ -> Pass.VALIDATE;
       case TableChange.SetDefault set when set.defaultSql() == null -> Pass.DROP;
       case TableChange.SetNullable set when set.isNullable() -> Pass.DROP;
       case TableChange.AddColumn _ -> Pass.ADD_COLUMN;
@@ -154,23 +219,35 @@ final class AlterTableBinder {
 
   private void applyChange(TableChange change) {
     switch (change) {
-      case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists, PrimaryKey key) -> {
+      case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists, var added) -> {
         if (!ifNotExists || findIndex(column.name()) < 0) {
           addColumn(DefinitionBinder.bindColumn(column));
 
-          if (!key.equals(PrimaryKey.NONE)) {
-            addPrimaryKey(key);
-          }
+          added.stream().map(TableChange.AddConstraint::new).forEach(pendingChanges::add);
         }
       }
       case TableChange.DropColumn(String columnName, boolean ifExists, boolean isCascade) -> {
         if (!ifExists || findIndex(columnName) >= 0) {
           int index = getIndex(columnName);
-          addDependents(columnName, isCascade);
+          addDependents("column " + columnName, listColumnDependents(columnName), isCascade);
           dropColumn(index);
         }
       }
-      case TableChange.AddPrimaryKey(PrimaryKey key) -> addPrimaryKey(key);
+      case TableChange.AddConstraint(ConstraintDefinition.PrimaryKey key) -> addPrimaryKey(key);
+      case TableChange.AddConstraint(ConstraintDefinition.Check check) ->
+          constraints.addCheck(createDraft(), check);
+      case TableChange.DropConstraint drop -> dropConstraint(drop);
+      case TableChange.RenameConstraint(String oldName, String newName)
+          when table.hasPrimaryKey(oldName) -> {
+        constraints.requireUnusedName(table, newName);
+        primaryKeyName =
+            PrimaryKeyNames.assignName(context.catalog, table, newName).getPrimaryKeyName();
+      }
+      case TableChange.RenameConstraint(String oldName, String newName) ->
+          constraints.renameConstraint(table, oldName, newName);
+      case TableChange.ValidateConstraint(String constraintName) ->
+          constraints.validateConstraint(createDraft(), constraintName);
+      case TableChange.SetType set -> setType(set);
 
       case TableChange.RenameColumn(String columnName, String newName) -> {
         DefinitionBinder.rejectDuplicateNames(
@@ -181,6 +258,7 @@ final class AlterTableBinder {
             column ->
                 new ColumnDescriptor(
                     newName, column.type(), column.isNullable(), column.defaultSql()));
+        constraints.renameColumn(columnName, newName);
         primaryKey =
             primaryKey.stream()
                 .map(keyName -> keyName.equals(columnName) ? newName : keyName)
@@ -210,29 +288,82 @@ final class AlterTableBinder {
     }
   }
 
-  private void addDependents(String columnName, boolean isCascade) {
-    List<RelationDescriptor> users =
-        context
-            .catalog
-            .findRelation(table.schema(), name)
-            .map(
-                relation ->
-                    storedViews.listColumnDependents(
-                        relation, relation.columnNames().indexOf(columnName)))
-            .orElse(List.of());
+  private void setType(TableChange.SetType set) {
+    int index = getIndex(set.columnName());
+    ColumnDescriptor column = columns.get(index);
+    Expression source = sources.get(index);
+    SqlType type = TypeResolver.resolveType(set.type());
+    Expression value =
+        set.conversion() == null
+            ? source
+            : new RowExpressions(context, table, scan.columns())
+                .bindTerm(set.conversion(), "transform expression");
+    if (!TypeCoercion.canCoerce(value.type(), type, CoercionContext.ASSIGNMENT)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" cannot be cast automatically from type %s to type %s; write the cast in a USING clause"
+              .formatted(column.name(), value.type(), type));
+    }
+    ZeroBasedArrays.checkStorable(value.type(), type);
+    if (conversions.put(source, context.coerce(value, type, CoercionContext.ASSIGNMENT)) != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of column \"" + column.name() + "\" twice");
+    }
+    List<RelationDescriptor> views = listColumnDependents(column.name());
+    if (!views.isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of column \"%s\", because %s \"%s\" uses it"
+              .formatted(column.name(), views.getFirst().getKind(), views.getFirst().name()));
+    }
+    columns.set(
+        index,
+        definitions.bindNewDefault(
+            new ColumnDescriptor(column.name(), type, column.isNullable(), column.defaultSql())));
+    if (!value.equals(source) || !TypeCoercion.isWidening(column.type(), type)) {
+      rewritesRows = true;
+    } else if (!type.equals(column.type())) {
+      extendHistory(history.addWidening());
+    }
+  }
+
+  private void extendHistory(ColumnHistory extended) {
+    history = extended;
+    rewritesRows |= extended.estimateAddedBytes(extended.getOriginalCount()) > MAX_ADDED_ROW_BYTES;
+  }
+
+  private void dropConstraint(TableChange.DropConstraint drop) {
+    if (!primaryKey.isEmpty() && primaryKeyName.equals(drop.name())) {
+      primaryKey = List.of();
+      rewritesRows = true;
+      // A view that groups by the key may select the other columns.
+      addDependents(
+          "constraint " + drop.name(),
+          storedViews.listInvalidatedViews(relation, keepStorage(createDraft())),
+          drop.isCascade());
+    } else if (!drop.ifExists() || constraints.findConstraint(drop.name()).isPresent()) {
+      constraints.dropConstraint(constraints.getConstraint(table, drop.name()));
+    }
+  }
+
+  private List<RelationDescriptor> listColumnDependents(String columnName) {
+    return storedViews.listColumnDependents(relation, relation.columnNames().indexOf(columnName));
+  }
+
+  private void addDependents(String part, List<RelationDescriptor> users, boolean isCascade) {
     if (!isCascade) {
       DropBinder.rejectDependents(
-          "column " + columnName + " of table " + name,
+          part + " of table " + name,
           users.stream().filter(user -> !dependents.contains(user)).toList());
     }
     dependents.addAll(users);
   }
 
-  private void addPrimaryKey(PrimaryKey key) {
-    if (!primaryKey.isEmpty()) {
-      throw new SqlException(
-          SqlState.INVALID_TABLE_DEFINITION,
-          "multiple primary keys for table \"" + name + "\" are not allowed");
+  private void addPrimaryKey(ConstraintDefinition.PrimaryKey key) {
+    PrimaryKeyNames.requireNoKey(name, primaryKey);
+    if (key.name() != null) {
+      constraints.requireUnusedName(createDraft(), key.name());
     }
     primaryKey = key.columnNames();
     addedPrimaryKey = key;
@@ -251,8 +382,7 @@ final class AlterTableBinder {
     if (context.factory.foldConstants(sources.getLast()) instanceof Constant initial
         && (initial.value() != null || column.isNullable())) {
       TimeRanges.checkValue(column.name(), column.type(), initial.value());
-      history = history.addColumn(column.type(), initial.value());
-      rewritesRows |= history.estimateAddedBytes(history.getOriginalCount()) > MAX_ADDED_ROW_BYTES;
+      extendHistory(history.addColumn(column.type(), initial.value()));
     } else {
       // The default differs between rows, or fails unless the table is empty.
       history = history.addColumn(column.type(), null);
@@ -269,6 +399,7 @@ final class AlterTableBinder {
                 && getCurrentNames(List.of(table.shardKey())).contains(columnName));
     primaryKey = primaryKey.contains(columnName) ? List.of() : primaryKey;
     history = history.dropColumn(index);
+    constraints.dropColumn(columnName);
     columns.remove(index);
     sources.remove(index);
   }

@@ -7,6 +7,8 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Constant;
@@ -143,6 +145,13 @@ public final class Binder {
   public Expression bindDefault(ColumnDescriptor column) {
     BindingContext context = createContext(Parameters.createValues(List.of()));
     return context.factory.foldConstants(TargetTable.bindDefault(context, column));
+  }
+
+  public BoundChecks bindChecks(TableDescriptor table, List<TableConstraint.Check> checks) {
+    RowExpressions expressions =
+        new RowExpressions(createContext(Parameters.createValues(List.of())), table);
+    return new BoundChecks(
+        checks, expressions.row(), checks.stream().map(expressions::bindViolation).toList());
   }
 
   /** Resolves a parameter type of PREPARE, which ignores a length, precision and scale. */

@@ -5,6 +5,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
@@ -112,7 +113,8 @@ public sealed interface BoundStatement
       boolean ifNotExists,
       @Nullable BoundQuery rows,
       RelationDescriptor.@Nullable Materialization materialization,
-      List<CopiedComment> comments)
+      List<CopiedComment> comments,
+      List<TableConstraint> constraints)
       implements BoundStatement {}
 
   /** A column of a new table takes the comment of a column of {@code source}. */
@@ -181,19 +183,23 @@ public sealed interface BoundStatement
   record Analyze(List<TableDescriptor> tables, String commandTag) implements BoundStatement {}
 
   /**
-   * ALTER TABLE. If {@code rows} is null, only names, defaults or nullability change and {@code
-   * newTable} keeps the id. Otherwise the table is rewritten: {@code rows} reads {@code oldTable}
-   * and yields the rows of {@code newTable}.
+   * ALTER TABLE. If {@code rows} is null, no stored row changes and {@code newTable} keeps the id.
+   * Otherwise the table is rewritten: {@code rows} reads {@code oldTable} and yields the rows of
+   * {@code newTable}.
    *
    * @param droppedOrdinals the dropped columns of {@code oldTable}, whose names may be in use again
    * @param dependents the objects that are dropped with those columns
+   * @param violatedCheck yields the name of a check that an existing row would violate, if there is
+   *     one. A rewrite checks its rows instead.
    */
   record AlterTable(
       TableDescriptor oldTable,
       TableDescriptor newTable,
       Set<Integer> droppedOrdinals,
       @Nullable BoundQuery rows,
-      Drop dependents)
+      Drop dependents,
+      List<TableConstraint> constraints,
+      @Nullable BoundQuery violatedCheck)
       implements BoundStatement {}
 
   /** A statement that IF EXISTS or IF NOT EXISTS leaves without effect. */

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
@@ -73,7 +74,7 @@ final class DefinitionBinder {
 
   BoundStatement bindCreateTable(Statement.CreateTable create) {
     TableElements elements = new TableElements(context, create);
-    return new BoundStatement.CreateTable(
+    TableDescriptor table =
         PrimaryKeyNames.assignName(
             context.catalog,
             createNamedTable(
@@ -81,11 +82,21 @@ final class DefinitionBinder {
                 elements.getColumns().stream().map(this::bindNewDefault).toList(),
                 elements.getPrimaryKey(),
                 elements.getOptions()),
-            create.primaryKey().name()),
+            elements.getPrimaryKeyName());
+    ConstraintDraft constraints = new ConstraintDraft(context, List.of());
+    for (ConstraintDefinition constraint : elements.getConstraints()) {
+      if (constraint instanceof ConstraintDefinition.Check check) {
+        constraints.addCheck(
+            table, new ConstraintDefinition.Check(check.name(), check.conditionSql(), true));
+      }
+    }
+    return new BoundStatement.CreateTable(
+        table,
         create.ifNotExists(),
         null,
         null,
-        elements.getComments());
+        elements.getComments(),
+        constraints.getConstraints());
   }
 
   BoundStatement.CreateTable bindCreateTableAs(Statement.CreateTableAs create) {
@@ -108,6 +119,7 @@ final class DefinitionBinder {
         create.ifNotExists(),
         create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null,
         null,
+        List.of(),
         List.of());
   }
 

@@ -44,7 +44,6 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -267,13 +266,26 @@ public final class IndexBinder {
                     key.removeCollation() instanceof Term.Name(List<String> parts)
                         ? parts.getLast()
                         : "expr");
-    String columnNames =
-        Stream.concat(keyNames, create.includedNames().stream()).collect(Collectors.joining("_"));
-    String name = joinNames(create.table().name(), columnNames, "_idx");
-    for (int number = 1; isNameInUse.test(name); number++) {
-      name = joinNames(create.table().name(), columnNames, "_idx" + number);
+    return generateName(
+        create.table().name(),
+        Stream.concat(keyNames, create.includedNames().stream()).toList(),
+        "_idx",
+        isNameInUse);
+  }
+
+  /** Returns the name that PostgreSQL gives to an unnamed object on {@code columnNames}. */
+  static String generateName(
+      String tableName, List<String> columnNames, String suffix, Predicate<String> isNameInUse) {
+    for (int number = 0; ; number++) {
+      String ending = number == 0 ? suffix : suffix + number;
+      String name =
+          columnNames.isEmpty()
+              ? Strings.truncateName(tableName, ending)
+              : joinNames(tableName, String.join("_", columnNames), ending);
+      if (!isNameInUse.test(name)) {
+        return name;
+      }
     }
-    return name;
   }
 
   /**

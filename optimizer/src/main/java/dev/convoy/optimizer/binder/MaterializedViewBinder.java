@@ -33,6 +33,7 @@ record MaterializedViewBinder(BindingContext context) {
         table.rows(),
         new RelationDescriptor.Materialization(
             view.view(), view.dependencies(), definition.withData()),
+        List.of(),
         List.of());
   }
 

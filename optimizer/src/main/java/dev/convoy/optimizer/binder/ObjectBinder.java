@@ -202,11 +202,15 @@ record ObjectBinder(BindingContext context) {
       return new BoundStatement.Comment(
           checkKind(object, comment.kind()), CommentKeys.OBJECT, comment.text());
     }
-    if (object instanceof RelationDescriptor.Table table
-        && !table.descriptor().primaryKey().isEmpty()
-        && table.descriptor().getPrimaryKeyName().equals(comment.constraintName())) {
+    if (object instanceof RelationDescriptor.Table table) {
       return new BoundStatement.Comment(
-          table, CommentKeys.getPrimaryConstraintKey(table), comment.text());
+          table,
+          table.descriptor().hasPrimaryKey(comment.constraintName())
+              ? CommentKeys.getPrimaryConstraintKey(table)
+              : CommentKeys.getConstraintKey(
+                  new ConstraintDraft(context, table.constraints())
+                      .getConstraint(table.descriptor(), comment.constraintName())),
+          comment.text());
     }
     throw new SqlException(
         SqlState.UNDEFINED_OBJECT,

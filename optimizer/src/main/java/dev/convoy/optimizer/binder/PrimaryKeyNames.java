@@ -5,6 +5,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.Strings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,5 +47,13 @@ final class PrimaryKeyNames {
         || catalog.listTablesWithPrimaryKey(table.schema(), name).stream()
             .anyMatch(other -> !other.name().equals(table.name()))
         || catalog.findIndex(table.schema(), name).isPresent();
+  }
+
+  static void requireNoKey(String tableName, List<String> primaryKey) {
+    if (!primaryKey.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + tableName + "\" are not allowed");
+    }
   }
 }

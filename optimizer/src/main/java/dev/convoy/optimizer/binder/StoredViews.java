@@ -3,6 +3,7 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.DependencyGraph;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
@@ -102,6 +103,27 @@ public final class StoredViews {
                             edge ->
                                 edge.relationId() == relation.relationId()
                                     && edge.columnIds().contains(columnId)))
+            .toList();
+  }
+
+  /**
+   * Returns the valid views of {@code relation} that could not be bound if it had the definition
+   * {@code draft}.
+   */
+  List<RelationDescriptor> listInvalidatedViews(
+      RelationDescriptor relation, TableDescriptor draft) {
+    StoredViews changed = new StoredViews(new DraftCatalog(catalog, draft), functions);
+    return new DependencyGraph(catalog)
+        .findRelations(catalog.listDependentIds(relation.relationId())).stream()
+            .filter(
+                dependent ->
+                    dependent
+                        .findQuery()
+                        .filter(
+                            view ->
+                                findColumnTypes(view).isPresent()
+                                    && changed.findColumnTypes(view).isEmpty())
+                        .isPresent())
             .toList();
   }
 

@@ -1,27 +1,40 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableElement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The columns, primary key and options of CREATE TABLE, with each LIKE clause expanded. */
+/** The columns, constraints and options of CREATE TABLE, with each LIKE clause expanded. */
 final class TableElements {
   private final List<ColumnDescriptor> columns = new ArrayList<>();
   private final List<BoundStatement.CopiedComment> comments = new ArrayList<>();
-  private List<String> primaryKey;
+  private final List<ConstraintDefinition> constraints = new ArrayList<>();
+  private List<String> primaryKey = List.of();
+  private @Nullable String primaryKeyName;
   private List<Option> options;
 
   TableElements(BindingContext context, Statement.CreateTable create) {
-    primaryKey = create.primaryKey().columnNames();
+    for (ConstraintDefinition constraint : create.constraints()) {
+      if (constraint instanceof ConstraintDefinition.PrimaryKey key) {
+        PrimaryKeyNames.requireNoKey(create.name().name(), primaryKey);
+        primaryKey = key.columnNames();
+        primaryKeyName = key.name();
+      } else {
+        constraints.add(constraint);
+      }
+    }
     options = create.options();
     for (TableElement element : create.elements()) {
       switch (element) {
@@ -41,6 +54,15 @@ final class TableElements {
 
   List<BoundStatement.CopiedComment> getComments() {
     return List.copyOf(comments);
+  }
+
+  @Nullable String getPrimaryKeyName() {
+    return primaryKeyName;
+  }
+
+  /** Omits the primary key. */
+  List<ConstraintDefinition> getConstraints() {
+    return constraints;
   }
 
   List<Option> getOptions() {
@@ -71,6 +93,15 @@ final class TableElements {
               column.type(),
               column.isNullable(),
               like.includesDefaults() ? column.defaultSql() : null));
+    }
+    if (like.includesConstraints()) {
+      context
+          .catalog
+          .listConstraints(source, TableConstraint.Check.class)
+          .forEach(
+              check ->
+                  constraints.add(
+                      new ConstraintDefinition.Check(check.name(), check.conditionSql(), true)));
     }
     if (like.includesIndexes()) {
       copyKeys(source);

@@ -8,6 +8,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Case;
@@ -131,16 +132,16 @@ final class WriteBinder {
       List<SortKey> order,
       boolean hasDistinctKeys,
       BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
-    List<Column> nullChecks = computeNullChecks(builder, proposedRow);
+    List<Column> violations = computeViolations(builder, proposedRow);
     Scan existing = FromBinder.createScan(context, table, true);
     List<Column> key = table.primaryKey().stream().map(proposedRow::get).toList();
     Expression isSameKey = new PrimaryKeySet(context, table).createMatch(key, getRow(existing));
     boolean updatesRows = !onConflict.assignments().isEmpty();
     if (!updatesRows && !hasDistinctKeys) {
-      // A duplicate that violates NOT NULL must not be discarded.
+      // A duplicate that violates a constraint must not be discarded.
       List<SortKey> checkedOrder =
           ImmutableLists.concatenate(
-              nullChecks.stream().map(check -> new SortKey(check, false, false)).toList(), order);
+              violations.stream().map(check -> new SortKey(check, false, false)).toList(), order);
       builder.setPlan(
           new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), checkedOrder, 1));
     }
@@ -159,13 +160,13 @@ final class WriteBinder {
     Expression writeTest =
         hasUniqueKey || !updatesRows
             ? condition
-            : rejectSecondWrite(builder, key, order, condition, nullChecks);
+            : rejectSecondWrite(builder, key, order, condition, violations);
     Column isWritten =
         builder.computeColumn(
             new Coalesce(
-                Stream.concat(nullChecks.stream(), Stream.of(writeTest, Constant.FALSE)).toList()));
+                Stream.concat(violations.stream(), Stream.of(writeTest, Constant.FALSE)).toList()));
     Expression keepsProposedRow =
-        new Or(Stream.concat(Stream.of(isNew, new Not(isWritten)), nullChecks.stream()).toList());
+        new Or(Stream.concat(Stream.of(isNew, new Not(isWritten)), violations.stream()).toList());
     List<Column> row =
         updatesRows
             ? computeRow(
@@ -196,11 +197,11 @@ final class WriteBinder {
   }
 
   /**
-   * As in PostgreSQL, NOT NULL holds for a proposed row even if it is not inserted. Returns at most
-   * one column, which is TRUE for a row that violates it, and else NULL. Such a row is written as
-   * proposed, and so raises 23502.
+   * As in PostgreSQL, NOT NULL and CHECK hold for a proposed row even if it is not inserted.
+   * Returns at most one column, which is TRUE for a row that violates one, and else NULL. Such a
+   * row is written as proposed, and so raises 23502 or 23514.
    */
-  private List<Column> computeNullChecks(PlanBuilder builder, List<Column> row) {
+  private List<Column> computeViolations(PlanBuilder builder, List<Column> row) {
     // Testing the vectors of a long VALUES list is faster than inspecting its constants.
     Set<Column> nonNullColumns =
         builder.getPlan() instanceof Values values && values.rows().size() > MAX_INSPECTED_ROW_COUNT
@@ -213,6 +214,10 @@ final class WriteBinder {
         checks.add(new IsNull(row.get(ordinal)));
       }
     }
+    context
+        .catalog
+        .listConstraints(table, TableConstraint.Check.class)
+        .forEach(check -> checks.add(new RowExpressions(context, table, row).bindViolation(check)));
     return checks.isEmpty()
         ? List.of()
         : List.of(
@@ -352,9 +357,9 @@ final class WriteBinder {
       List<Column> key,
       List<SortKey> order,
       Expression isWritten,
-      List<Column> nullChecks) {
+      List<Column> violations) {
     Expression isValid =
-        Expressions.createConjunction(nullChecks.stream().map(IsNull::new).toList());
+        Expressions.createConjunction(violations.stream().map(IsNull::new).toList());
     Column written =
         builder.computeColumn(
             new Coalesce(List.of(PlanBuilder.createGuarded(isValid, isWritten), Constant.FALSE)));

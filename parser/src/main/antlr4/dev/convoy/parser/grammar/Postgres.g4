@@ -98,7 +98,7 @@ roleOption
     | IN (ROLE | GROUP) identifiers
     | CONNECTION LIMIT MINUS? NUMBER
     | VALID UNTIL string
-    | IDENTIFIER
+    | IDENTIFIER | INHERIT
     ;
 
 setting
@@ -116,17 +116,24 @@ isolationLevel: SERIALIZABLE | REPEATABLE READ | READ (COMMITTED | UNCOMMITTED);
 
 indexKey: expression operatorClass=qualifiedName? (ASC | DESC)? (NULLS (FIRST | LAST))?;
 
-tableElement: primaryKey | columnDefinition | LIKE qualifiedName likeOption*;
+tableElement: tableConstraint | columnDefinition | LIKE qualifiedName likeOption*;
 likeOption: (INCLUDING | EXCLUDING) (ALL | identifier);
-primaryKey: (CONSTRAINT identifier)? PRIMARY KEY identifierList;
+tableConstraint: (CONSTRAINT identifier)? (PRIMARY KEY identifierList | check notValid?) immediate*;
+check: CHECK (OPEN expression CLOSE_PAREN | subquery) (NO INHERIT)?;
+notValid: NOT VALID;
+immediate: NOT DEFERRABLE | INITIALLY IMMEDIATE;
 columnDefinition: identifier typeName columnConstraint*;
 
 columnConstraint
-    : (CONSTRAINT identifier)? (NOT? NULL | PRIMARY KEY | DEFAULT valueExpression | COLLATE qualifiedName)
+    : (CONSTRAINT identifier)? (NOT? NULL | PRIMARY KEY immediate* | check | DEFAULT valueExpression | COLLATE qualifiedName)
     ;
 
 tableChange
-    : ADD primaryKey # addPrimaryKey
+    : ADD tableConstraint # addConstraint
+    | DROP CONSTRAINT ifExists? identifier (CASCADE | RESTRICT)? # dropConstraint
+    | RENAME CONSTRAINT identifier TO identifier # renameConstraint
+    | VALIDATE CONSTRAINT identifier # validateConstraint
+    | ALTER COLUMN? identifier (SET DATA)? TYPE typeName (COLLATE qualifiedName)? (USING expression)? # setType
     | ADD COLUMN? ifNotExists? columnDefinition # addColumn
     | DROP COLUMN? ifExists? identifier (CASCADE | RESTRICT)? # dropColumn
     | RENAME COLUMN? identifier TO identifier # renameColumn
@@ -356,6 +363,7 @@ unreservedWord
     | CONNECTION | DATABASE | GLOBAL | OWNED | OWNER | PRESERVE | PRIVILEGES | REASSIGN | SCHEMA | SYSTEM | TABLES
     | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID | COMMENT | REFRESH
     | ACCESS | EXCLUSIVE | LOCK | MODE | NOWAIT | SHARE | EXCLUDING | INCLUDING | MATCHED | MERGE
+    | IMMEDIATE | INHERIT | INITIALLY | TYPE | VALIDATE
     ;
 
 // Tokens
@@ -405,6 +413,7 @@ TABLES: 'TABLES'; TEMP: 'TEMP'; TEMPORARY: 'TEMPORARY'; UNLISTEN: 'UNLISTEN'; UN
 ACCESS: 'ACCESS'; EXCLUSIVE: 'EXCLUSIVE'; LOCK: 'LOCK'; MODE: 'MODE'; NOWAIT: 'NOWAIT'; SHARE: 'SHARE';
 EXCLUDING: 'EXCLUDING'; INCLUDING: 'INCLUDING'; MATCHED: 'MATCHED'; MERGE: 'MERGE';
 COMMENT: 'COMMENT'; REFRESH: 'REFRESH';
+IMMEDIATE: 'IMMEDIATE'; INHERIT: 'INHERIT'; INITIALLY: 'INITIALLY'; TYPE: 'TYPE'; VALIDATE: 'VALIDATE';
 
 OPEN: '(';
 CLOSE_PAREN: ')';

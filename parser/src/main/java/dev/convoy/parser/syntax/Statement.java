@@ -77,7 +77,7 @@ public sealed interface Statement {
       QualifiedName name,
       boolean ifNotExists,
       List<TableElement> elements,
-      PrimaryKey primaryKey,
+      List<ConstraintDefinition> constraints,
       List<Option> options)
       implements Bindable {}
 

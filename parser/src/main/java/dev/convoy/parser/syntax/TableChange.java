@@ -1,18 +1,33 @@
 package dev.convoy.parser.syntax;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One action of ALTER TABLE. */
 public sealed interface TableChange {
-  /** ADD COLUMN. If the column is skipped, so is its PRIMARY KEY. */
-  record AddColumn(ColumnDefinition column, boolean ifNotExists, PrimaryKey primaryKey)
+  /** ADD COLUMN. If the column is skipped, so are its constraints. */
+  record AddColumn(
+      ColumnDefinition column, boolean ifNotExists, List<ConstraintDefinition> constraints)
       implements TableChange {}
 
   /** DROP COLUMN. */
   record DropColumn(String name, boolean ifExists, boolean isCascade) implements TableChange {}
 
-  /** ADD PRIMARY KEY. */
-  record AddPrimaryKey(PrimaryKey primaryKey) implements TableChange {}
+  /** ADD CONSTRAINT. */
+  record AddConstraint(ConstraintDefinition constraint) implements TableChange {}
+
+  /** DROP CONSTRAINT. */
+  record DropConstraint(String name, boolean ifExists, boolean isCascade) implements TableChange {}
+
+  /** RENAME CONSTRAINT. */
+  record RenameConstraint(String name, String newName) implements TableChange {}
+
+  /** VALIDATE CONSTRAINT. */
+  record ValidateConstraint(String name) implements TableChange {}
+
+  /** ALTER COLUMN TYPE. {@code conversion} is the expression of USING. */
+  record SetType(String columnName, TypeName type, @Nullable Term conversion)
+      implements TableChange {}
 
   /** RENAME COLUMN. */
   record RenameColumn(String name, String newName) implements TableChange {}

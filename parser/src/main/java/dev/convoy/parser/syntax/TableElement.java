@@ -6,6 +6,7 @@ public sealed interface TableElement permits ColumnDefinition, TableElement.Like
   record Like(
       QualifiedName source,
       boolean includesDefaults,
+      boolean includesConstraints,
       boolean includesIndexes,
       boolean includesComments)
       implements TableElement {}

@@ -46,12 +46,18 @@ public interface Catalog {
   }
 
   default List<TableDescriptor> listTablesWithPrimaryKey(String schemaName, String keyName) {
-    return listTables(schemaName).stream()
-        .filter(table -> !table.primaryKey().isEmpty() && table.getPrimaryKeyName().equals(keyName))
-        .toList();
+    return listTables(schemaName).stream().filter(table -> table.hasPrimaryKey(keyName)).toList();
   }
 
   List<ViewDescriptor> getViews();
+
+  default <T extends TableConstraint> List<T> listConstraints(
+      TableDescriptor table, Class<T> type) {
+    return findRelation(table.schema(), table.name()).orElse(null)
+            instanceof RelationDescriptor.Table relation
+        ? relation.listConstraints(type)
+        : List.of();
+  }
 
   /** Returns the indexes of a table, including those that are not ready. */
   default List<IndexDescriptor> getIndexes(long tableId) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Every column that a table has had, in order of creation. An index into these is a <em>stored
  * ordinal</em>: adding or dropping a column changes none, and so no stored row.
  *
+ * @param types those with which the columns were created
  * @param initialValues for the last columns, which were added, their value in older rows
  * @param storedOrdinals those of the current columns, ascending
  */
@@ -58,6 +59,14 @@ public record ColumnHistory(
         storedOrdinals.stream()
             .filter(stored -> !stored.equals(storedOrdinals.get(ordinal)))
             .toList());
+  }
+
+  /**
+   * Returns the history after a column has got a wider type with the same stored values. An unused
+   * stored column makes a replica adopt the new definition with the first row that needs it.
+   */
+  public ColumnHistory addWidening() {
+    return addColumn(SqlType.BOOLEAN, null).dropColumn(storedOrdinals.size());
   }
 
   /** Returns the history of the first {@code count} columns, with none dropped. */

@@ -21,7 +21,10 @@ public final class CommentKeys {
         : "index " + index.nonce();
   }
 
-  /** A primary key is dropped only with one of its columns, whose id is not reused. */
+  public static String getConstraintKey(TableConstraint constraint) {
+    return "constraint " + constraint.constraintId();
+  }
+
   public static String getPrimaryConstraintKey(RelationDescriptor.Table table) {
     return "primary key "
         + table.descriptor().primaryKey().stream().map(table.columnIds()::get).toList();
@@ -35,7 +38,10 @@ public final class CommentKeys {
     Set<String> keys = new HashSet<>(Set.of(OBJECT));
     object.columnIds().forEach(columnId -> keys.add(getColumnKey(columnId)));
     if (object instanceof RelationDescriptor.Table table) {
-      Collections.addAll(keys, getPrimaryConstraintKey(table), getPrimaryIndexKey(table));
+      if (!table.descriptor().primaryKey().isEmpty()) {
+        Collections.addAll(keys, getPrimaryConstraintKey(table), getPrimaryIndexKey(table));
+      }
+      table.constraints().forEach(constraint -> keys.add(getConstraintKey(constraint)));
       catalog
           .getIndexes(table.descriptor().tableId())
           .forEach(index -> keys.add(getIndexKey(index)));

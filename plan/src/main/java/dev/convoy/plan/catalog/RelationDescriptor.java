@@ -89,10 +89,21 @@ public sealed interface RelationDescriptor {
       long relationId,
       TableDescriptor descriptor,
       List<Integer> droppedColumnIds,
-      @Nullable Materialization materialization)
+      @Nullable Materialization materialization,
+      List<TableConstraint> constraints)
       implements RelationDescriptor {
     public Table(long relationId, TableDescriptor descriptor, List<Integer> droppedColumnIds) {
-      this(relationId, descriptor, droppedColumnIds, null);
+      this(relationId, descriptor, droppedColumnIds, null, List.of());
+    }
+
+    public Table withConstraints(List<TableConstraint> newConstraints) {
+      return new Table(relationId, descriptor, droppedColumnIds, materialization, newConstraints);
+    }
+
+    public <T extends TableConstraint> List<T> listConstraints(Class<T> type) {
+      return constraints.isEmpty()
+          ? List.of()
+          : constraints.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
     @Override
@@ -163,7 +174,8 @@ public sealed interface RelationDescriptor {
                           newDescriptor.name(),
                           newDescriptor.columns().stream().map(ColumnDescriptor::name).toList()),
                   materialization.dependencies(),
-                  materialization.isPopulated()));
+                  materialization.isPopulated()),
+          constraints);
     }
   }
 

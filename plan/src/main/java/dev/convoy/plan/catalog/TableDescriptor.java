@@ -3,6 +3,7 @@ package dev.convoy.plan.catalog;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,10 @@ public record TableDescriptor(
 
   public String getPrimaryKeyName() {
     return primaryKeyName != null ? primaryKeyName : name + PRIMARY_KEY_SUFFIX;
+  }
+
+  public boolean hasPrimaryKey(String keyName) {
+    return !primaryKey.isEmpty() && getPrimaryKeyName().equals(keyName);
   }
 
   public TableDescriptor withPrimaryKeyName(String keyName) {
@@ -136,8 +141,13 @@ public record TableDescriptor(
 
   /** A negative {@code storedOrdinal} is that of a hidden column. */
   public SqlType getStoredType(int storedOrdinal) {
-    return storedOrdinal < 0
-        ? SqlType.BIGINT
-        : history == null ? columns.get(storedOrdinal).type() : history.types().get(storedOrdinal);
+    if (storedOrdinal < 0) {
+      return SqlType.BIGINT;
+    }
+    int ordinal =
+        history == null
+            ? storedOrdinal
+            : Collections.binarySearch(history.storedOrdinals(), storedOrdinal);
+    return ordinal >= 0 ? columns.get(ordinal).type() : getHistory().types().get(storedOrdinal);
   }
 }

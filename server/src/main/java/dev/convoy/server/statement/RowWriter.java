@@ -4,6 +4,7 @@ import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.Canceller;
@@ -75,6 +76,9 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     DeferredRows updatedRows = new DeferredRows(resources);
     TableDescriptor table = write.table();
     WriteTarget target = WriteTarget.open(context, table);
+    if (write.kind() != BoundStatement.WriteKind.DELETE) {
+      target.setChecks(listChecks(table));
+    }
     int keyCount = write.getAddressColumnCount();
     int[] keyColumns = IntStream.range(0, keyCount).toArray();
     int rowEnd =
@@ -161,6 +165,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
 
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
     WriteTarget target = WriteTarget.open(context, copy.table());
+    target.setChecks(listChecks(copy.table()));
     CopyLoader loader =
         new CopyLoader(
             copy,
@@ -186,11 +191,16 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   /** Inserts the rows of {@code query}, and returns their count. */
-  long insertQuery(TableDescriptor table, BoundQuery query) {
+  long insertQuery(TableDescriptor table, BoundQuery query, List<TableConstraint.Check> checks) {
     WriteTarget target = WriteTarget.open(context, table);
+    target.setChecks(checks);
     long rowCount = consumeRows(query, batch -> insertRows(target, batch));
     target.finish();
     return rowCount;
+  }
+
+  private List<TableConstraint.Check> listChecks(TableDescriptor table) {
+    return context.snapshot().getCatalog().listConstraints(table, TableConstraint.Check.class);
   }
 
   private long consumeWrittenRows(
@@ -270,7 +280,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
 
   private void insertRows(WriteTarget target, Batch rows) {
     prepareToWrite();
-    checkRows(target.table, rows);
+    checkRows(target, rows);
     target.insertRows(rows);
   }
 
@@ -288,12 +298,14 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
 
   private void updateRows(WriteTarget target, Batch addresses, Batch rows) {
     prepareToWrite();
-    checkRows(target.table, rows);
+    checkRows(target, rows);
     target.updateRows(addresses, rows);
   }
 
-  private void checkRows(TableDescriptor table, Batch rows) {
+  private void checkRows(WriteTarget target, Batch rows) {
+    TableDescriptor table = target.table;
     NotNullConstraint.checkRows(table, rows);
+    target.enforceChecks(rows);
     if (!context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)) {
       TimeRanges.checkRows(rows, index -> table.columns().get(index).name());
     }

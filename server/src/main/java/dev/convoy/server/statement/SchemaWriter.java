@@ -12,15 +12,20 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.CommentKeys;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessStore;
+import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -45,11 +50,14 @@ public record SchemaWriter(StatementContext context) {
     if (!TemporarySchema.isTemporary(table.schema())) {
       assignOwner(created.tableId(), table.schema());
     }
+    setConstraints(created, List.of(), create.constraints());
     copyComments(created.tableId(), create.comments());
     makeResidentIfTemporary(created);
     BoundQuery rows = create.rows();
     return new StatementResult.Command(
-        rows == null ? commandTag : "SELECT " + new RowWriter(context).insertQuery(created, rows));
+        rows == null
+            ? commandTag
+            : "SELECT " + new RowWriter(context).insertQuery(created, rows, List.of()));
   }
 
   private void copyComments(long relationId, List<BoundStatement.CopiedComment> copies) {
@@ -114,7 +122,7 @@ public record SchemaWriter(StatementContext context) {
                 new RelationDescriptor.Materialization(
                     view.findQuery().orElseThrow(), view.dependencies(), rows != null)));
     if (rows != null) {
-      var _ = new RowWriter(context).insertQuery(table, rows);
+      var _ = new RowWriter(context).insertQuery(table, rows, List.of());
     }
   }
 
@@ -130,50 +138,120 @@ public record SchemaWriter(StatementContext context) {
 
   public StatementResult alterTable(BoundStatement.AlterTable alter) {
     Transaction transaction = context.transaction();
-    RelationDescriptor relation =
-        context
-            .getCatalog()
-            .findRelation(alter.oldTable().schema(), alter.oldTable().name())
-            .orElseThrow();
+    RelationDescriptor.Table relation =
+        (RelationDescriptor.Table)
+            context
+                .getCatalog()
+                .findRelation(alter.oldTable().schema(), alter.oldTable().name())
+                .orElseThrow();
     SchemaPreconditions preconditions = new SchemaPreconditions(context);
     preconditions.prepareChange(List.of(relation));
-    if (!alter.droppedOrdinals().isEmpty()) {
+    if (changesColumn(alter, ColumnDescriptor::type)
+        || !alter.newTable().primaryKey().equals(alter.oldTable().primaryKey())) {
       preconditions.prepareRedefinition(relation);
       var _ = new ObjectWriter(context).dropObjects(alter.dependents());
     }
-    if (dropsOrRenames(alter)) {
+    if (changesColumn(alter, ColumnDescriptor::name)) {
       recordRemoval(alter.oldTable());
     }
     BoundQuery rows = alter.rows();
     // Binding the predicates fails if a stored one is invalid.
     List<IndexDescriptor> remainingIndexes =
-        rows == null && alter.droppedOrdinals().isEmpty()
+        rows == null && !changesColumn(alter, ColumnDescriptor::type)
             ? List.of()
             : dropIndexesOfDroppedColumns(alter);
     if (rows == null) {
+      validateChecks(alter);
       ResidentTarget.storeTable(context, alter.oldTable());
+      List<IndexDescriptor> rebuiltIndexes =
+          remainingIndexes.stream().filter(index -> readsWidenedColumn(alter, index)).toList();
+      rebuiltIndexes.forEach(transaction::dropIndex);
       transaction.alterTable(alter.newTable());
+      recreateIndexes(alter.newTable(), rebuiltIndexes);
+      setConstraints(alter.newTable(), relation.constraints(), alter.constraints());
     } else {
       // The snapshot still holds the old table.
       TableDescriptor table =
           transaction.rewriteTable(
               alter.oldTable(), alter.newTable(), List.copyOf(alter.droppedOrdinals()));
-      for (IndexDescriptor index : remainingIndexes) {
-        var _ = transaction.createIndex(table, IndexBinder.rebindIndex(index, table));
-      }
-      var _ = new RowWriter(context).insertQuery(table, rows);
+      recreateIndexes(table, remainingIndexes);
+      setConstraints(table, relation.constraints(), alter.constraints());
+      var _ =
+          new RowWriter(context)
+              .insertQuery(
+                  table,
+                  rows,
+                  relation
+                      .withConstraints(alter.constraints())
+                      .listConstraints(TableConstraint.Check.class)
+                      .stream()
+                      .filter(TableConstraint.Check::isValidated)
+                      .toList());
       context.residentTables().removeTable(alter.oldTable());
     }
     return new StatementResult.Command("ALTER TABLE");
   }
 
-  private static boolean dropsOrRenames(BoundStatement.AlterTable alter) {
+  private void recreateIndexes(TableDescriptor table, List<IndexDescriptor> indexes) {
+    for (IndexDescriptor index : indexes) {
+      var _ = context.transaction().createIndex(table, IndexBinder.rebindIndex(index, table));
+    }
+  }
+
+  /**
+   * The storage of an index has no column history, and so keeps its first types. For text, they
+   * have no effect.
+   */
+  private static boolean readsWidenedColumn(
+      BoundStatement.AlterTable alter, IndexDescriptor index) {
+    TableDescriptor oldTable = alter.oldTable();
+    return IndexBinder.listUsedOrdinals(oldTable, index).stream()
+        .map(oldTable::getStoredOrdinal)
+        .anyMatch(
+            stored ->
+                !TypeCoercion.isString(oldTable.getStoredType(stored))
+                    && !oldTable
+                        .getStoredType(stored)
+                        .equals(alter.newTable().getStoredType(stored)));
+  }
+
+  private void setConstraints(
+      TableDescriptor table, List<TableConstraint> previous, List<TableConstraint> constraints) {
+    if (!constraints.equals(previous)) {
+      context
+          .transaction()
+          .changeSchema(new SchemaChange.SetConstraints(table, previous, constraints));
+    }
+  }
+
+  private void validateChecks(BoundStatement.AlterTable alter) {
+    BoundQuery query = alter.violatedCheck();
+    if (query == null) {
+      return;
+    }
+    context.transaction().getLocks().requireLatestRows(alter.oldTable());
+    try (BatchSource source = new QueryRunner(context).openQuery(query)) {
+      for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+        if (batch.getRowCount() > 0) {
+          throw CheckEnforcer.createValidationFailure(
+              alter.newTable(), String.valueOf(batch.getVector(0).getValue(0)));
+        }
+      }
+    }
+  }
+
+  /** Returns whether a column is dropped, or gets another {@code property}. */
+  private static boolean changesColumn(
+      BoundStatement.AlterTable alter, Function<ColumnDescriptor, Object> property) {
     List<ColumnDescriptor> oldColumns = alter.oldTable().columns();
     List<ColumnDescriptor> newColumns = alter.newTable().columns();
     return !alter.droppedOrdinals().isEmpty()
         || IntStream.range(0, oldColumns.size())
             .anyMatch(
-                ordinal -> !oldColumns.get(ordinal).name().equals(newColumns.get(ordinal).name()));
+                ordinal ->
+                    !property
+                        .apply(oldColumns.get(ordinal))
+                        .equals(property.apply(newColumns.get(ordinal))));
   }
 
   void recordRemoval(TableDescriptor table) {

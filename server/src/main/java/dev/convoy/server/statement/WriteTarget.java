@@ -1,13 +1,17 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.vector.Batch;
+import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Receives one statement's changes of one table. The methods are those of {@link Transaction}. */
 sealed class WriteTarget permits ResidentTarget {
   final StatementContext context;
   final TableDescriptor table;
+  private @Nullable CheckEnforcer enforcer;
 
   WriteTarget(StatementContext context, TableDescriptor table) {
     this.context = context;
@@ -18,6 +22,17 @@ sealed class WriteTarget permits ResidentTarget {
     return context.residentTables().getResidentRows().contains(table.tableId())
         ? new ResidentTarget(context, table)
         : new WriteTarget(context, table);
+  }
+
+  /** Call before the first change. */
+  void setChecks(List<TableConstraint.Check> checks) {
+    enforcer = checks.isEmpty() ? null : new CheckEnforcer(context, table, checks);
+  }
+
+  void enforceChecks(Batch rows) {
+    if (enforcer != null) {
+      enforcer.checkRows(rows);
+    }
   }
 
   void insertRows(Batch rows) {

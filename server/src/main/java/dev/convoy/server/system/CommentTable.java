@@ -63,15 +63,15 @@ final class CommentTable {
                     index == null
                         ? CommentKeys.getPrimaryIndexKey(table.relation())
                         : CommentKeys.getIndexKey(index))));
-        if (index == null) {
-          rows.add(
-              new Row(
-                  "pg_constraint",
-                  table.getDependentOid(OidAllocator.CONSTRAINT_OFFSET),
-                  0,
-                  comments.get(CommentKeys.getPrimaryConstraintKey(table.relation()))));
-        }
       }
+    }
+    for (CatalogConstraint constraint : CatalogConstraint.listAll(context)) {
+      rows.add(
+          new Row(
+              "pg_constraint",
+              constraint.oid(),
+              0,
+              context.getComments(constraint.table().relation()).get(constraint.getCommentKey())));
     }
     return rows.stream().filter(row -> row.text() != null).toList();
   }

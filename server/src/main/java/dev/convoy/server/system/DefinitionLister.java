@@ -14,6 +14,7 @@ import dev.convoy.plan.catalog.CommentKeys;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Securable;
@@ -66,8 +67,31 @@ final class DefinitionLister {
             object,
             "REFRESH MATERIALIZED VIEW " + qualifyName(object.schema(), object.name()));
       }
+      if (object instanceof RelationDescriptor.Table table) {
+        addChecks(table);
+      }
     }
     return definitions;
+  }
+
+  /** They are added after the rows, which need not satisfy one that is NOT VALID. */
+  private void addChecks(RelationDescriptor.Table table) {
+    String tableName = qualifyName(table.schema(), table.name());
+    for (TableConstraint.Check check : table.listConstraints(TableConstraint.Check.class)) {
+      String comment = context.getComments(table).get(CommentKeys.getConstraintKey(check));
+      addDefinition(
+          "check",
+          table,
+          "ALTER TABLE %s ADD CONSTRAINT %s %s"
+                  .formatted(tableName, quoteName(check.name()), SchemaFormatter.formatCheck(check))
+              + (comment == null
+                  ? ""
+                  : "; COMMENT ON CONSTRAINT %s ON %s IS %s"
+                      .formatted(
+                          quoteName(check.name()),
+                          tableName,
+                          SchemaFormatter.quoteLiteral(comment))));
+    }
   }
 
   private void addObject(RelationDescriptor object) {

@@ -57,6 +57,7 @@ final class DependencyTables {
         .forEach(relation -> relationsById.put(relation.relation().relationId(), relation));
     relationsById.values().forEach(this::addRelation);
     CatalogRelation.listAll(context, Index.class).forEach(this::addIndex);
+    CatalogConstraint.listAll(context).forEach(this::addConstraint);
     for (AttributeTables.ColumnDefault row : AttributeTables.listDefaults(context)) {
       addColumns(
           new Address("pg_attrdef", row.oid(), 0),
@@ -125,12 +126,15 @@ final class DependencyTables {
               .distinct()
               .toList();
       addColumns(Address.ofRelation(index), table, table.getColumnIds(ordinals), AUTOMATIC);
-    } else {
-      Address constraint =
-          Address.ofDependent("pg_constraint", table, OidAllocator.CONSTRAINT_OFFSET);
-      dependencies.add(new Dependency(Address.ofRelation(index), constraint, INTERNAL));
-      addColumns(constraint, table, table.getColumnIds(index.getOrdinals()), AUTOMATIC);
     }
+  }
+
+  private void addConstraint(CatalogConstraint constraint) {
+    Address address = new Address("pg_constraint", constraint.oid(), 0);
+    if (constraint.index() != null) {
+      dependencies.add(new Dependency(Address.ofRelation(constraint.index()), address, INTERNAL));
+    }
+    addColumns(address, constraint.table(), constraint.getColumnIds(), AUTOMATIC);
   }
 
   private void addColumns(

@@ -12,6 +12,7 @@ import static dev.convoy.types.SqlType.TEXT;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.server.system.CatalogRelation.Index;
@@ -43,7 +44,11 @@ final class RelationTables {
   private RelationTables() {}
 
   static List<VirtualTable<?>> createTables() {
-    return List.of(createClassTable(), createIndexTable(), CommentTable.createTable());
+    return List.of(
+        createClassTable(),
+        createIndexTable(),
+        CommentTable.createTable(),
+        CatalogConstraint.createTable());
   }
 
   private static VirtualTable<CatalogRelation> createClassTable() {
@@ -80,7 +85,13 @@ final class RelationTables {
         .addConstants("reltablespace reltoastrelid", OID, 0)
         .addContextColumn(
             "relpages", INTEGER, context -> relation -> estimatePageCount(context, relation))
-        .addConstants("relchecks", SMALLINT, 0)
+        .addColumn(
+            "relchecks",
+            SMALLINT,
+            relation ->
+                relation instanceof Table table
+                    ? table.relation().listConstraints(TableConstraint.Check.class).size()
+                    : 0)
         .addConstants("relisshared", BOOLEAN, false)
         .addColumn("relhasrules", BOOLEAN, relation -> relation.kind().matches("[vm]"))
         .addConstants(

@@ -7,6 +7,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
@@ -152,6 +153,10 @@ public final class SchemaFormatter {
             ? ""
             : " INCLUDE (" + String.join(", ", columns.subList(keyCount, columns.size())) + ")")
         + (index == null || index.predicateSql() == null ? "" : " WHERE " + index.predicateSql());
+  }
+
+  static String formatCheck(TableConstraint.Check check) {
+    return "CHECK (" + check.conditionSql() + (check.isValidated() ? ")" : ") NOT VALID");
   }
 
   static String formatCreateView(ViewDescriptor view, String querySql) {

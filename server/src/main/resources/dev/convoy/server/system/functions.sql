@@ -56,10 +56,10 @@ CREATE FUNCTION pg_get_indexdef(oid, bigint, boolean) RETURN CASE
   WHEN $2 = 0 AND $3 AND pg_table_is_visible($1) THEN regexp_replace(pg_get_indexdef($1), '^(CREATE (?:UNIQUE )?INDEX (?:\w+|(?:"[^"]*")+) ON )(?:\w+|(?:"[^"]*")+)\.', '\1')
   WHEN $2 = 0 THEN pg_get_indexdef($1)
   ELSE (SELECT max(quote_ident(attname)) FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = $2) END;
-CREATE FUNCTION pg_get_constraintdef(oid) RETURN
-  (SELECT 'PRIMARY KEY (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')'
-   FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_attribute ON attrelid = conindid WHERE oid = $1);
-CREATE FUNCTION pg_get_constraintdef(oid, boolean) RETURN pg_get_constraintdef($1);
+CREATE FUNCTION pg_get_constraintdef(oid, boolean) RETURN
+  (SELECT max(CASE WHEN contype = 'c' AND NOT $2 THEN 'CHECK (' || conbin || CASE WHEN convalidated THEN ')' ELSE ') NOT VALID' END
+     ELSE condefinition END) FROM pg_catalog.pg_constraint WHERE oid = $1);
+CREATE FUNCTION pg_get_constraintdef(oid) RETURN pg_get_constraintdef($1, false);
 CREATE FUNCTION pg_get_ruledef(oid, boolean) RETURN
   (SELECT max('CREATE RULE "_RETURN" AS ON SELECT TO ' || c.oid::regclass || ' DO INSTEAD ' || c.reldefinition)
    FROM pg_catalog.pg_rewrite r JOIN pg_catalog.pg_class c ON c.oid = r.ev_class WHERE r.oid = $1);

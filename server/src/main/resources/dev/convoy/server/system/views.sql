@@ -12,15 +12,6 @@ SELECT oid::oid, collname::name, 11::oid AS collnamespace, 10::oid AS collowner,
   NULL::text AS colliculocale, NULL::text AS collicurules, NULL::text AS collversion
 FROM (VALUES (100, 'default', 'd'), (950, 'C', 'c'), (951, 'POSIX', 'c')) AS c (oid, collname, collprovider);
 
--- The OID of a primary key is its table's plus OidAllocator.CONSTRAINT_OFFSET.
-CREATE VIEW pg_catalog.pg_constraint AS
-SELECT (i.indrelid::bigint + 3)::oid AS oid, c.relname AS conname, c.relnamespace AS connamespace, 'p'::"char" AS contype,
-  false AS condeferrable, false AS condeferred, true AS convalidated, i.indrelid AS conrelid, 0::oid AS contypid, c.oid AS conindid,
-  0::oid AS conparentid, 0::oid AS confrelid, ' '::"char" AS confupdtype, ' '::"char" AS confdeltype, ' '::"char" AS confmatchtype,
-  true AS conislocal, 0 AS coninhcount, true AS connoinherit, i.indkey[0:i.indnkeyatts] AS conkey, NULL::int2[] AS confkey,
-  NULL::text AS conbin
-FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid WHERE i.indisprimary;
-
 CREATE VIEW pg_catalog.pg_auth_members AS
 SELECT g.oid AS roleid, r.oid AS member, 10::oid AS grantor, false AS admin_option
 FROM convoy.role_memberships m JOIN pg_catalog.pg_roles g ON g.rolname = m.role_name
@@ -112,7 +103,8 @@ SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
   coalesce(k.conname, (n.oid || '_' || t.oid || '_' || k.attnum || '_not_null')::name) AS constraint_name,
   current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name,
   k.constraint_type, 'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced
-FROM (SELECT conrelid, conname, NULL::int2 AS attnum, 'PRIMARY KEY'::varchar AS constraint_type FROM pg_catalog.pg_constraint
+FROM (SELECT conrelid, conname, NULL::int2 AS attnum,
+      CASE contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'CHECK' END::varchar AS constraint_type FROM pg_catalog.pg_constraint
     UNION ALL SELECT attrelid, NULL, attnum, 'CHECK' FROM pg_catalog.pg_attribute WHERE attnotnull) k
   JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
 WHERE t.relisaccessible;
@@ -126,8 +118,19 @@ FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class t ON t.oid = k.conrelid
 WHERE t.relisaccessible;
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema, constraint_name
-FROM information_schema.key_column_usage;
+SELECT current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name, a.attname AS column_name,
+  current_database() AS constraint_catalog, n.nspname AS constraint_schema, k.conname AS constraint_name
+FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
+  JOIN pg_catalog.pg_attribute a ON a.attrelid = t.oid AND a.attnum = ANY (k.conkey)
+WHERE t.relisaccessible;
+
+CREATE VIEW information_schema.check_constraints AS
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+  coalesce(k.conname, (n.oid || '_' || t.oid || '_' || k.attnum || '_not_null')::name) AS constraint_name, k.clause::varchar AS check_clause
+FROM (SELECT conrelid, conname, NULL::int2 AS attnum, '(' || conbin || ')' AS clause FROM pg_catalog.pg_constraint WHERE contype = 'c'
+    UNION ALL SELECT attrelid, NULL, attnum, attname || ' IS NOT NULL' FROM pg_catalog.pg_attribute WHERE attnotnull) k
+  JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
+WHERE t.relisaccessible;
 
 CREATE TABLE information_schema.referential_constraints (constraint_catalog name, constraint_schema name,
   constraint_name name, unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name name,

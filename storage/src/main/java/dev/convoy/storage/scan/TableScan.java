@@ -350,7 +350,7 @@ public final class TableScan implements SplittableScan {
     while (nextRecentRow < recent.getRowCount()) {
       int count = Math.min(Batch.MAX_ROW_COUNT, recent.getRowCount() - nextRecentRow);
       int[] rows = new int[count];
-      Batch batch = recent.readRange(nextRecentRow, nextRecentRow + count);
+      Batch batch = applyRequestedTypes(recent.readRange(nextRecentRow, nextRecentRow + count));
       nextRecentRow += count;
       for (ScanFilter.Residual residual : filter.getResiduals()) {
         batch =
@@ -368,14 +368,30 @@ public final class TableScan implements SplittableScan {
     return null;
   }
 
+  /** Recent rows keep the type that their column had before it was widened. */
+  private Batch applyRequestedTypes(Batch batch) {
+    List<Column> columns = filter.getRequest().columns();
+    for (int index = 0; index < columns.size(); index++) {
+      if (!batch.getVector(index).getType().equals(columns.get(index).type())) {
+        BatchBuilder builder = createBuilder();
+        builder.appendAll(batch);
+        return builder.toBatch();
+      }
+    }
+    return batch;
+  }
+
   private Batch copyRows(Batch batch, int[] rows, int count) {
     if (count == batch.getRowCount()) {
       return batch;
     }
-    BatchBuilder builder =
-        new BatchBuilder(filter.getRequest().columns().stream().map(Column::type).toList());
+    BatchBuilder builder = createBuilder();
     builder.appendSelected(batch, rows, 0, count);
     return builder.toBatch();
+  }
+
+  private BatchBuilder createBuilder() {
+    return new BatchBuilder(filter.getRequest().columns().stream().map(Column::type).toList());
   }
 
   @Override

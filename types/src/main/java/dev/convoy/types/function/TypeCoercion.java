@@ -299,4 +299,27 @@ public final class TypeCoercion {
       case UNKNOWN -> Category.UNKNOWN;
     };
   }
+
+  /**
+   * Returns whether each value of {@code source} is one of {@code target}, with the same
+   * representation, order and hash.
+   */
+  public static boolean isWidening(SqlType source, SqlType target) {
+    return source.equals(target)
+        || switch (source.kind()) {
+          case SMALLINT -> target.isInteger();
+          case INTEGER -> target.kind() == TypeKind.BIGINT;
+          case TEXT, VARCHAR ->
+              (target.kind() == TypeKind.TEXT || target.kind() == TypeKind.VARCHAR)
+                  && (target.precision() < 0
+                      || (source.precision() >= 0 && source.precision() <= target.precision()));
+          case NUMERIC ->
+              target.kind() == TypeKind.NUMERIC
+                  && source.getPhysicalType() == target.getPhysicalType()
+                  && source.scale() == target.scale()
+                  && source.precision() >= 0
+                  && source.precision() <= target.precision();
+          default -> false;
+        };
+  }
 }

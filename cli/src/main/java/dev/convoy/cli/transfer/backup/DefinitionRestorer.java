@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 final class DefinitionRestorer {
   private static final int MAX_TRANSACTION_BYTES = 24 << 20;
   private static final String REFRESH_KIND = "refresh";
+  private static final String CHECK_KIND = "check";
   private static final int MAX_REPORTED_LENGTH = 10_000;
   private static final Pattern CREATE_RELATION =
       Pattern.compile(
@@ -46,6 +47,8 @@ final class DefinitionRestorer {
   private static final Pattern INVALID_DEFINITION =
       Pattern.compile("42(?!501|P07)...|(?:0A|22|3F|54)...");
 
+  private static final Pattern FAILED_CHECK =
+      Pattern.compile(INVALID_DEFINITION + "|" + SqlState.CHECK_VIOLATION.getCode());
   private static final Pattern FAILED_QUERY = Pattern.compile("(?:0A|21|22|42|54)...|55000");
 
   private final List<BackupManifest.Definition> definitions;
@@ -115,7 +118,7 @@ final class DefinitionRestorer {
 
     } else if (definition.kind().equals("index") || definition.kind().equals("comment")) {
       var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
-    } else if (definition.kind().equals(REFRESH_KIND)) {
+    } else if (definition.kind().equals(REFRESH_KIND) || definition.kind().equals(CHECK_KIND)) {
       return;
     } else if (!relation.lookingAt()) {
       client.execute(String.join("; ", listStatements(definition)));
@@ -151,6 +154,21 @@ final class DefinitionRestorer {
         client.execute("BEGIN");
         var _ = tryStatement(client, definition.sql(), FAILED_QUERY);
         client.execute("COMMIT");
+      }
+    }
+    return List.copyOf(omissions);
+  }
+
+  /**
+   * Call it in a transaction, once all rows are loaded. Returns a description of each check that
+   * fails.
+   */
+  List<String> addChecks(Client client) throws SQLException {
+    omissions.clear();
+    for (BackupManifest.Definition definition : definitions) {
+      if (definition.kind().equals(CHECK_KIND)
+          && (tableNames.isEmpty() || tableNames.contains(definition.table()))) {
+        var _ = tryStatement(client, definition.sql(), FAILED_CHECK);
       }
     }
     return List.copyOf(omissions);

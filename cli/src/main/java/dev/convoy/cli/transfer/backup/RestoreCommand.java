@@ -6,7 +6,6 @@ import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
-import dev.convoy.types.ImmutableLists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -96,13 +95,13 @@ public final class RestoreCommand implements Callable<Integer> {
       definitions.createObjects(client, progressTable);
     }
     loadRemainingParts(connector, loads, progressTable);
-    List<String> omissions;
+    List<String> omissions = new ArrayList<>();
     try (Client client = connector.openClient(0)) {
-      omissions =
-          ImmutableLists.concatenate(
-              progressTable.readOmissions(client), definitions.refreshViews(client));
-      omissions.forEach(omission -> System.out.println("left out: " + omission));
+      omissions.addAll(progressTable.readOmissions(client));
+      omissions.addAll(definitions.refreshViews(client));
       client.execute("BEGIN; DROP TABLE " + progressTable.tableName());
+      omissions.addAll(definitions.addChecks(client));
+      omissions.forEach(omission -> System.out.println("left out: " + omission));
       definitions.applyDefaultSettings(client);
       client.execute("COMMIT");
     }

@@ -6,6 +6,8 @@ import static dev.convoy.cli.transfer.dump.DumpSyntax.NAME;
 import static dev.convoy.cli.transfer.dump.DumpSyntax.QUALIFIED_NAME;
 import static dev.convoy.cli.transfer.dump.DumpSyntax.compilePattern;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
@@ -46,6 +48,9 @@ public final class DumpImporter {
               + "\\s+ADD CONSTRAINT ("
               + NAME
               + ") PRIMARY KEY \\(((?:\"[^\"]*+\"|[^\")]++)*+)\\).*");
+  private static final Pattern ADD_CHECK =
+      compilePattern(
+          "ALTER TABLE (?:ONLY )?" + QUALIFIED_NAME + "\\s+ADD (CONSTRAINT " + NAME + " CHECK .*)");
   private static final Pattern ATTACH_PARTITION =
       compilePattern(
           "ALTER TABLE (?:ONLY )?"
@@ -100,6 +105,7 @@ public final class DumpImporter {
   private final DumpedDomains domains = new DumpedDomains();
   private final Set<String> foreignTables = new HashSet<>();
   private final Set<String> schemas = new LinkedHashSet<>();
+  private final ListMultimap<String, String> constraintsByTable = LinkedListMultimap.create();
   private final List<String> finalStatements = new ArrayList<>();
   private final DumpReport report = new DumpReport();
   private final DumpOptions options;
@@ -169,6 +175,9 @@ public final class DumpImporter {
                             valueOptions)
                         .createLoad())
             .toList());
+    for (Map.Entry<String, String> constraint : constraintsByTable.entries()) {
+      addConstraint(constraint.getKey(), constraint.getValue());
+    }
     for (String sql : finalStatements) {
       client.tryExecute(sql).ifPresent(failure -> printOmission(sql + " (" + failure + ")"));
     }
@@ -177,6 +186,21 @@ public final class DumpImporter {
           "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was.");
     }
     return !report.printWriteDifferences();
+  }
+
+  private void addConstraint(String table, String constraintSql) throws SQLException {
+    String description = table + ": " + constraintSql;
+    if (!tables.containsKey(table) || views.namesChangedColumn(table, constraintSql)) {
+      printOmission(description);
+      return;
+    }
+    client
+        .tryExecute(
+            "ALTER TABLE "
+                + TableLabel.qualifyName(table)
+                + " ADD "
+                + domains.expandCasts(constraintSql))
+        .ifPresent(failure -> printOmission(description + " (" + failure + ")"));
   }
 
   private void createTables(KeyOptions keys) throws SQLException {
@@ -266,6 +290,10 @@ public final class DumpImporter {
               .results()
               .map(name -> unquoteName(name.group()))
               .toList());
+    } else if (matcher.usePattern(ADD_CHECK).matches()) {
+      session.checkLiterals(sql);
+      constraintsByTable.put(
+          getLabel(matcher.group(1), unquoteName(matcher.group(2))), matcher.group(3));
     } else if (matcher.usePattern(ATTACH_PARTITION).matches()) {
       parentByPartition.put(
           registerRelation(matcher.group(3), unquoteName(matcher.group(4))),
@@ -371,7 +399,7 @@ public final class DumpImporter {
     }
     definitions.put(
         label, new DumpedTable(table.schema(), label, table.columns(), table.constraints()));
-    table.constraints().forEach(constraint -> printOmission(table.name() + ": " + constraint));
+    constraintsByTable.putAll(label, table.constraints());
   }
 
   private void convertTable(DumpedTable table) throws SQLException {

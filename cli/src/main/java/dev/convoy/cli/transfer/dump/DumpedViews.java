@@ -14,6 +14,7 @@ import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -137,13 +138,21 @@ final class DumpedViews {
     return SchemaFormatter.qualifyName(schema, name.name());
   }
 
+  boolean namesChangedColumn(String table, String sql) {
+    return !Collections.disjoint(
+        listNames(sql), changedColumnsByTable.getOrDefault(table, Set.of()));
+  }
+
+  private static Set<String> listNames(String sql) {
+    return NAME_OR_LITERAL
+        .matcher(sql)
+        .results()
+        .map(token -> unquoteName(token.group()))
+        .collect(Collectors.toSet());
+  }
+
   private void checkColumnTypes(String sql, List<String> readRelations) {
-    Set<String> names =
-        NAME_OR_LITERAL
-            .matcher(sql)
-            .results()
-            .map(token -> unquoteName(token.group()))
-            .collect(Collectors.toSet());
+    Set<String> names = listNames(sql);
     for (String table : readRelations) {
       for (String column : changedColumnsByTable.getOrDefault(table, Set.of())) {
         if (names.contains(column) || sql.contains(".*")) {

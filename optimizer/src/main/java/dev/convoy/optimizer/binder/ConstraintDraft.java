@@ -1,0 +1,180 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.ConstraintDefinition;
+import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
+
+/**
+ * The constraints of a table, other than its primary key, while a statement changes them. Each
+ * parameter {@code table} is the draft of that table.
+ */
+final class ConstraintDraft {
+  private final BindingContext context;
+  private final List<TableConstraint> constraints;
+
+  /** The constraints against which the existing rows must be checked. */
+  private final Set<Long> uncheckedIds = new HashSet<>();
+
+  ConstraintDraft(BindingContext context, List<TableConstraint> constraints) {
+    this.context = context;
+    this.constraints = new ArrayList<>(constraints);
+  }
+
+  /** Returns them by name, which is the order in which PostgreSQL tests checks. */
+  List<TableConstraint> getConstraints() {
+    return constraints.stream().sorted(Comparator.comparing(TableConstraint::name)).toList();
+  }
+
+  List<TableConstraint.Check> listPendingChecks() {
+    return listChecks().stream()
+        .filter(check -> uncheckedIds.contains(check.constraintId()))
+        .toList();
+  }
+
+  private List<TableConstraint.Check> listChecks() {
+    return getConstraints().stream()
+        .filter(TableConstraint.Check.class::isInstance)
+        .map(TableConstraint.Check.class::cast)
+        .toList();
+  }
+
+  Optional<TableConstraint> findConstraint(String name) {
+    return constraints.stream().filter(constraint -> constraint.name().equals(name)).findFirst();
+  }
+
+  TableConstraint getConstraint(TableDescriptor table, String name) {
+    return findConstraint(name)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    describeConstraint(table, name) + " does not exist"));
+  }
+
+  void requireUnusedName(TableDescriptor table, String name) {
+    if (isNameInUse(table, name)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT, describeConstraint(table, name) + " already exists");
+    }
+  }
+
+  private boolean isNameInUse(TableDescriptor table, String name) {
+    return table.hasPrimaryKey(name) || findConstraint(name).isPresent();
+  }
+
+  private static String describeConstraint(TableDescriptor table, String name) {
+    return "constraint \"%s\" of relation \"%s\"".formatted(name, table.name());
+  }
+
+  void addCheck(TableDescriptor table, ConstraintDefinition.Check check) {
+    int literalCount = context.relationLiteralCount;
+    int sideEffectCount = context.sideEffectCount;
+    String sql =
+        context.timeLiterals.makeAbsolute(
+            check.conditionSql(),
+            () ->
+                new RowExpressions(context, table)
+                    .bindCheck(SqlParser.parseExpression(check.conditionSql())));
+    Set<String> columnNames = SqlParser.listColumnNames(sql);
+    if (!FromBinder.getColumnNames(table).containsAll(columnNames)) {
+      throw SqlException.createUnsupported("a whole-row reference in a check constraint");
+    }
+    if (context.relationLiteralCount > literalCount || context.sideEffectCount > sideEffectCount) {
+      throw SqlException.createUnsupported(
+          "a check constraint that names a relation or has a side effect");
+    }
+    String name =
+        Objects.requireNonNullElseGet(
+            check.name(),
+            () ->
+                IndexBinder.generateName(
+                    table.name(),
+                    columnNames.size() == 1 ? List.copyOf(columnNames) : List.of(),
+                    "_check",
+                    candidate -> isNameInUse(table, candidate)));
+    requireUnusedName(table, name);
+    long constraintId = ThreadLocalRandom.current().nextLong();
+    constraints.add(
+        new TableConstraint.Check(
+            constraintId,
+            name,
+            SqlParser.renameColumns(sql, UnaryOperator.identity()),
+            check.isValidated()));
+    if (check.isValidated()) {
+      uncheckedIds.add(constraintId);
+    }
+  }
+
+  void dropConstraint(TableConstraint constraint) {
+    constraints.remove(constraint);
+  }
+
+  void renameConstraint(TableDescriptor table, String name, String newName) {
+    TableConstraint constraint = getConstraint(table, name);
+    requireUnusedName(table, newName);
+    replaceConstraint(constraint.withName(newName));
+  }
+
+  void validateConstraint(TableDescriptor table, String name) {
+    if (table.hasPrimaryKey(name)
+        || !(getConstraint(table, name) instanceof TableConstraint.Check check)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          describeConstraint(table, name) + " is not a check constraint");
+    }
+    if (!check.isValidated()) {
+      uncheckedIds.add(check.constraintId());
+      replaceConstraint(
+          new TableConstraint.Check(check.constraintId(), name, check.conditionSql(), true));
+    }
+  }
+
+  void dropColumn(String columnName) {
+    constraints.removeAll(listChecksOf(columnName));
+  }
+
+  void renameColumn(String columnName, String newName) {
+    for (TableConstraint.Check check : listChecksOf(columnName)) {
+      replaceConstraint(
+          new TableConstraint.Check(
+              check.constraintId(),
+              check.name(),
+              SqlParser.renameColumns(
+                  check.conditionSql(), name -> name.equals(columnName) ? newName : name),
+              check.isValidated()));
+    }
+  }
+
+  /** Raises an error if a check has no meaning with the new type of the column. */
+  void changeColumnType(TableDescriptor table, String columnName) {
+    for (TableConstraint.Check check : listChecksOf(columnName)) {
+      var _ = new RowExpressions(context, table).bindViolation(check);
+      if (check.isValidated()) {
+        uncheckedIds.add(check.constraintId());
+      }
+    }
+  }
+
+  private List<TableConstraint.Check> listChecksOf(String columnName) {
+    return listChecks().stream()
+        .filter(check -> SqlParser.listColumnNames(check.conditionSql()).contains(columnName))
+        .toList();
+  }
+
+  private void replaceConstraint(TableConstraint changed) {
+    constraints.replaceAll(
+        constraint -> constraint.constraintId() == changed.constraintId() ? changed : constraint);
+  }
+}

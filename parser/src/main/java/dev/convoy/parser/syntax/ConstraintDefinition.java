@@ -1,0 +1,18 @@
+package dev.convoy.parser.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A constraint of CREATE TABLE or ALTER TABLE, written with a column or by itself. */
+public sealed interface ConstraintDefinition {
+  /** Returns null without CONSTRAINT. */
+  @Nullable String name();
+
+  /** PRIMARY KEY. */
+  record PrimaryKey(@Nullable String name, List<String> columnNames)
+      implements ConstraintDefinition {}
+
+  /** CHECK. {@code isValidated} is false with NOT VALID. */
+  record Check(@Nullable String name, String conditionSql, boolean isValidated)
+      implements ConstraintDefinition {}
+}
