@@ -54,6 +54,7 @@
 
 ## Transactions
 
+- [Batches that share frequent keys](transactions/batch_conflicts.md)
 - [The commit protocol and its cost](transactions/commit_protocol.md)
 - [Deferred index writes, and the rounds of a small transaction](transactions/deferred_index_writes.md)
 - [Large updates beside small ones](transactions/large_updates.md)

@@ -192,6 +192,12 @@ public interface Transaction extends AutoCloseable {
    */
   void setRestartPoint(Savepoint savepoint);
 
+  /**
+   * Waits, for a limited time, while many of the node's transactions that have called this are
+   * blocked. Call it before the first lock of a transaction that is likely to conflict.
+   */
+  void awaitAdmission(Runnable cancellationCheck);
+
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);
 

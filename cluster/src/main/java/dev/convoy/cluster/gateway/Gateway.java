@@ -56,6 +56,7 @@ public final class Gateway {
   private final LockClient lockClient;
   private final RowReservations reservations;
   private final ProvisionalReplies provisionalReplies;
+  private final WriteAdmission writeAdmission = new WriteAdmission();
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
   private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
   private final LongAdder commitCount = new LongAdder();
@@ -223,6 +224,10 @@ public final class Gateway {
 
   public PredicateBinder getPredicateBinder() {
     return predicateBinder;
+  }
+
+  WriteAdmission getWriteAdmission() {
+    return writeAdmission;
   }
 
   ShardChannel getChannel(int shardId) {

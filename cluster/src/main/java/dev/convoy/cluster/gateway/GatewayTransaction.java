@@ -282,6 +282,11 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public void awaitAdmission(Runnable cancellationCheck) {
+    gateway.getWriteAdmission().awaitAdmission(context.getLockWaits(), cancellationCheck);
+  }
+
+  @Override
   public void setRestartPoint(Savepoint savepoint) {
     context.getLockWaits().setRestartStatement(((SavedState) savepoint).statementNumber());
   }
@@ -371,6 +376,7 @@ final class GatewayTransaction implements Transaction {
   public void close() {
     if (!context.isClosed()) {
       context.close();
+      gateway.getWriteAdmission().release(context.getLockWaits());
       writes.close();
       try {
         commit.abortUnlessCommitted();

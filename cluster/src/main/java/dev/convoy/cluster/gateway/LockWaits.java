@@ -74,6 +74,10 @@ final class LockWaits {
         System.nanoTime() - firstWaitNanos);
   }
 
+  synchronized boolean hasWaitShorterThan(Duration limit) {
+    return !waits.isEmpty() && System.nanoTime() - firstWaitNanos < limit.toNanos();
+  }
+
   synchronized long getTotalNanos() {
     return totalNanos;
   }

@@ -328,6 +328,7 @@ final class Participants {
         shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);
     if (shard != null
         && fingerprint != null
+        && shard.position.index() > 0
         && shard.position.getEra() < metadata.getPosition(shardId).getEra()) {
       throw CommitRequest.Participant.createFenceFailure(shardId);
     }
@@ -414,7 +415,7 @@ final class Participants {
                 shard,
                 gateway
                     .getChannel(shardId)
-                    .sendCommands(List.of(rollback), List.of(), false, request.getResult()));
+                    .sendCommands(List.of(rollback), List.of(), 0, request.getResult()));
           }
         });
     // The position must cover the rollback, or a replica could show the discarded rows.

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class PrepareSender {
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(60);
   private static final long MAX_BACKOFF_MILLIS = 50;
+  private static final long MAX_URGENT_BACKOFF_MILLIS = 10;
+  private static final long URGENT_WAIT_MILLIS = 500;
   private static final int MAX_COMBINED_BYTES = ShardClient.MAX_CONTROL_BYTES / 2;
   private static final ScopedValue<Map<ShardChannel, List<Attempts>>> COMBINED =
       ScopedValue.newInstance();
@@ -71,7 +73,7 @@ final class PrepareSender {
                 .filter(write -> !write.table().isIndexStorage())
                 .map(EncodedWrite::locks)
                 .toList(),
-            writes.size() == 1 && writes.getFirst().backoffMillis > 0,
+            writes.size() == 1 ? writes.getFirst().backoffMillis : 0,
             writes.getFirst().request.getResult());
     for (int i = 0; i < writes.size(); i++) {
       writes.get(i).awaitReply(entry, i);
@@ -108,6 +110,9 @@ final class PrepareSender {
     private final Listener listener;
     private volatile long firstBlockedNanos;
     private long backoffMillis;
+
+    /** The time from the first block to the latest attempt. */
+    private long sendOffsetMillis;
 
     Attempts(
         ShardChannel channel,
@@ -220,10 +225,16 @@ final class PrepareSender {
         case FAIL -> throw DeadlockBreaker.createFailure(write.table().name());
       }
       long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstBlockedNanos);
-      // The delay adds to the waits of those whom this transaction blocks.
-      backoffMillis = Math.min(1 + waitedMillis / 4, MAX_BACKOFF_MILLIS);
+      // The leader has already waited for a prepare that it could check without the log.
+      long remainingMillis = Math.max(0, backoffMillis - (waitedMillis - sendOffsetMillis));
+      sendOffsetMillis = waitedMillis + remainingMillis;
+      // A deadlock probe advances by one transaction for each attempt.
+      boolean isUrgent = write.deletedRowIds().length > 1 && waitedMillis < URGENT_WAIT_MILLIS;
+      backoffMillis =
+          Math.min(
+              2 * backoffMillis + 1, isUrgent ? MAX_URGENT_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS);
       var _ =
-          Futures.delay(backoffMillis)
+          Futures.delay(remainingMillis)
               .thenCompose(_ -> gateway.readMetadata())
               .thenRun(this::sendPrepare)
               .whenComplete((_, cause) -> failIfPresent(cause));

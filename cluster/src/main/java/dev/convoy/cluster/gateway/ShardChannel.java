@@ -44,9 +44,9 @@ final class ShardChannel {
   CompletableFuture<ShardReply.Applied> sendCommands(
       List<ShardCommand> commands,
       List<LockSet> locks,
-      boolean wasBlocked,
+      long lockWaitMillis,
       CompletableFuture<?> cancellation) {
-    return append(commands, new ShardClient.Options(locks, 0, wasBlocked, cancellation));
+    return append(commands, new ShardClient.Options(locks, 0, lockWaitMillis, cancellation));
   }
 
   /** Sends a prepare, and runs {@code listener} if the leader accepts it provisionally. */
@@ -56,7 +56,7 @@ final class ShardChannel {
         previewId ->
             append(
                 List.of(prepare),
-                new ShardClient.Options(List.of(locks), previewId, false, cancellation)),
+                new ShardClient.Options(List.of(locks), previewId, 0, cancellation)),
         listener);
   }
 

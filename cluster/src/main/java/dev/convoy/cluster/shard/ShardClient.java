@@ -52,12 +52,15 @@ public final class ShardClient {
    * @param locks what the entry's prepares lock in tables
    * @param previewId if not 0, asks for a {@linkplain ProvisionalReplies provisional reply} to the
    *     entry's only prepare
-   * @param wasBlocked whether the entry repeats one prepare, which need not be logged while it is
-   *     blocked
+   * @param lockWaitMillis if not 0, the entry repeats one blocked prepare. The leader need not log
+   *     it, and waits this long for the holder.
    * @param cancellation once it is done, a large entry is no longer queued or repeated
    */
   public record Options(
-      List<LockSet> locks, long previewId, boolean wasBlocked, CompletableFuture<?> cancellation) {}
+      List<LockSet> locks,
+      long previewId,
+      long lockWaitMillis,
+      CompletableFuture<?> cancellation) {}
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
@@ -72,7 +75,7 @@ public final class ShardClient {
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */
   public CompletableFuture<ShardReply.Applied> append(int groupId, ShardEntry entry) {
-    return append(groupId, entry, new Options(List.of(), 0, false, new CompletableFuture<>()));
+    return append(groupId, entry, new Options(List.of(), 0, 0, new CompletableFuture<>()));
   }
 
   public CompletableFuture<ShardReply.Applied> append(
@@ -96,7 +99,7 @@ public final class ShardClient {
                             bytes,
                             options.locks(),
                             options.previewId(),
-                            options.wasBlocked()),
+                            options.lockWaitMillis()),
                         REPLY_TIMEOUT));
     return appended.thenApply(reply -> requireApplied(groupId, reply));
   }
@@ -114,7 +117,7 @@ public final class ShardClient {
             true,
             ShardCommand.MAX_CHUNK_BYTES,
             entry,
-            new Options(List.of(), 0, false, cancellation))
+            new Options(List.of(), 0, 0, cancellation))
         .thenApply(reply -> requireApplied(groupId, reply));
   }
 
@@ -143,7 +146,7 @@ public final class ShardClient {
                     new ShardProtocol.Reserve(groupId, ticketId, byteCount),
                     () ->
                         new ShardProtocol.Append(
-                            groupId, ticketId, hasInserts, entry.get(), options.locks(), 0, false),
+                            groupId, ticketId, hasInserts, entry.get(), options.locks(), 0, 0),
                     cancellation))
         .whenComplete((_, _) -> shardWindow.release(ticketId));
   }

@@ -43,7 +43,7 @@ final class ShardProtocol {
       byte[] entry,
       List<LockSet> locks,
       long previewId,
-      boolean wasBlocked) {}
+      long lockWaitMillis) {}
 
   @Tag("ProvisionalReply")
   record ProvisionalReply(long previewId) {}

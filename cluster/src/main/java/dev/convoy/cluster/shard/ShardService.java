@@ -4,9 +4,11 @@ import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.runtime.MemoryPool;
+import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.TableReader;
@@ -38,6 +40,7 @@ public final class ShardService {
 
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOSS_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration HOLDER_POLL_INTERVAL = Duration.ofMillis(2);
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(1);
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -288,17 +291,31 @@ public final class ShardService {
 
   private CompletableFuture<ShardReply> appendUnlessBlocked(
       int senderId, ShardProtocol.Append request) {
-    if (!request.wasBlocked()) {
+    if (request.lockWaitMillis() == 0) {
       return append(senderId, request);
     }
     ShardState state = getLeader(request.groupId()).getState();
     return CompletableFuture.supplyAsync(
-            () -> state.findBlockedReply(request.entry()), Thread::startVirtualThread)
+            () -> state.findBlockingLock(request.entry()), Thread::startVirtualThread)
         .thenCompose(
-            reply ->
-                reply
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> append(senderId, request)));
+            lock ->
+                lock.isEmpty()
+                    ? append(senderId, request)
+                    : appendAfterHolder(senderId, request, state.getStore(), lock.get()));
+  }
+
+  private CompletableFuture<ShardReply> appendAfterHolder(
+      int senderId, ShardProtocol.Append request, ReplicaStore store, CommandResult.Blocked lock) {
+    BooleanSupplier isHeld = () -> store.isPending(lock.holder());
+    return Futures.pollWhile(
+            isHeld, HOLDER_POLL_INTERVAL, Duration.ofMillis(request.lockWaitMillis()))
+        .thenCompose(
+            _ ->
+                isHeld.getAsBoolean()
+                    ? CompletableFuture.completedFuture(
+                        new ShardReply.Applied(
+                            LogPosition.START, store.getResolvedVersion(), List.of(lock)))
+                    : append(senderId, request));
   }
 
   /** Delays an entry with rows while compaction is behind. */

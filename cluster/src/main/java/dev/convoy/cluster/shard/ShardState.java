@@ -111,18 +111,16 @@ public final class ShardState implements ReplicatedState {
   }
 
   /**
-   * Returns the reply to {@code bytes} if a lock that the entry does not resolve blocks its only
-   * prepare.
+   * Returns a lock that blocks the only prepare of an entry, and that the entry does not resolve.
    */
-  Optional<ShardReply> findBlockedReply(byte[] bytes) {
+  Optional<CommandResult.Blocked> findBlockingLock(byte[] bytes) {
     ShardEntry entry = RecordCodec.decode(bytes, ShardEntry.class);
     if (predictResult(entry) instanceof CommandResult.Blocked blocked
         && entry.resolution().outcomes().stream()
             .map(Outcome::transaction)
             .noneMatch(blocked.holder()::equals)) {
       contendedTransactions.add(blocked.holder());
-      return Optional.of(
-          new ShardReply.Applied(LogPosition.START, store.getResolvedVersion(), List.of(blocked)));
+      return Optional.of(blocked);
     }
     return Optional.empty();
   }

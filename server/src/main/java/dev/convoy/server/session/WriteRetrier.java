@@ -21,11 +21,26 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the attempts of a write: after a conflict, it rolls the statement back and repeats it. */
-record WriteRetrier(
-    SessionActivity activity, TransactionState transactions, StatementContexts contexts) {
+final class WriteRetrier {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;
+  private static final int MIN_BATCH_ROW_COUNT = 8;
+
+  /** How long after the conflict of a batch the session's transactions need admission. */
+  private static final Duration CONTENTION_PERIOD = Duration.ofSeconds(30);
+
+  private final SessionActivity activity;
+  private final TransactionState transactions;
+  private final StatementContexts contexts;
+  private long contentionEndNanos = System.nanoTime();
+
+  WriteRetrier(
+      SessionActivity activity, TransactionState transactions, StatementContexts contexts) {
+    this.activity = activity;
+    this.transactions = transactions;
+    this.contexts = contexts;
+  }
 
   /**
    * Runs a write until its constraints are checked, or until it is committed if nothing follows it.
@@ -48,6 +63,12 @@ record WriteRetrier(
         canRetry && !transactions.isRepeatableRead()
             ? transactions.getTransaction().createSavepoint()
             : null;
+    if (savepoint != null
+        && !savepoint.holdsLocks()
+        && System.nanoTime() - contentionEndNanos < 0
+        && transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT) == 0) {
+      transactions.getTransaction().awaitAdmission(activity.getCanceller()::checkCancellation);
+    }
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
 
     long lockWaitNanos = 0;
@@ -64,6 +85,9 @@ record WriteRetrier(
         return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
       } catch (SqlException failure) {
         reason = failure.getConflictReason();
+        if (reason != null && trace.getRowCount() >= MIN_BATCH_ROW_COUNT) {
+          contentionEndNanos = System.nanoTime() + CONTENTION_PERIOD.toNanos();
+        }
         lockWaitNanos += context.transaction().getLockWaitNanos() - previousLockWaitNanos;
         long rowWaitNanos = Math.max(0, lockWaitNanos - trace.getTableWaitNanos());
 
