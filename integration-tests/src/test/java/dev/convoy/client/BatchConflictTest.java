@@ -261,7 +261,7 @@ class BatchConflictTest {
 
   @Test
   void reportsADuplicateKeyForItsStatementInABulkLoad() throws Exception {
-    int rowCount = 100_000;
+    int rowCount = 200_000;
     try (PipelineClient pipeline = new PipelineClient(cluster.getSqlPort(1), "convoy");
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<List<String>> replies = executor.submit(pipeline::readReplies);
