@@ -22,6 +22,23 @@ Index writes change only the upper half of a transaction's write fingerprint, an
 
 This replaces the [first design](deferred_index_writes.md), which kept rows, merged them, and needed a rollback after a wrong guess about a spread key. Its one timeout was never reproduced, so its cause remains unknown.
 
+## Measurements
+
+Indicative only: three nodes and the driver shared five cores of an overloaded machine, so only the ratios mean much. Form `transactions`, 64 connections, 12 shards, two alternating
+windows of 6 s in one cluster, with temporary switches. CPU is that of all nodes, without the JIT compiler.
+
+| Variant | CPU for each transaction, ms | Transactions a second |
+|---|---|---|
+| No background writes | 17.4; 20.9 | 212; 159 |
+| Deferred index writes | 15.6; 19.2 | 234; 185 |
+| Also pipelined prepares (the product) | 14.0; 16.2 | 262; 227 |
+| The same with an interval of 30 ms | 11.7; 14.5 | 313; 254 |
+
+At these rates the interval of 4 ms changed nothing; the last row imitates its effect at eight times the rate. The other changes were not timed by themselves.
+On three idle nodes of 8 cores, 9bad5da1 reached 1,666 transactions a second on 17 cores: 8.3 for sessions, 3.1 for apply, 2.0 for transport and 1.9 for the log. The goal of 2,000 on 8 cores is missed.
+
+Next: one fsync for the groups of a node, and a packed form of the outcomes that each entry and read token repeats.
+
 ## What failed
 
 - An optional delete first found the predecessor that its own transaction had deleted on the other candidate shard, and failed with 21000. `IndexedTransactionsTest` showed it.
