@@ -131,14 +131,21 @@ final class LockClient {
 
   /** Returns those of {@code epochs} that have ended. That of a silent node is ended first. */
   CompletableFuture<List<Long>> endSilentEpochs(Set<Long> epochs) {
-    // No heartbeat declares such a transaction finished, so only the end of its epoch does.
     Set<TransactionId> transactions =
-        epochs.stream()
-            .map(epoch -> new TransactionId(epoch, Long.MAX_VALUE))
-            .collect(Collectors.toSet());
+        epochs.stream().map(LockClient::createEpochProbe).collect(Collectors.toSet());
     return metadata
         .findFinished(transactions, transactions)
         .thenApply(finished -> finished.stream().map(TransactionId::epoch).toList());
+  }
+
+  boolean hasEpochEnded(long epoch) {
+    return !Futures.await(metadata.findFinished(Set.of(createEpochProbe(epoch)), Set.of()))
+        .isEmpty();
+  }
+
+  /** No heartbeat declares this transaction finished, so only the end of {@code epoch} does. */
+  private static TransactionId createEpochProbe(long epoch) {
+    return new TransactionId(epoch, Long.MAX_VALUE);
   }
 
   private CompletableFuture<Blockers> serveConfirmation(Confirmation confirmation) {

@@ -182,7 +182,12 @@ final class TransactionReads {
     }
   }
 
-  private static SqlException createStaleReadFailure(RelationDescriptor.Table table) {
+  /** If the end of the epoch has released the transaction's locks, that is the cause to report. */
+  private SqlException createStaleReadFailure(RelationDescriptor.Table table) {
+    long epoch = context.getParticipants().getTransaction().epoch();
+    if (gateway.getLockClient().hasEpochEnded(epoch)) {
+      return gateway.getLease().handleEndedEpoch(epoch);
+    }
     return SqlException.createConflict(
         ConflictReason.STALE_READ,
         "could not serialize access due to a concurrent change of \"%s\" since this transaction read it"

@@ -4,6 +4,7 @@ import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.Transaction;
@@ -86,7 +87,29 @@ final class LockFailoverTest {
     }
   }
 
-  private static void lockAccounts(Transaction transaction, LockMode mode, boolean isNoWait) {
+  @Test
+  void reportsTheLostLockAsTheCauseOfAStaleRead() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      try (Transaction isolated = accounts.begin(3);
+          Transaction successor = accounts.begin(1)) {
+        long relationId = lockAccounts(isolated, LockMode.ROW_EXCLUSIVE, false);
+        isolated.recordRead(relationId, true);
+        cluster.isolate(3);
+        lockAccounts(successor, LockMode.ACCESS_EXCLUSIVE, false);
+        accounts.insert(successor, 0, 1, _ -> 1);
+        assertThat(successor.commit()).isPresent();
+        cluster.reconnectAll();
+        isolated.acquireSnapshot().close();
+        assertThatThrownBy(() -> isolated.recordRemoval(relationId))
+            .hasMessageContaining("out of contact");
+      }
+    }
+  }
+
+  /** Returns the relation id. */
+  @CanIgnoreReturnValue
+  private static long lockAccounts(Transaction transaction, LockMode mode, boolean isNoWait) {
     try (Snapshot snapshot = transaction.acquireSnapshot()) {
       long relationId =
           snapshot.getCatalog().findRelation("public", "accounts").orElseThrow().relationId();
@@ -95,6 +118,7 @@ final class LockFailoverTest {
                   .getLocks()
                   .acquireLock(new RelationLock(relationId, mode), isNoWait, () -> {}))
           .isNotEqualTo(TableLocks.Outcome.NOT_NEEDED);
+      return relationId;
     }
   }
 }
