@@ -52,6 +52,26 @@ class ViewMeaningTest {
   }
 
   @Test
+  void showsAnAddedColumnInAWholeRow() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_view AS
+        SELECT l IS NOT NULL AS a, l.* IS NOT NULL AS b, (SELECT (l.*) IS NOT NULL) AS c, l = r AS d,
+          ROW(l.*) IS NOT NULL AS e, (l.*, 1) IS NOT NULL AS f, l.*
+        FROM meaning_lanes l, meaning_lanes r;
+        CREATE VIEW meaning_count AS SELECT count(l) FROM meaning_rates LEFT JOIN meaning_lanes l USING (id);
+        ALTER TABLE meaning_lanes ADD price integer;
+        ALTER TABLE meaning_lanes RENAME distance TO length""");
+    for (String query :
+        List.of("TABLE meaning_view", client.queryValue("SELECT pg_get_viewdef('meaning_view')"))) {
+      assertThat(client.queryValue(query)).as(query).isEqualTo("f|f|f|t|t|t|1|10");
+    }
+    assertThat(client.queryValue("TABLE meaning_count")).isEqualTo("1");
+    client.execute("ALTER TABLE meaning_lanes DROP price");
+    assertThat(client.queryValue("TABLE meaning_view")).isEqualTo("t|t|t|t|t|t|1|10");
+  }
+
+  @Test
   void addsAColumnThatNoViewWouldUse() throws SQLException {
     client.execute(
         """

@@ -12,11 +12,15 @@ import static dev.convoy.parser.QueryScopes.listVisibleItems;
 import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 
 import com.google.common.collect.Streams;
+import dev.convoy.parser.grammar.PostgresParser.ExpressionsContext;
 import dev.convoy.parser.grammar.PostgresParser.JoinContext;
 import dev.convoy.parser.grammar.PostgresParser.NameContext;
+import dev.convoy.parser.grammar.PostgresParser.ParenthesizedContext;
+import dev.convoy.parser.grammar.PostgresParser.RowContext;
 import dev.convoy.parser.grammar.PostgresParser.SelectContext;
 import dev.convoy.parser.grammar.PostgresParser.SelectItemContext;
 import dev.convoy.parser.grammar.PostgresParser.TablePrimaryContext;
+import dev.convoy.parser.grammar.PostgresParser.ValueContext;
 import dev.convoy.types.function.StringFunctions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +33,7 @@ import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +143,7 @@ final class FromItemRenamer {
             : formatColumns(change, prefix, newNames, oldNames);
     for (NameContext name : qualifiedNames) {
       if (name.STAR() != null) {
-        query.replaceNode(name, starList);
+        query.replaceNode(name, isExpanded(name) ? starList : prefix + "*");
       } else if (!alias.equals(qualifier) || (getParts(name).size() > 2 && losesSchema())) {
         query.replaceNode(name, prefix + name.getStop().getText());
       }
@@ -247,8 +252,11 @@ final class FromItemRenamer {
     if (unknownNames.isEmpty()) {
       return Strategy.RENAME_REFERENCES;
     }
-    if (isUsedAsWholeRow() || !canExpandStar()) {
+    if (hasJoinAlias() || !canExpandStar()) {
       return Strategy.SUBQUERY;
+    }
+    if (isUsedAsWholeRow()) {
+      return Strategy.ALIAS_COLUMNS;
     }
     if (canRenameReferences()) {
       return Strategy.RENAME_REFERENCES;
@@ -265,9 +273,28 @@ final class FromItemRenamer {
                 name ->
                     name.STAR() != null
                         && !(getExpression(name).getParent() instanceof SelectItemContext selectItem
-                            && selectItem.getChildCount() == 1))
-        || findNodes(owner, TablePrimaryContext.class).stream()
-            .anyMatch(join -> join.tableReference() != null && join.alias() != null);
+                            && selectItem.getChildCount() == 1));
+  }
+
+  /** Returns whether {@code star} is an item of a select list or of a row constructor. */
+  private static boolean isExpanded(NameContext star) {
+    ParserRuleContext node = getExpression(star).getParent();
+    while (node instanceof ExpressionsContext
+        && node.getParent() instanceof ParenthesizedContext parentheses) {
+      if (node.getChildCount() > 1) {
+        return true;
+      }
+      node =
+          parentheses.getParent() instanceof ValueContext value
+              ? value.getParent()
+              : parentheses.getParent();
+    }
+    return node instanceof SelectItemContext || node.getParent() instanceof RowContext;
+  }
+
+  private boolean hasJoinAlias() {
+    return findNodes(owner, TablePrimaryContext.class).stream()
+        .anyMatch(join -> join.tableReference() != null && join.alias() != null);
   }
 
   private boolean canExpandStar() {

@@ -1,10 +1,12 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.WindowDefinition;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -22,6 +24,12 @@ final class Block {
    * join supplies no row.
    */
   final Map<List<Expression>, Expression> rowPresence = new HashMap<>();
+
+  /**
+   * By the fields of a FROM item, the columns that it has gained since the enclosing view was
+   * created.
+   */
+  final IdentityHashMap<List<Namespace.Field>, List<Column>> addedColumns = new IdentityHashMap<>();
 
   Clause clause = Clause.FROM;
 

@@ -69,13 +69,12 @@ final class ComparisonBinder {
           fields.stream()
               .flatMap(
                   field ->
-                      (field instanceof Term.Star
-                              ? bindRow(field)
+                      (field instanceof Term.Star star
+                              ? new CompositeValues(scope, expressions).getFields(star)
                               : List.of(expressions.bindTerm(field)))
                           .stream())
               .toList();
-      case Term.Star(List<String> qualifier) ->
-          scope.resolveTable(qualifier).stream().<Expression>map(Namespace.Field::column).toList();
+      case Term.Star(List<String> qualifier) -> scope.resolveRowValues(qualifier);
       default -> List.of(expressions.bindTerm(term));
     };
   }

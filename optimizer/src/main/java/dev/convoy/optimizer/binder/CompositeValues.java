@@ -66,7 +66,7 @@ final class CompositeValues {
                               : Stream.of(bindPrinted(field)))
                   .toList());
       case Term.Star star -> {
-        List<Expression> fields = getFields(star);
+        List<Expression> fields = scope.resolveRowValues(star.qualifier());
         if (hasOuterJoin(fields)) {
           throw SqlException.createUnsupported("a whole-row reference above an outer join");
         }
@@ -84,7 +84,7 @@ final class CompositeValues {
    * the table.
    */
   Expression bindRowPresence(Term.Star star) {
-    List<Expression> fields = getFields(star);
+    List<Expression> fields = scope.resolveRowValues(star.qualifier());
     if (!hasOuterJoin(fields)) {
       return Constant.TRUE;
     }

@@ -188,10 +188,17 @@ final class FromBinder {
         name == null || projected.values().isEmpty()
             ? projected.plan()
             : registerPresence(projected);
-    return new Source(
-        plan,
-        Namespace.createTable(name, projected.names(), projected.getColumns()),
-        projected.order());
+    List<String> names = projected.names();
+    List<Column> columns = projected.getColumns();
+    int visibleCount = names.size() - Collections.frequency(names, ViewNames.ADDED_COLUMN_NAME);
+    Namespace namespace =
+        Namespace.createTable(
+            name, names.subList(0, visibleCount), columns.subList(0, visibleCount));
+    scope
+        .block()
+        .addedColumns
+        .put(namespace.fields(), columns.subList(visibleCount, columns.size()));
+    return new Source(plan, namespace, projected.order());
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,23 @@ record Scope(
       context.systemStars.add(systemColumns);
     }
     return fields;
+  }
+
+  /**
+   * Returns the values of a whole-row reference. Unlike an expanded {@code *} in a view, it has the
+   * columns added later.
+   */
+  List<Expression> resolveRowValues(List<String> qualifier) {
+    List<Namespace.Field> fields = resolveTable(qualifier);
+    List<Expression> values = new ArrayList<>();
+    fields.forEach(field -> values.add(field.column()));
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      for (Column column : scope.block.addedColumns.getOrDefault(fields, List.of())) {
+        context.recordReference(column, scope.block);
+        values.add(column);
+      }
+    }
+    return values;
   }
 
   private List<Namespace.Field> getFields(List<String> qualifier) {

@@ -7,17 +7,22 @@ import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Resolves the names in the stored text of {@code view}. They depend on neither the search path nor
  * the temporary tables of a session.
  */
 record ViewNames(Catalog catalog, ViewDescriptor view) {
+  /** The name of each column that was added after the view. No identifier is empty. */
+  static final String ADDED_COLUMN_NAME = "";
+
   /** Returns nothing for a name that is not bound by id, such as that of a system relation. */
   Optional<RelationReference> findReference(QualifiedName name) {
     return findSchema(
@@ -42,7 +47,8 @@ record ViewNames(Catalog catalog, ViewDescriptor view) {
 
   /**
    * Returns the columns of {@code bound}, the relation {@code name}, as the text knows them. A
-   * dropped one is NULL: the text does not use it, but a list of aliases counts it.
+   * dropped one is NULL: the text does not use it, but a list of aliases counts it. The added
+   * columns follow.
    */
   Relation restoreColumns(QualifiedName name, Relation bound) {
     RelationReference reference = findReference(name).orElse(null);
@@ -58,7 +64,19 @@ record ViewNames(Catalog catalog, ViewDescriptor view) {
                 ordinal ->
                     ordinal < 0 ? new Constant(SqlType.TEXT, null) : bound.values().get(ordinal))
             .toList();
-    return new Relation(bound.plan(), reference.columnNames(), values, bound.order());
+    List<Expression> addedValues =
+        IntStream.range(0, currentIds.size())
+            .filter(
+                ordinal ->
+                    Collections.binarySearch(reference.columnIds(), currentIds.get(ordinal)) < 0)
+            .mapToObj(bound.values()::get)
+            .toList();
+    return new Relation(
+        bound.plan(),
+        ImmutableLists.concatenate(
+            reference.columnNames(), Collections.nCopies(addedValues.size(), ADDED_COLUMN_NAME)),
+        ImmutableLists.concatenate(values, addedValues),
+        bound.order());
   }
 
   private Optional<String> findSchema(QualifiedName name, Predicate<String> hasName) {
