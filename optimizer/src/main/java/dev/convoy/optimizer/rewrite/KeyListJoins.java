@@ -106,10 +106,11 @@ final class KeyListJoins {
     keys.forEach(
         (field, values) -> {
           List<SqlType> types = values.stream().map(Expression::type).distinct().toList();
+          // The common type of char and text is char, which would drop a text's trailing spaces.
           SqlType type =
               types.size() == 1
                   ? types.getFirst()
-                  : TypeCoercion.removeModifiers(TypeCoercion.getCommonType("IN", types));
+                  : TypeCoercion.isString(field.type()) ? SqlType.TEXT : TypeCoercion.removeModifiers(TypeCoercion.getCommonType("IN", types));
           columns.add(context.ids.createColumn("key", type));
           equalities.add(
               context.factory.createComparison(ComparisonOperator.EQUAL, field, columns.getLast()));
