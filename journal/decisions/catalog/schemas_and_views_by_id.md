@@ -30,7 +30,7 @@ These were judged by reading, and not built.
 | Put a schema id into `TableDescriptor` | Every prepare logs that record. A rename of a schema instead changes each member. |
 | Create `public` by a log entry | Every empty catalog, also those of tests, would need it. It exists until it has a tombstone. |
 | `REFRESH CONCURRENTLY` as a difference of rows | Readers take no locks, so new storage serves them as well, without a join. |
-| Back up the rows of materialized views | It needs a way to write to them. `pg_dump` also stores only the query. |
+| Refresh materialized views on restore, as `pg_dump` does | Built first, then replaced: it lost the rows whose sources had changed since the last refresh. `restore` now uses `COPY` under a setting. |
 
 ## What failed
 

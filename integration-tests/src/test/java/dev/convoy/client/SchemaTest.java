@@ -105,6 +105,9 @@ final class SchemaTest {
               "COMMENT ON TABLE parcels IS 'x'")) {
         clerk.assertFails("42501", sql);
       }
+      administrator.execute("GRANT INSERT ON depot.totals TO clerk");
+      administrator.assertFails("42809", "COPY depot.totals FROM STDIN");
+      clerk.assertFails("42501", "SET convoy.restore_materialized_views = on; COPY totals FROM STDIN");
       clerk.execute(
           "DROP TABLE foreign_rows; CREATE MATERIALIZED VIEW clerk.copy AS SELECT DISTINCT current_user FROM parcels");
       administrator.execute("REFRESH MATERIALIZED VIEW clerk.copy");
@@ -145,7 +148,8 @@ final class SchemaTest {
             + """
         ; CREATE ROLE clerk; ALTER SCHEMA "Depot.Mart" OWNER TO clerk; GRANT USAGE ON SCHEMA depot TO PUBLIC;
         GRANT SELECT ON ALL TABLES IN SCHEMA depot TO clerk; ALTER DEFAULT PRIVILEGES IN SCHEMA depot GRANT INSERT ON TABLES TO clerk;
-        CREATE INDEX by_sum ON depot.totals (sum); COMMENT ON INDEX depot.by_sum IS 'Lookups'""");
+        CREATE INDEX by_sum ON depot.totals (sum); COMMENT ON INDEX depot.by_sum IS 'Lookups';
+        UPDATE depot.parcels SET mass = mass + 1""");
     String privilegeQuery = "SELECT * FROM convoy.privileges ORDER BY 1, 2, 4, 6";
     List<String> expected = administrator.queryRows(CONTENTS);
     List<String> expectedPrivileges = administrator.queryRows(privilegeQuery);

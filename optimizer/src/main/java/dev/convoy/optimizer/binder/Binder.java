@@ -238,7 +238,7 @@ public final class Binder {
   }
 
   private static BoundStatement bindCopyFrom(BindingContext context, Statement.CopyFrom copy) {
-    TargetTable target = new TargetTable(context, context.getUserTable(copy.table()));
+    TargetTable target = new TargetTable(context, context.getStoredTable(copy.table()));
     List<Integer> ordinals = target.getOrdinals(copy.columnNames());
     Map<Integer, Expression> defaults =
         IntStream.range(0, target.getColumnCount())

@@ -33,6 +33,7 @@ public enum Setting {
   ALLOW_LONG_NAMES("convoy.allow_long_names", "off", Setting::normalizeBoolean),
   ALLOW_OUT_OF_RANGE_TIMES("convoy.allow_out_of_range_times", "off", Setting::normalizeBoolean),
   RESTORE_OWN_SETTINGS("convoy.restore_own_settings", "off", Setting::normalizeBoolean),
+  RESTORE_MATERIALIZED_VIEWS("convoy.restore_materialized_views", "off", Setting::normalizeBoolean),
   SNAPSHOT_ID("convoy.snapshot_id", "0", Units.COUNT::normalize),
   REPLAN_ROW_COUNT("convoy.replan_row_count", "250000", Units.COUNT::normalize),
   FALSE_DISTINCT_COUNT("convoy.false_distinct_count", "0", Units.COUNT::normalize),

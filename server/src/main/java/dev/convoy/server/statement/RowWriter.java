@@ -164,6 +164,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
+    new SchemaWriter(context).prepareCopy(copy.table());
     WriteTarget target = WriteTarget.open(context, copy.table());
     target.setChecks(listChecks(copy.table()));
     CopyLoader loader =

@@ -1,5 +1,9 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlException;
+import dev.convoy.server.security.Securable;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -114,16 +118,28 @@ public record SchemaWriter(StatementContext context) {
     RelationDescriptor.Table view = refresh.object();
     BoundQuery rows = refresh.rows();
     TableDescriptor table = context.transaction().truncateTable(view.descriptor());
-    context
-        .transaction()
-        .changeSchema(
-            new SchemaChange.Materialize(
-                table,
-                new RelationDescriptor.Materialization(
-                    view.findQuery().orElseThrow(), view.dependencies(), rows != null)));
+    setPopulated(view, table, rows != null);
     if (rows != null) {
       var _ = new RowWriter(context).insertQuery(table, rows, List.of());
     }
+  }
+
+  /** If {@code target} is a materialized view, raises 42809 unless its owner restores it, and marks it as populated. */
+  void prepareCopy(TableDescriptor target) {
+    if (!(context.getCatalog().findRelation(target.schema(), target.name()).orElse(null) instanceof RelationDescriptor.Table view) || view.materialization() == null) {
+      return;
+    }
+    if (!context.settings().isEnabled(Setting.RESTORE_MATERIALIZED_VIEWS)) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot copy to materialized view \"" + view.name() + "\"");
+    }
+    context.authorizer().checkOwner(Securable.of(view));
+    if (!view.isPopulated()) {
+      setPopulated(view, target, true);
+    }
+  }
+
+  private void setPopulated(RelationDescriptor.Table view, TableDescriptor storage, boolean isPopulated) {
+    context.transaction().changeSchema(new SchemaChange.Materialize(storage, new RelationDescriptor.Materialization(view.findQuery().orElseThrow(), view.dependencies(), isPopulated)));
   }
 
   public StatementResult truncateTables(BoundStatement.Truncate truncate) {

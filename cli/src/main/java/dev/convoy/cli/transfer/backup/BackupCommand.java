@@ -189,7 +189,7 @@ public final class BackupCommand implements Callable<Integer> {
                     : new TableLabel(object.get(3), object.get(1)).toString();
           };
       definitions.add(new BackupManifest.Definition(kind, table, object.get(2)));
-      if (kind.equals("table")) {
+      if (kind.equals("table") || kind.equals(BackupManifest.Definition.REFRESH_KIND)) {
         for (String condition : new TableSplitter(client, partRowCount).splitTable(table)) {
           parts.add(
               new BackupManifest.Part(

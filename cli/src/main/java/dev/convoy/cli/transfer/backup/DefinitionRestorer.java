@@ -11,6 +11,7 @@ import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,6 @@ import java.util.stream.Collectors;
 /** Runs the definitions of a backup: all of them, or those of the tables in {@code tableNames}. */
 final class DefinitionRestorer {
   private static final int MAX_TRANSACTION_BYTES = 24 << 20;
-  private static final String REFRESH_KIND = "refresh";
   private static final String CHECK_KIND = "check";
   private static final int MAX_REPORTED_LENGTH = 10_000;
   private static final Pattern CREATE_RELATION =
@@ -49,7 +49,6 @@ final class DefinitionRestorer {
 
   private static final Pattern FAILED_CHECK =
       Pattern.compile(INVALID_DEFINITION + "|" + SqlState.CHECK_VIOLATION.getCode());
-  private static final Pattern FAILED_QUERY = Pattern.compile("(?:0A|21|22|42|54)...|55000");
 
   private final List<BackupManifest.Definition> definitions;
   private final List<String> tableNames;
@@ -64,7 +63,7 @@ final class DefinitionRestorer {
    * Creates all remaining objects but the default settings, in one transaction unless they are too
    * large for that. Call it in an open transaction, which it commits.
    */
-  void createObjects(Client client, RestoreProgress progress) throws SQLException {
+  void createObjects(Client client, RestoreProgress progress) throws SQLException, IOException {
     int index = progress.readNextDefinitionIndex(client);
     if (index < definitions.size()) {
       createObjects(client, progress, index);
@@ -73,7 +72,7 @@ final class DefinitionRestorer {
   }
 
   private void createObjects(Client client, RestoreProgress progress, int firstIndex)
-      throws SQLException {
+      throws SQLException, IOException {
     DefaultPrivileges defaults = readDefaultPrivileges(client, progress.tableName() + "_probe");
     resetPrivileges(client, "public." + progress.tableName(), defaults);
     long byteCount = 0;
@@ -93,7 +92,7 @@ final class DefinitionRestorer {
 
   private void createObject(
       Client client, BackupManifest.Definition definition, DefaultPrivileges defaults)
-      throws SQLException {
+      throws SQLException, IOException {
     if (definition.kind().equals("schema")) {
       createSchema(client, definition.table());
       return;
@@ -118,12 +117,19 @@ final class DefinitionRestorer {
 
     } else if (definition.kind().equals("index") || definition.kind().equals("comment")) {
       var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
-    } else if (definition.kind().equals(REFRESH_KIND) || definition.kind().equals(CHECK_KIND)) {
+    } else if (definition.kind().equals(BackupManifest.Definition.REFRESH_KIND)) {
+      // Marks the view as populated, so that the concurrent loads of its parts change no definition.
+      var _ = client.copyIn("COPY " + TableLabel.qualifyName(definition.table()) + " FROM STDIN", _ -> {});
+    } else if (definition.kind().equals(CHECK_KIND)) {
       return;
     } else if (!relation.lookingAt()) {
       client.execute(String.join("; ", listStatements(definition)));
     } else if (definition.kind().equals("table")) {
       createTable(client, definition);
+      resetPrivileges(client, getQualifiedName(relation), defaults);
+    } else if (!tableNames.isEmpty()) {
+      // If a selected materialized view were left out, its rows could reach a relation of the same name.
+      client.execute(definition.sql());
       resetPrivileges(client, getQualifiedName(relation), defaults);
     } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
       resetPrivileges(client, getQualifiedName(relation), defaults);
@@ -143,21 +149,6 @@ final class DefinitionRestorer {
     }
   }
 
-  /**
-   * Call it once all rows are loaded. Returns a description of each materialized view whose query
-   * fails.
-   */
-  List<String> refreshViews(Client client) throws SQLException {
-    omissions.clear();
-    for (BackupManifest.Definition definition : definitions) {
-      if (tableNames.isEmpty() && definition.kind().equals(REFRESH_KIND)) {
-        client.execute("BEGIN");
-        var _ = tryStatement(client, definition.sql(), FAILED_QUERY);
-        client.execute("COMMIT");
-      }
-    }
-    return List.copyOf(omissions);
-  }
 
   /**
    * Call it in a transaction, once all rows are loaded. Returns a description of each check that

@@ -78,6 +78,7 @@ public final class RestoreCommand implements Callable<Integer> {
           Client client = Client.connectWithFixedSettings(connection, hostIndex);
           client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
           client.changeSettingIfAllowed("convoy.allow_large_rows = on");
+          client.execute("SET convoy.restore_materialized_views = on");
           return client;
         };
     try (Client client = connector.openClient(0)) {
@@ -98,7 +99,6 @@ public final class RestoreCommand implements Callable<Integer> {
     List<String> omissions = new ArrayList<>();
     try (Client client = connector.openClient(0)) {
       omissions.addAll(progressTable.readOmissions(client));
-      omissions.addAll(definitions.refreshViews(client));
       client.execute("BEGIN; DROP TABLE " + progressTable.tableName());
       omissions.addAll(definitions.addChecks(client));
       omissions.forEach(omission -> System.out.println("left out: " + omission));

@@ -59,7 +59,7 @@ record TableSplitter(Client client, long partRowCount) {
     return """
       SELECT a.attname, format_type(a.atttypid, NULL) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid
         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-      WHERE %s AND c.relkind = 'r' AND format_type(a.atttypid, NULL) ~ '^(integer|bigint|date|timestamp[a-z ]*)$'
+      WHERE %s AND c.relkind IN ('r', 'm') AND format_type(a.atttypid, NULL) ~ '^(integer|bigint|date|timestamp[a-z ]*)$'
       ORDER BY strpos(array_to_string(c.reloptions, ',') || ',', 'sort_key=' || a.attname || ',') = 0,
         format_type(a.atttypid, NULL) LIKE '%%int%%', NOT a.attnotnull, a.attnum
       LIMIT 1"""
