@@ -107,7 +107,8 @@ final class SchemaTest {
       }
       administrator.execute("GRANT INSERT ON depot.totals TO clerk");
       administrator.assertFails("42809", "COPY depot.totals FROM STDIN");
-      clerk.assertFails("42501", "SET convoy.restore_materialized_views = on; COPY totals FROM STDIN");
+      clerk.assertFails(
+          "42501", "SET convoy.restore_materialized_views = on; COPY totals FROM STDIN");
       clerk.execute(
           "DROP TABLE foreign_rows; CREATE MATERIALIZED VIEW clerk.copy AS SELECT DISTINCT current_user FROM parcels");
       administrator.execute("REFRESH MATERIALIZED VIEW clerk.copy");

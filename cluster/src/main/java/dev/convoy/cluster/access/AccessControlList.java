@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * no grant to the owner.
  *
  * @param revokedOwnerPrivileges the only privileges that the owner lacks; null if there are none
+ * @param unscopedGrants those of a schema's default {@code grants} that a REVOKE without IN SCHEMA
+ *     also removes, since their scope is unknown; null if there are none
  */
 @Tag("AccessControlList")
 public record AccessControlList(
     String ownerName,
     Map<String, Set<Privilege>> grants,
-    @Appended @Nullable Set<Privilege> revokedOwnerPrivileges) {
+    @Appended @Nullable Set<Privilege> revokedOwnerPrivileges,
+    @Appended @Nullable Map<String, Set<Privilege>> unscopedGrants) {
   /** The owner of an object whose role no longer exists. No role has this name. */
   public static final String DROPPED_OWNER_NAME = "";
 
@@ -31,6 +34,16 @@ public record AccessControlList(
       revokedOwnerPrivileges =
           revokedOwnerPrivileges.isEmpty() ? null : EnumSet.copyOf(revokedOwnerPrivileges);
     }
+    if (unscopedGrants != null && unscopedGrants.isEmpty()) {
+      unscopedGrants = null;
+    }
+  }
+
+  public AccessControlList(
+      String ownerName,
+      Map<String, Set<Privilege>> grants,
+      @Nullable Set<Privilege> revokedOwnerPrivileges) {
+    this(ownerName, grants, revokedOwnerPrivileges, null);
   }
 
   public static AccessControlList create(String ownerName, Map<String, Set<Privilege>> grants) {
@@ -97,6 +110,30 @@ public record AccessControlList(
   /** As {@link #withChange}, but leaves {@code revokedOwnerPrivileges} as they are. */
   private AccessControlList withChangedGrant(
       String granteeName, Set<Privilege> privileges, boolean isRevoke) {
+    return new AccessControlList(
+        ownerName,
+        changeGrants(grants, granteeName, privileges, isRevoke),
+        revokedOwnerPrivileges,
+        unscopedGrants == null
+            ? null
+            : changeGrants(unscopedGrants, granteeName, privileges, true));
+  }
+
+  /** Applies a REVOKE without IN SCHEMA to the default privileges of a schema. */
+  public AccessControlList withoutUnscopedGrant(String granteeName, Set<Privilege> privileges) {
+    return unscopedGrants == null
+        ? this
+        : withChangedGrant(
+            granteeName,
+            Sets.intersection(privileges, unscopedGrants.getOrDefault(granteeName, Set.of())),
+            true);
+  }
+
+  private static Map<String, Set<Privilege>> changeGrants(
+      Map<String, Set<Privilege>> grants,
+      String granteeName,
+      Set<Privilege> privileges,
+      boolean isRevoke) {
     Set<Privilege> granted = EnumSet.noneOf(Privilege.class);
     granted.addAll(grants.getOrDefault(granteeName, Set.of()));
     if (isRevoke) {
@@ -106,7 +143,7 @@ public record AccessControlList(
     }
     Map<String, Set<Privilege>> changed = new TreeMap<>(grants);
     changed.compute(granteeName, (_, _) -> granted.isEmpty() ? null : granted);
-    return new AccessControlList(ownerName, changed, revokedOwnerPrivileges);
+    return changed;
   }
 
   public AccessControlList withoutGrantee(String granteeName) {

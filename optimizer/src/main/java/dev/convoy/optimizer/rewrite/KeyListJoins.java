@@ -110,7 +110,9 @@ final class KeyListJoins {
           SqlType type =
               types.size() == 1
                   ? types.getFirst()
-                  : TypeCoercion.isString(field.type()) ? SqlType.TEXT : TypeCoercion.removeModifiers(TypeCoercion.getCommonType("IN", types));
+                  : TypeCoercion.isString(field.type())
+                      ? SqlType.TEXT
+                      : TypeCoercion.removeModifiers(TypeCoercion.getCommonType("IN", types));
           columns.add(context.ids.createColumn("key", type));
           equalities.add(
               context.factory.createComparison(ComparisonOperator.EQUAL, field, columns.getLast()));

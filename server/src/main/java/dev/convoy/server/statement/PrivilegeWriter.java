@@ -54,8 +54,25 @@ record PrivilegeWriter(
         list = applyGrant(list, grant, granteeName, privileges);
       }
       store.putList(object, list);
+      if (grant.isRevoke()
+          && object.equals(Securable.ofFutureRelations(ObjectKind.NO_SCHEMA, object.name()))) {
+        revokeUnscopedGrants(object.name(), granteeNames, privileges);
+      }
     }
     scopes.getConflictingOwnerNames().forEach(store::requireNoNewReference);
+  }
+
+  private void revokeUnscopedGrants(
+      String ownerName, List<String> granteeNames, Set<Privilege> privileges) {
+    Securable defaults = Securable.ofFutureRelations(SchemaNames.PUBLIC, ownerName);
+    AccessControlList stored = store.readCatalog().getList(defaults);
+    AccessControlList changed = stored;
+    for (String granteeName : granteeNames) {
+      changed = changed.withoutUnscopedGrant(granteeName, privileges);
+    }
+    if (!changed.equals(stored)) {
+      store.putList(defaults, changed);
+    }
   }
 
   private AccessControlList applyGrant(

@@ -1,9 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlException;
-import dev.convoy.server.security.Securable;
-import dev.convoy.server.settings.Setting;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -21,6 +17,10 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessStore;
+import dev.convoy.server.security.Securable;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -124,13 +124,19 @@ public record SchemaWriter(StatementContext context) {
     }
   }
 
-  /** If {@code target} is a materialized view, raises 42809 unless its owner restores it, and marks it as populated. */
+  /**
+   * If {@code target} is a materialized view, raises 42809 unless its owner restores it, and marks
+   * it as populated.
+   */
   void prepareCopy(TableDescriptor target) {
-    if (!(context.getCatalog().findRelation(target.schema(), target.name()).orElse(null) instanceof RelationDescriptor.Table view) || view.materialization() == null) {
+    if (!(context.getCatalog().findRelation(target.schema(), target.name()).orElse(null)
+            instanceof RelationDescriptor.Table view)
+        || view.materialization() == null) {
       return;
     }
     if (!context.settings().isEnabled(Setting.RESTORE_MATERIALIZED_VIEWS)) {
-      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot copy to materialized view \"" + view.name() + "\"");
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "cannot copy to materialized view \"" + view.name() + "\"");
     }
     context.authorizer().checkOwner(Securable.of(view));
     if (!view.isPopulated()) {
@@ -138,8 +144,15 @@ public record SchemaWriter(StatementContext context) {
     }
   }
 
-  private void setPopulated(RelationDescriptor.Table view, TableDescriptor storage, boolean isPopulated) {
-    context.transaction().changeSchema(new SchemaChange.Materialize(storage, new RelationDescriptor.Materialization(view.findQuery().orElseThrow(), view.dependencies(), isPopulated)));
+  private void setPopulated(
+      RelationDescriptor.Table view, TableDescriptor storage, boolean isPopulated) {
+    context
+        .transaction()
+        .changeSchema(
+            new SchemaChange.Materialize(
+                storage,
+                new RelationDescriptor.Materialization(
+                    view.findQuery().orElseThrow(), view.dependencies(), isPopulated)));
   }
 
   public StatementResult truncateTables(BoundStatement.Truncate truncate) {

@@ -118,8 +118,11 @@ final class DefinitionRestorer {
     } else if (definition.kind().equals("index") || definition.kind().equals("comment")) {
       var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
     } else if (definition.kind().equals(BackupManifest.Definition.REFRESH_KIND)) {
-      // Marks the view as populated, so that the concurrent loads of its parts change no definition.
-      var _ = client.copyIn("COPY " + TableLabel.qualifyName(definition.table()) + " FROM STDIN", _ -> {});
+      // Marks the view as populated, so that the concurrent loads of its parts change no
+      // definition.
+      var _ =
+          client.copyIn(
+              "COPY " + TableLabel.qualifyName(definition.table()) + " FROM STDIN", _ -> {});
     } else if (definition.kind().equals(CHECK_KIND)) {
       return;
     } else if (!relation.lookingAt()) {
@@ -128,7 +131,8 @@ final class DefinitionRestorer {
       createTable(client, definition);
       resetPrivileges(client, getQualifiedName(relation), defaults);
     } else if (!tableNames.isEmpty()) {
-      // If a selected materialized view were left out, its rows could reach a relation of the same name.
+      // If a selected materialized view were left out, its rows could reach a relation of the same
+      // name.
       client.execute(definition.sql());
       resetPrivileges(client, getQualifiedName(relation), defaults);
     } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
@@ -148,7 +152,6 @@ final class DefinitionRestorer {
       client.createMissingSchema(schema);
     }
   }
-
 
   /**
    * Call it in a transaction, once all rows are loaded. Returns a description of each check that

@@ -34,7 +34,9 @@ public record BackupManifest(
     /** The {@code sql} of this kind is not run, but reported as left out. */
     public static final String OMISSION_KIND = "omission";
 
-    /** A populated materialized view. Its rows are loaded from parts, and {@code sql} is not run. */
+    /**
+     * A populated materialized view. Its rows are loaded from parts, and {@code sql} is not run.
+     */
     public static final String REFRESH_KIND = "refresh";
 
     public boolean isPrivileges() {

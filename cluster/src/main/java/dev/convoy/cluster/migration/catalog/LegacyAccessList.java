@@ -5,8 +5,10 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,19 +31,29 @@ record LegacyAccessList(
   }
 
   /**
-   * Returns the default privileges of one scope. Those without a recorded scope are for all
-   * schemas.
+   * Returns the default privileges of one scope. Those without a recorded scope must not reach
+   * other schemas than public.
    */
   AccessControlList selectDefaults(boolean isInSchema) {
     AccessControlList list =
         new AccessControlList(ownerName, Map.of(), isInSchema ? null : revokedOwnerPrivileges);
+    Map<String, Set<Privilege>> unscopedGrants = new TreeMap<>();
     for (Map.Entry<String, Set<Privilege>> grant : grants.entrySet()) {
       ScopedPrivileges scopes = getScopes(grant.getKey(), grant.getValue());
+      Set<Privilege> unscoped =
+          Sets.difference(grant.getValue(), Sets.union(scopes.global(), scopes.inSchema()));
       list =
           list.withDefaultChange(
-              grant.getKey(), isInSchema ? scopes.inSchema() : scopes.global(), false, isInSchema);
+              grant.getKey(),
+              isInSchema ? Sets.union(scopes.inSchema(), unscoped) : scopes.global(),
+              false,
+              isInSchema);
+      if (isInSchema && !unscoped.isEmpty()) {
+        unscopedGrants.put(grant.getKey(), EnumSet.copyOf(unscoped));
+      }
     }
-    return list;
+    return new AccessControlList(
+        ownerName, list.grants(), list.revokedOwnerPrivileges(), unscopedGrants);
   }
 
   private ScopedPrivileges getScopes(String granteeName, Set<Privilege> granted) {
@@ -49,10 +61,6 @@ record LegacyAccessList(
       return new ScopedPrivileges(Set.of(), granted);
     }
     ScopedPrivileges recorded = scopedGrants == null ? null : scopedGrants.get(granteeName);
-    return recorded == null
-        ? new ScopedPrivileges(granted, Set.of())
-        : new ScopedPrivileges(
-            Sets.union(recorded.global(), Sets.difference(granted, recorded.inSchema())),
-            recorded.inSchema());
+    return recorded == null ? new ScopedPrivileges(Set.of(), Set.of()) : recorded;
   }
 }

@@ -29,10 +29,13 @@ final class LegacyAccessListTest {
     assertThat(list.selectDefaults(false))
         .isEqualTo(
             new AccessControlList(
-                "loader",
-                Map.of("scoped", Set.of(Privilege.SELECT), "unscoped", Set.of(Privilege.UPDATE)),
-                Set.of(Privilege.DELETE)));
-    assertThat(list.selectDefaults(true))
+                "loader", Map.of("scoped", Set.of(Privilege.SELECT)), Set.of(Privilege.DELETE)));
+    AccessControlList inPublic = list.selectDefaults(true);
+    assertThat(inPublic.grants()).containsEntry("unscoped", Set.of(Privilege.UPDATE));
+    Set<Privilege> all = Privilege.listRelationPrivileges();
+    assertThat(inPublic.withDefaultChange("unscoped", all, true, true))
+        .isEqualTo(
+            inPublic.withoutUnscopedGrant("unscoped", all).withoutUnscopedGrant("scoped", all))
         .isEqualTo(
             AccessControlList.create(
                 "loader",
