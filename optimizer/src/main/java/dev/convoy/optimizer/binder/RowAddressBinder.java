@@ -23,11 +23,10 @@ public final class RowAddressBinder {
     return RowAddress.listOrdinals(
         indexes,
         index ->
-            PREDICATE_ORDINALS
-                .asMap()
-                .computeIfAbsent(
-                    new PredicateKey(table, index.predicateSql()),
-                    _ -> listPredicateOrdinals(table, index)),
+            SharedCaches.getOrLoad(
+                PREDICATE_ORDINALS,
+                new PredicateKey(table, index.predicateSql()),
+                _ -> listPredicateOrdinals(table, index)),
         isUpdate);
   }
 

@@ -1,8 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
@@ -20,11 +19,8 @@ import java.util.List;
 /** Binds expressions that read only one row of {@code table}, whose values are in {@code row}. */
 record RowExpressions(BindingContext context, TableDescriptor table, List<Column> row) {
   /** Each write binds the conditions again, because they may read the clock or a setting. */
-  private static final LoadingCache<String, Term> PARSED_CONDITIONS =
-      CacheBuilder.newBuilder()
-          .weakKeys()
-          .softValues()
-          .build(CacheLoader.from(SqlParser::parseExpression));
+  private static final Cache<String, Term> PARSED_CONDITIONS =
+      CacheBuilder.newBuilder().weakKeys().softValues().build();
 
   RowExpressions(BindingContext context, TableDescriptor table) {
     this(context, table, FromBinder.createScan(context, table, false).columns());
@@ -32,7 +28,10 @@ record RowExpressions(BindingContext context, TableDescriptor table, List<Column
 
   /** Returns a condition that is TRUE for the rows that violate {@code check}. */
   Expression bindViolation(TableConstraint.Check check) {
-    return new Not(bindCheck(PARSED_CONDITIONS.getUnchecked(check.conditionSql())));
+    return new Not(
+        bindCheck(
+            SharedCaches.getOrLoad(
+                PARSED_CONDITIONS, check.conditionSql(), SqlParser::parseExpression)));
   }
 
   Expression bindCheck(Term condition) {

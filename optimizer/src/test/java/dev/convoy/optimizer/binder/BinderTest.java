@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -16,11 +17,17 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.With;
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +103,32 @@ class BinderTest {
         .filter(kind::isInstance)
         .map(kind::cast)
         .toList();
+  }
+
+  @Test
+  void bindsACheckWhileAnotherSessionHasYieldedInIt() {
+    List<TableConstraint.Check> checks =
+        List.of(new TableConstraint.Check(1, "positive", "a > 0", true));
+    Supplier<?> binding =
+        () ->
+            new Binder(catalog, EvaluationContext.DEFAULT, (_, _) -> Optional.empty())
+                .bindChecks(tables.getFirst(), checks);
+    Runnable yieldInParser =
+        () -> {
+          if (StackWalker.getInstance()
+              .walk(
+                  frames ->
+                      frames.anyMatch(
+                          frame -> frame.getClassName().equals(SqlParser.class.getName())))) {
+            assertThat(CompletableFuture.supplyAsync(binding, Thread::startVirtualThread))
+                .succeedsWithin(Duration.ofSeconds(20));
+            throw new SqlException(SqlState.QUERY_CANCELED, "cancelled");
+          }
+        };
+
+    assertThatThrownBy(() -> Cancellation.callWithCheck(yieldInParser, binding))
+        .isInstanceOf(SqlException.class)
+        .hasMessage("cancelled");
   }
 
   @ParameterizedTest
