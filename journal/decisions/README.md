@@ -92,6 +92,7 @@
 
 - [The size of the catalog](catalog/catalog_size.md)
 - [The catalog types across an upgrade](catalog/catalog_types_across_an_upgrade.md)
+- [Column types, checks, sequences and unique keys](catalog/constraints_and_sequences.md)
 - [Real OID types, and where their names come from](catalog/oid_types_and_object_names.md)
 - [An OID is not reused](catalog/oids_are_not_reused.md)
 - [Table privileges and role limits](catalog/privileges.md)

@@ -29,6 +29,8 @@ public interface Cluster extends AutoCloseable {
   /** Returns the snapshots that outlive a session, for backups. */
   RetainedSnapshots getRetainedSnapshots();
 
+  Sequences getSequences();
+
   /** Starts a transaction without any message, so every statement can afford one. */
   Transaction beginTransaction(IsolationLevel isolationLevel);
 

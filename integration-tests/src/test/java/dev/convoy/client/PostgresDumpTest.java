@@ -104,13 +104,13 @@ class PostgresDumpTest {
         """
         CREATE SEQUENCE numbers;
         CREATE TABLE dumped_loads (id serial UNIQUE, number bigint DEFAULT nextval('numbers'), transit interval day to hour, weight numeric(5, -2));
+        CREATE UNIQUE INDEX ON dumped_loads (abs(id));
         INSERT INTO dumped_loads (transit, weight) VALUES ('9 days', 900), ('10 days', 1000)""");
     CommandResult result = importSchema("--format=plain");
     assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
     assertThat(result.output().substring(result.output().indexOf("All rows are loaded.")))
-        .contains(
-            "UNIQUE (id)", "number: DEFAULT", "transit: the precision", "weight: the precision")
-        .doesNotContain("id: DEFAULT");
+        .contains("abs(id)", "transit: the precision", "weight: the precision")
+        .doesNotContain("DEFAULT", "UNIQUE (id)");
     String sql = "SELECT max(transit)::text, max(weight) FROM dumped_loads";
     assertThat(convoy.queryRows(sql)).isEqualTo(postgres.queryRows(sql));
   }

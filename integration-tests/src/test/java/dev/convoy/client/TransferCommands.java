@@ -34,7 +34,8 @@ final class TransferCommands {
         ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM PUBLIC;
         ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO convoy;
         REVOKE ALL ON SCHEMA public FROM convoy; GRANT CONNECT, TEMPORARY ON DATABASE convoy TO PUBLIC""");
-    for (String kind : List.of("schema", "materialized view", "view", "table", "role")) {
+    for (String kind :
+        List.of("schema", "materialized view", "view", "table", "sequence", "role")) {
       for (String name :
           client.queryRows("SELECT name FROM convoy.definitions WHERE kind = '" + kind + "'")) {
         client.execute(

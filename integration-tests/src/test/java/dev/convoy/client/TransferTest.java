@@ -261,7 +261,6 @@ class TransferTest {
             "table sales.import_orders: shard key order_id, sort key placed_on",
             "All rows are loaded.",
             "left out: sales.import_orders.updated_at: the precision",
-            "left out: CREATE SEQUENCE",
             "left out: CREATE INDEX",
             "FOREIGN KEY",
             "import_orders.details: the type jsonb; the column is text");

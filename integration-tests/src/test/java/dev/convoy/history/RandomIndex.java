@@ -36,7 +36,7 @@ record RandomIndex(String name, String table, List<String> columnNames, String p
   static RandomIndex drawIndex(String name, Suite suite, RandomGenerator random) {
     List<List<String>> tables =
         switch (suite) {
-          case BASIC -> TABLES;
+          case BASIC, CONSTRAINED -> TABLES;
           case EXTENDED -> EXTENDED_TABLES;
           case KEYED -> KEYED_TABLES;
         };

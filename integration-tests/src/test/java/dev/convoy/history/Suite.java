@@ -12,7 +12,12 @@ enum Suite {
   /** Runs in addition to {@link #BASIC}. Its clients use the extended query protocol. */
   EXTENDED(3, 2, 1),
   /** Runs in addition to both. Its batches of changes by key keep compaction running. */
-  KEYED(3, 1, 1);
+  KEYED(3, 1, 1),
+  /**
+   * Runs in addition to {@link #BASIC}. Its clients compete for unique keys and for sequence
+   * values.
+   */
+  CONSTRAINED(6, 2, 0);
 
   private final int writerCount;
   private final int readerCount;
@@ -37,11 +42,11 @@ enum Suite {
   }
 
   int getFirstWriteId() {
-    return (listIncluded().size() - 1) * WorkloadSql.MAX_WRITE_COUNT;
+    return (EnumSet.range(BASIC, this).size() - 1) * WorkloadSql.MAX_WRITE_COUNT;
   }
 
   /** Returns the suites that run if this one is selected. */
   List<Suite> listIncluded() {
-    return List.copyOf(EnumSet.range(BASIC, this));
+    return this == CONSTRAINED ? List.of(BASIC, this) : List.copyOf(EnumSet.range(BASIC, this));
   }
 }

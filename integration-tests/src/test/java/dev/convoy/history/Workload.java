@@ -83,6 +83,9 @@ final class Workload implements AutoCloseable {
         statements.addAll(KeyedSql.createSetup());
         KeyedSql.INDEXES.forEach(index -> statements.addAll(index.formatCreate()));
       }
+      if (writeCounts.containsKey(Suite.CONSTRAINED)) {
+        statements.addAll(ConstrainedWrite.SETUP);
+      }
       for (String sql : statements) {
         Sql.executeStatement(connection, sql);
       }

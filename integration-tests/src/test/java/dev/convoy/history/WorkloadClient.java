@@ -183,6 +183,20 @@ final class WorkloadClient implements AutoCloseable {
           sendTransfer(writeId, kind, startTime);
       case PREPARED_RETURNING -> checkReportedCount(writeId, write.insertReturning(), startTime);
       case BATCH -> checkReportedCount(writeId, write.insertBatch(), startTime);
+      case UNIQUE_UPSERT ->
+          checkReportedCount(
+              writeId,
+              new ConstrainedWrite(write.connection(), writeId, random).upsertCodes(),
+              startTime);
+      case UNIQUE_CLAIM -> {
+        isCommitSent = false;
+        checkReportedCount(
+            writeId,
+            new ConstrainedWrite(write.connection(), writeId, random).claimSlot(),
+            startTime);
+        isCommitSent = true;
+        executeStatement("COMMIT");
+      }
       case PIPELINE -> checkReportedCount(writeId, write.sendPipeline(), startTime);
       case UPSERT -> checkReportedCount(writeId, write.upsertRegisters(random), startTime);
       case SAVEPOINT_COPY,
@@ -350,6 +364,7 @@ final class WorkloadClient implements AutoCloseable {
                 switch (suite) {
                   case BASIC -> WorkloadSql.createRead(firstId, lastId, streamsRows);
                   case EXTENDED -> ExtendedSql.createRead(firstId, lastId);
+                  case CONSTRAINED -> ConstrainedWrite.createRead(firstId, lastId);
                   case KEYED -> KeyedSql.createRead(firstId, lastId);
                 })) {
       while (rows.next()) {

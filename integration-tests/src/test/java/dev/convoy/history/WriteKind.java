@@ -47,6 +47,10 @@ enum WriteKind {
   REINSERT_BATCH(1),
   /** Single-row statements and a savepoint, whose writes are pipelined and deferred. */
   UPDATE_STATEMENTS(1),
+  /** Like {@link #UPSERT}, by a unique key that is not the shard key. */
+  UNIQUE_UPSERT(2),
+  /** Takes, moves or frees a contended unique key, and inserts rows with sequence values. */
+  UNIQUE_CLAIM(20),
   /** This and all later kinds are a {@link LockedWrite}. */
   INSERT_BESIDE_MIGRATION(2),
   TABLE_MIGRATION(2),
@@ -110,6 +114,9 @@ enum WriteKind {
   }
 
   Suite getSuite() {
+    if (this == UNIQUE_UPSERT || this == UNIQUE_CLAIM) {
+      return Suite.CONSTRAINED;
+    }
     if (KEYED_CYCLE.contains(this)) {
       return Suite.KEYED;
     }
@@ -117,6 +124,9 @@ enum WriteKind {
   }
 
   static WriteKind fromWriteId(int writeId) {
+    if (writeId >= Suite.CONSTRAINED.getFirstWriteId()) {
+      return writeId % 2 == 0 ? UNIQUE_UPSERT : UNIQUE_CLAIM;
+    }
     if (writeId >= Suite.KEYED.getFirstWriteId()) {
       return KEYED_CYCLE.get(writeId % KEYED_CYCLE.size());
     }

@@ -93,6 +93,7 @@ final class RefusedDefinitionTest {
             List.of(),
             true,
             predicateVersion,
+            null,
             null),
         IndexBinder::bindMaintainedPredicate);
   }

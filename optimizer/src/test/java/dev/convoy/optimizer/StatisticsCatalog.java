@@ -165,6 +165,7 @@ public final class StatisticsCatalog implements Catalog {
                 index.spreadKeys(),
                 index.isReady(),
                 version,
+                null,
                 null));
   }
 

@@ -110,7 +110,7 @@ final class AccessControlBuilder extends PostgresBaseVisitor<Statement> {
     }
     List<String> names = Lexemes.getNames(context.identifiers());
     if (context.ALL() != null) {
-      return new GrantTarget.AllRelations(names);
+      return new GrantTarget.AllRelations(names, context.SEQUENCES() != null);
     }
     return context.SCHEMA() != null
         ? new GrantTarget.Schemas(names)

@@ -14,7 +14,6 @@ import dev.convoy.parser.grammar.PostgresParser.StringContext;
 import dev.convoy.parser.grammar.PostgresParser.TablePrimaryContext;
 import dev.convoy.parser.grammar.PostgresParser.TypedLiteralContext;
 import dev.convoy.parser.syntax.QualifiedName;
-import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.format.Strings;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -126,16 +125,14 @@ public final class QueryRenamer {
     return name != null
         && Lexemes.getTokenName(name.getStop())
             .matches(
-                "regclass|regtype|pg_get_viewdef|pg_(relation|table|indexes|total_relation)_size");
+                "regclass|regtype|nextval|currval|setval|pg_get_viewdef|pg_(relation|table|indexes|total_relation)_size");
   }
 
   private void rewriteLiteral(
       StringContext literal, Function<QualifiedName, Optional<RelationChange>> changeFinder) {
     String text = Lexemes.getString(literal);
     if (text.matches("(?:[^\\s\",()\\[]++|\"[^\"]*+\")++")) {
-      List<String> parts = ObjectKeys.splitName(text).reversed();
-      QualifiedName name =
-          new QualifiedName(parts.size() > 1 ? parts.get(1) : null, parts.getFirst());
+      QualifiedName name = QualifiedName.parse(text);
       changeFinder
           .apply(name)
           .filter(change -> !change.newName().equals(name))

@@ -212,9 +212,7 @@ public final class SqlParser {
    * unqualified name from {@code renamer} for each column reference.
    */
   public static String renameColumns(String sql, UnaryOperator<String> renamer) {
-    ParserRuleContext tree =
-        BoundedParser.parse(
-            new StatementTokenizer(sql).readStatement(), PostgresParser::singleExpression);
+    ParserRuleContext tree = parseExpressionTree(sql);
     return replaceRanges(
         sql,
         QueryScopes.findNodes(tree, PostgresParser.NameContext.class),
@@ -240,15 +238,35 @@ public final class SqlParser {
     return names;
   }
 
+  /**
+   * Returns the expression {@code sql} with the text of {@code replacer} for each outermost call of
+   * the function {@code name}.
+   */
+  public static String replaceCalls(String sql, String name, UnaryOperator<String> replacer) {
+    List<PostgresParser.FunctionCallContext> calls = new ArrayList<>();
+    for (var call :
+        QueryScopes.findNodes(parseExpressionTree(sql), PostgresParser.FunctionCallContext.class)) {
+      if (Lexemes.getTokenName(call.functionName().getStop()).equals(name)
+          && (calls.isEmpty() || getRange(call).disjoint(getRange(calls.getLast())))) {
+        calls.add(call);
+      }
+    }
+    return replaceRanges(
+        sql, calls, SqlParser::getRange, call -> replacer.apply(Lexemes.getSourceText(call)));
+  }
+
+  private static PostgresParser.ExpressionContext parseExpressionTree(String sql) {
+    return BoundedParser.parse(
+            new StatementTokenizer(sql).readStatement(), PostgresParser::singleExpression)
+        .expression();
+  }
+
   private static Interval getRange(ParserRuleContext node) {
     return Interval.of(node.getStart().getStartIndex(), node.getStop().getStopIndex());
   }
 
   /** Parses one value expression, such as a column default. */
   public static Term parseExpression(String sql) {
-    List<CommonToken> tokens = new StatementTokenizer(sql).readStatement();
-    return new QueryBuilder()
-        .getTermBuilder()
-        .buildTerm(BoundedParser.parse(tokens, PostgresParser::singleExpression).expression());
+    return new QueryBuilder().getTermBuilder().buildTerm(parseExpressionTree(sql));
   }
 }

@@ -67,6 +67,7 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
     } else if (context.INSERT() != null) {
       action =
           new MergeClause.Insert(
+              SequenceBuilder.getOverriding(context.overriding()),
               Lexemes.getNames(context.identifierList()),
               context.valuesRow() == null
                   ? List.of()
@@ -83,6 +84,7 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
         with,
         buildTarget(context.qualifiedName(), context.identifier()),
         Lexemes.getNames(context.identifierList()),
+        SequenceBuilder.getOverriding(context.overriding()),
         context.query() == null ? null : queries.buildQuery(context.query()),
         conflict == null
             ? null
@@ -178,6 +180,7 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
   @Override
   public Statement visitCreateIndex(PostgresParser.CreateIndexContext context) {
     return new Statement.CreateIndex(
+        context.UNIQUE() != null,
         context.name == null ? null : Lexemes.getName(context.name),
         context.ifNotExists() != null,
         Lexemes.getQualifiedName(context.qualifiedName()),
@@ -259,7 +262,24 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
 
   @Override
   public Statement visitTruncate(PostgresParser.TruncateContext context) {
-    return new Statement.Truncate(getQualifiedNames(context.qualifiedNames().qualifiedName()));
+    return new Statement.Truncate(
+        getQualifiedNames(context.qualifiedNames().qualifiedName()), context.RESTART() != null);
+  }
+
+  @Override
+  public Statement visitCreateSequence(PostgresParser.CreateSequenceContext context) {
+    return new Statement.CreateSequence(
+        Lexemes.getQualifiedName(context.qualifiedName()),
+        context.ifNotExists() != null,
+        SequenceBuilder.buildOptions(context.sequenceOption()));
+  }
+
+  @Override
+  public Statement visitAlterSequence(PostgresParser.AlterSequenceContext context) {
+    return new Statement.AlterSequence(
+        Lexemes.getQualifiedName(context.qualifiedName()),
+        context.ifExists() != null,
+        SequenceBuilder.buildOptions(context.sequenceOption()));
   }
 
   @Override

@@ -3,11 +3,13 @@ package dev.convoy.parser;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.ConstraintDefinition;
+import dev.convoy.parser.syntax.IdentityDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.parser.syntax.TableElement;
+import dev.convoy.types.IdentityKind;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -51,6 +53,7 @@ final class TableDefinitionBuilder {
                 Lexemes.getQualifiedName(element.qualifiedName()),
                 isIncluded("defaults", element.likeOption()),
                 isIncluded("constraints", element.likeOption()),
+                isIncluded("identity", element.likeOption()),
                 isIncluded("indexes", element.likeOption()),
                 isIncluded("comments", element.likeOption())));
         continue;
@@ -161,6 +164,17 @@ final class TableDefinitionBuilder {
           new TableChange.SetDefault(
               Lexemes.getName(set.identifier()),
               set.expression() == null ? null : Lexemes.getSourceText(set.expression()));
+      case PostgresParser.AddIdentityContext add ->
+          new TableChange.AddIdentity(
+              Lexemes.getName(add.identifier()), SequenceBuilder.buildIdentity(add.identity()));
+      case PostgresParser.DropIdentityContext drop ->
+          new TableChange.DropIdentity(Lexemes.getName(drop.identifier()), drop.ifExists() != null);
+      case PostgresParser.SetIdentityContext set ->
+          new TableChange.SetIdentity(
+              Lexemes.getName(set.identifier()),
+              new IdentityDefinition(
+                  SequenceBuilder.getKind(set.generation(0)),
+                  SequenceBuilder.buildOptions(set.sequenceOption())));
       case PostgresParser.SetNullableContext set ->
           new TableChange.SetNullable(Lexemes.getName(set.identifier()), set.DROP() != null);
       default -> throw new IllegalArgumentException("unknown table change: " + context.getClass());
@@ -173,7 +187,11 @@ final class TableDefinitionBuilder {
     if (context.check() != null) {
       return buildCheck(name, context.check(), context.notValid() == null);
     }
-    return new ConstraintDefinition.PrimaryKey(name, Lexemes.getNames(context.identifierList()));
+    List<String> keyNames = Lexemes.getNames(context.identifierList(0));
+    return context.unique() == null
+        ? new ConstraintDefinition.PrimaryKey(name, keyNames)
+        : new ConstraintDefinition.Unique(
+            name, keyNames, Lexemes.getNames(context.identifierList(1)), null, true);
   }
 
   private static List<ConstraintDefinition> listConstraints(
@@ -184,6 +202,8 @@ final class TableDefinitionBuilder {
       String name = Lexemes.findName(constraint.identifier());
       if (constraint.PRIMARY() != null) {
         constraints.add(new ConstraintDefinition.PrimaryKey(name, columnNames));
+      } else if (constraint.unique() != null) {
+        constraints.add(new ConstraintDefinition.Unique(name, columnNames, List.of(), null, true));
       } else if (constraint.check() != null) {
         constraints.add(buildCheck(name, constraint.check(), true));
       }
@@ -214,16 +234,21 @@ final class TableDefinitionBuilder {
   private static ColumnDefinition buildColumn(PostgresParser.ColumnDefinitionContext context) {
     boolean isNotNull = false;
     String defaultSql = null;
+    IdentityDefinition identity = IdentityDefinition.NONE;
     for (PostgresParser.ColumnConstraintContext constraint : context.columnConstraint()) {
       isNotNull |= constraint.NOT() != null;
-      if (constraint.DEFAULT() != null) {
-        if (defaultSql != null) {
+      if (constraint.DEFAULT() != null || constraint.identity() != null) {
+        if (defaultSql != null || identity.kind() != IdentityKind.NONE) {
           throw new SqlException(
               SqlState.SYNTAX_ERROR,
               "multiple default values specified for column \"%s\""
                   .formatted(Lexemes.getName(context.identifier())));
         }
-        defaultSql = Lexemes.getSourceText(constraint.valueExpression());
+        if (constraint.identity() == null) {
+          defaultSql = Lexemes.getSourceText(constraint.valueExpression());
+        } else {
+          identity = SequenceBuilder.buildIdentity(constraint.identity());
+        }
       } else if (constraint.COLLATE() != null) {
         Lexemes.checkCollation(constraint.qualifiedName());
       }
@@ -232,6 +257,7 @@ final class TableDefinitionBuilder {
         Lexemes.getName(context.identifier()),
         Lexemes.getTypeName(context.typeName()),
         isNotNull,
-        defaultSql);
+        defaultSql,
+        identity);
   }
 }

@@ -30,20 +30,19 @@ final class UnsupportedClauses {
   private static final List<Rule> RULES =
       List.of(
           new Rule(
-              "ALTER TABLE .* @(SET|RESET|OWNER|CONSTRAINT|INHERIT|ENABLE|DISABLE|ATTACH|DETACH|CLUSTER|RESTART|OPTIONS|OF|NOT OF"
-                  + "|REPLICA|CASCADE|FORCE|NO \\w+|STATISTICS|STORAGE|COMPRESSION|ADD GENERATED|IDENTITY|EXPRESSION|USING INDEX|INCLUDE) ",
+              "ALTER TABLE .* @(SET|RESET|OWNER|CONSTRAINT|INHERIT|ENABLE|DISABLE|ATTACH|DETACH|CLUSTER|OPTIONS|OF|NOT OF"
+                  + "|REPLICA|CASCADE|FORCE|NO \\w+|STATISTICS|STORAGE|COMPRESSION|EXPRESSION|USING INDEX|INCLUDE) ",
               "ALTER TABLE ... $1"),
           new Rule(
               "ALTER TABLE .* SET @(WITHOUT|(?:UN)?LOGGED|TABLESPACE|ACCESS METHOD) ",
               "ALTER TABLE ... SET $1"),
           new Rule("ALTER TABLE @ALL IN ", "ALTER TABLE ALL IN TABLESPACE"),
-          new Rule(
-              "ALTER TABLE .* SET @(?:\\(|INCREMENT|START|MINVALUE|MAXVALUE|CACHE|CYCLE) ",
-              "a column option"),
+          new Rule("ALTER TABLE .* SET @\\( ", "a column option"),
           new Rule("REVOKE .* @(CASCADE|RESTRICT) ", "REVOKE of a role with $1"),
           new Rule("TRUNCATE .* , @ONLY ", "ONLY before a further table"),
           new Rule("(?:\\]|\\) \\. \\w+) @\\. \\w", "a field of a composite value"),
-          new Rule("PRIMARY KEY (?:\\( [^()]*\\) )?@WITH \\( ", "an option of a primary key"),
+          new Rule("(?:PRIMARY KEY|UNIQUE) (?:\\( [^()]*\\) )?@WITH \\( ", "an option of a key"),
+          new Rule(" NULLS @NOT DISTINCT ", "NULLS NOT DISTINCT"),
           new Rule("INITIALLY @DEFERRED ", "a DEFERRABLE constraint"),
           new Rule(" TOAST @\\. ", "a TOAST option"),
           new Rule(
@@ -65,7 +64,7 @@ final class UnsupportedClauses {
           new Rule(" (\\w+) \\( \\d+ (?:, \\d+ )?\\) @'", "a $1 literal with a precision"),
           new Rule(" PG_CATALOG \\. \\w+ @'", "a literal with a qualified type name"),
           new Rule(" (CURRENT_TIME|LOCALTIME) @\\( \\d", "$1 with a precision"),
-          new Rule("@OVERRIDING (?:SYSTEM|USER) ", "OVERRIDING"),
+          new Rule("GENERATED ALWAYS AS @\\( ", "a generated column"),
           new Rule("CONFLICT \\( [^()]*\\) @WHERE ", "ON CONFLICT with an index predicate"),
           new Rule(
               "ON CONFLICT \\( (?:\\w+ , )*(?:@\\(|\\w+ @[\\w(])",

@@ -8,6 +8,7 @@ public enum ObjectKind {
   VIEW,
   MATERIALIZED_VIEW,
   INDEX,
+  SEQUENCE,
   SCHEMA;
 
   /** Takes the position of the schema in the qualified name of a schema. No identifier is empty. */

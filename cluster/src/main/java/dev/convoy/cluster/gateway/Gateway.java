@@ -4,6 +4,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.cluster.RowReservation;
+import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.index.RemoteScanService;
@@ -51,6 +52,7 @@ public final class Gateway {
   private final MetadataReader metadataReader;
   private final GatewayLease lease;
   private final Committer committer;
+  private final Sequences sequences;
   private final WriteMemory writeMemory;
   private final DeadlockBreaker deadlockBreaker;
   private final LockClient lockClient;
@@ -84,6 +86,7 @@ public final class Gateway {
     metadataReader = new MetadataReader(metadata, topology, lockTable);
     lease = new GatewayLease(localNode, metadata, topology);
     committer = new Committer(metadata, lease);
+    sequences = new SequenceCache(metadata, this::getLatestSchema);
     writeMemory = new WriteMemory(memoryPool);
     Supplier<List<Integer>> nodeIds =
         () -> getTopology().nodes().stream().map(NodeDescriptor::nodeId).toList();
@@ -143,6 +146,10 @@ public final class Gateway {
 
   RowReservations getReservations() {
     return reservations;
+  }
+
+  public Sequences getSequences() {
+    return sequences;
   }
 
   public RemoteScanService getScans() {

@@ -349,4 +349,9 @@ final class IndexWriter {
   private void routeRows(ShardRows rows) {
     storage.insertRows(rows.rows(), router.routeRows(rows.rows(), rows.tableShardIndex()), null);
   }
+
+  /** Returns whether the storage still has keys that the statement has deleted from the table. */
+  synchronized boolean holdsDeletedKeys() {
+    return projection.index().isUnique() && deletes.estimateBytes() > 0;
+  }
 }

@@ -6,8 +6,11 @@ import com.google.common.primitives.Ints;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,7 @@ final class IndexedTableWriter {
   private final List<IndexWriter> indexes = new ArrayList<>();
   private final Supplier<List<Integer>> addressOrdinals;
 
+  private final List<IndexDescriptor> uniqueIndexes = new ArrayList<>();
   private volatile boolean hasDeletes;
 
   /** {@code allIndexes} are those of the statement's catalog, in its order. */
@@ -45,6 +49,11 @@ final class IndexedTableWriter {
                         index,
                         allIndexes.size(),
                         maintainedIndexes.wasReadyAtFirstWrite(index))));
+    for (IndexState index : allIndexes) {
+      if (index.descriptor().isUnique()) {
+        uniqueIndexes.add(index.descriptor());
+      }
+    }
     addressOrdinals =
         Suppliers.memoize(
             () ->
@@ -68,6 +77,7 @@ final class IndexedTableWriter {
 
   void insertRows(Batch rows, int shardKeyOrdinal) {
     context.awaitMemory();
+    prepareUniqueIndexes();
     table.insertRows(rows, table.computeShardIndexes(rows, shardKeyOrdinal), null);
   }
 
@@ -86,9 +96,25 @@ final class IndexedTableWriter {
       indexes.forEach(index -> index.deleteRows(oldRows, newRows));
     }
     if (newRows != null) {
+      prepareUniqueIndexes();
       table.insertRows(newRows, shardIndexes, addresses.getVector(0));
     }
     if (indexes.stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
+      sendIndexDeletes();
+    }
+  }
+
+  /** A key must be deleted from a unique index before another row takes it. */
+  private void prepareUniqueIndexes() {
+    for (IndexDescriptor index : uniqueIndexes) {
+      if (!index.isReady()) {
+        throw new SqlException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "unique index \"%s\" is being rebuilt after a loss of data; if its table now has duplicates, drop it, remove them and create it again"
+                .formatted(index.storage().name()));
+      }
+    }
+    if (!uniqueIndexes.isEmpty() && indexes.stream().anyMatch(IndexWriter::holdsDeletedKeys)) {
       sendIndexDeletes();
     }
   }
@@ -106,9 +132,11 @@ final class IndexedTableWriter {
   /**
    * Queues everything that is buffered, and returns the totals of the table and of each index.
    *
-   * @param usesBackgroundWrites whether small writes are pipelined or deferred
+   * @param allowsBackgroundWrites whether small writes are pipelined or deferred. With a unique
+   *     index they are not, because a duplicate must fail its own statement.
    */
-  List<CommitRequest.TableChange> finish(boolean usesBackgroundWrites) {
+  List<CommitRequest.TableChange> finish(boolean allowsBackgroundWrites) {
+    boolean usesBackgroundWrites = allowsBackgroundWrites && uniqueIndexes.isEmpty();
     Participants participants = context.participants();
     PrepareSender.combineWrites(
         () -> {
@@ -137,7 +165,7 @@ final class IndexedTableWriter {
 
   /**
    * Queues the deletes in the indexes once those in the table are prepared. Only the holder of a
-   * table row's lock deletes its index rows, so indexes add no conflicts and no deadlocks.
+   * table row's lock deletes its index rows, so these add no conflicts and no deadlocks.
    */
   private void sendIndexDeletes() {
     List<Runnable> deletes = indexes.stream().map(IndexWriter::locateDeletes).toList();

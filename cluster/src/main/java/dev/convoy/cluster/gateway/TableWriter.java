@@ -243,13 +243,14 @@ final class TableWriter {
     }
   }
 
-  /** An inserted row locks its primary key or, in an index, its id. */
+  /** An inserted row locks its primary key and, in an index, its id. */
   private LockSet computeLocks(Batch rows, long[] deletedIds) {
     int rowCount = table.isIndexStorage() || !table.primaryKey().isEmpty() ? rows.getRowCount() : 0;
     if (rowCount + deletedIds.length > MAX_LOCK_COUNT) {
       return new LockSet(table.tableId(), null);
     }
-    long[] keys = new long[rowCount + deletedIds.length];
+    int idOffset = table.isIndexStorage() && !table.primaryKey().isEmpty() ? rowCount : 0;
+    long[] keys = new long[idOffset + rowCount + deletedIds.length];
     for (int ordinal : table.primaryKey()) {
       FlatVector column = rows.getVector(ordinal).flatten();
       for (int row = 0; row < rowCount; row++) {
@@ -260,11 +261,11 @@ final class TableWriter {
       long[] insertedIds =
           ((LongVector) rows.getVector(rows.getColumnCount() - 1).flatten()).getValues();
       for (int row = 0; row < rowCount; row++) {
-        keys[row] = RowIds.getOriginal(insertedIds[row]);
+        keys[idOffset + row] = RowIds.getOriginal(insertedIds[row]);
       }
     }
     for (int i = 0; i < deletedIds.length; i++) {
-      keys[rowCount + i] = RowIds.getOriginal(deletedIds[i]);
+      keys[idOffset + rowCount + i] = RowIds.getOriginal(deletedIds[i]);
     }
     Arrays.sort(keys);
     return new LockSet(table.tableId(), keys);

@@ -63,6 +63,7 @@ public final class KeySample {
    */
   public static boolean canSpread(TableDescriptor table, IndexRouter router) {
     return router.getShardCount() > 1
+        && !router.getIndex().isUnique()
         && router.getIndex().tableOrdinals().getFirst() != table.shardKey();
   }
 

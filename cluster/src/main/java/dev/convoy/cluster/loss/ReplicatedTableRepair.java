@@ -24,6 +24,10 @@ record ReplicatedTableRepair(Gateway gateway, Transaction transaction, Snapshot 
     Optional<Integer> intactId =
         scanner.listShardIds().stream().filter(id -> !damagedIds.contains(id)).findFirst();
     TableDescriptor repaired = transaction.rewriteTable(table, table, List.of());
+    snapshot
+        .getCatalog()
+        .getIndexes(tableId)
+        .forEach(index -> transaction.createIndex(repaired, index));
     Roaring64Bitmap rowIds = new Roaring64Bitmap();
     scanner.readRows(
         intactId.orElseGet(scanner::findLargestShard),

@@ -39,6 +39,7 @@ final class CatalogState {
 
   private final TableStates tables = new TableStates();
   private final RecentChanges<CatalogKey<?, ?>> recentChanges = new RecentChanges<>();
+  private final SequenceCounters sequences = new SequenceCounters();
   private CatalogContents contents = CatalogContents.EMPTY;
 
   /** The metadata entry that last changed {@link #contents}. */
@@ -95,6 +96,10 @@ final class CatalogState {
     return tables.getStates().keySet();
   }
 
+  SequenceCounters getSequences() {
+    return sequences;
+  }
+
   long allocateTableId() {
     return tables.allocateTableId();
   }
@@ -120,6 +125,7 @@ final class CatalogState {
       contents = newContents;
       contentsIndex = index;
       editor.getChangedKeys().forEach(key -> recentChanges.recordChange(key, index));
+      editor.getDroppedRelationIds().forEach(sequences::removeCounters);
     }
     editor.getCreatedTableIds().forEach(tableId -> tables.addTable(tableId, index));
     for (CommitRequest.TableChange change : request.tableChanges()) {
@@ -257,5 +263,9 @@ final class CatalogState {
 
   private long getCatalogIndex() {
     return Math.max(contentsIndex, tables.getStatisticsIndex());
+  }
+
+  CatalogContents getContents() {
+    return contents;
   }
 }

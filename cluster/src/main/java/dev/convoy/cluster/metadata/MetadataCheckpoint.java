@@ -37,7 +37,8 @@ record MetadataCheckpoint(Image image, Lineage.Image lineage, HistoryMark mark)
       @Appended OutcomeArchive.@Nullable Image archive,
       @Appended @Nullable Map<Long, List<TableRewrite>> rewrites,
       @Appended @Nullable ClusterVersion clusterVersion,
-      @Appended LockQueues.@Nullable Image locks) {}
+      @Appended LockQueues.@Nullable Image locks,
+      @Appended @Nullable List<SequenceCounters.Counter> sequences) {}
 
   @Override
   public Map<String, String> writeTo(Path directory) throws IOException {

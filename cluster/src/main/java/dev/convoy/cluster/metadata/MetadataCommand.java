@@ -6,6 +6,8 @@ import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.schema.SequencePosition;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
@@ -131,4 +133,18 @@ public sealed interface MetadataCommand {
   /** Makes the shards continue from whatever their replicas hold. */
   @Tag("AcceptShardLoss")
   record AcceptShardLoss(List<Integer> shardIds) implements MetadataCommand {}
+
+  /**
+   * Takes at most {@code maxCount} values of a sequence, which need not be committed. With 0, it
+   * only reads the position.
+   */
+  @Tag("AllocateValues")
+  record AllocateValues(RelationDescriptor.Sequence sequence, long maxCount)
+      implements MetadataCommand {}
+
+  /** A retry repeats {@code nonce}. */
+  @Tag("SetSequencePosition")
+  record SetSequencePosition(
+      RelationDescriptor.Sequence sequence, SequencePosition position, long nonce)
+      implements MetadataCommand {}
 }

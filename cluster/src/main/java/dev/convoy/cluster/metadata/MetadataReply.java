@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
@@ -42,4 +43,8 @@ public sealed interface MetadataReply {
 
   @Tag("AllocatedId")
   record AllocatedId(long id) implements MetadataReply {}
+
+  /** The {@code valueCount} values that end at {@code position}. */
+  @Tag("AllocatedValues")
+  record AllocatedValues(SequencePosition position, long valueCount) implements MetadataReply {}
 }

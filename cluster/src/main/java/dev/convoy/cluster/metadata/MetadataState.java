@@ -13,7 +13,9 @@ import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.LostColumns;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.ClusterVersion;
@@ -118,6 +120,10 @@ public final class MetadataState implements ReplicatedState {
       case MetadataCommand.AllocateTableId _ -> {
         return new MetadataReply.AllocatedId(catalog.allocateTableId());
       }
+      case MetadataCommand.AllocateValues(var sequence, long maxCount) -> {
+        return catalog.getSequences().allocateValues(sequence, maxCount);
+      }
+      case MetadataCommand.SetSequencePosition set -> setSequencePosition(set);
       case MetadataCommand.ExpireEpochs(List<Long> expired) -> expired.forEach(epochs::expire);
       case MetadataCommand.RecordProgress progress -> commits.recordProgress(progress);
       case MetadataCommand.SetStatistics statistics -> catalog.setStatistics(statistics, index);
@@ -147,6 +153,17 @@ public final class MetadataState implements ReplicatedState {
     return DONE;
   }
 
+  private void setSequencePosition(MetadataCommand.SetSequencePosition command) {
+    long relationId = command.sequence().relationId();
+    if (catalog.getSequences().setPosition(command)
+        && catalog.getContents().findRelation(relationId).isPresent()) {
+      commits.commitChanges(
+          List.of(
+              new SchemaChange.Put(
+                  CatalogMap.SEQUENCE_RESETS.createEntry(relationId, command.nonce()))));
+    }
+  }
+
   private void beginTerm(MetadataCommand.BeginTerm command) {
     ClusterVersion minVersion = command.minClusterVersion();
     if (minVersion != null) {
@@ -158,6 +175,10 @@ public final class MetadataState implements ReplicatedState {
         && Eras.getEra(lineage.getTerm()) > previousEra) {
       // The entries that a new era may lack can have queued or released table locks.
       epochs.listLiveEpochs().forEach(epochs::expire);
+    }
+    long eraCount = Eras.getEra(lineage.getTerm()) - previousEra;
+    if (eraCount > 0 || isLossAccepted) {
+      catalog.getSequences().skipEras(catalog.getContents(), Math.max(1, eraCount), isLossAccepted);
     }
     if (!isLossAccepted) {
       return;
@@ -328,7 +349,8 @@ public final class MetadataState implements ReplicatedState {
             archive.capture(),
             legacy == null ? null : legacy.catalog().captureRewrites(),
             clusterVersion,
-            locks.capture()),
+            locks.capture(),
+            catalog.getSequences().capture()),
         lineage.capture(),
         lineage.getMark());
   }
@@ -343,6 +365,7 @@ public final class MetadataState implements ReplicatedState {
     topology.setTopology(image.topology());
     epochs.restore(image.epochs());
     locks.restore(requireNonNullElse(image.locks(), LockQueues.Image.EMPTY), index);
+    catalog.getSequences().restore(requireNonNullElse(image.sequences(), List.of()));
     commitLog.restore(image.commitLog());
     catalog.restoreImage(image.catalog(), index);
     StoredSchema legacySchema = image.catalog().legacySchema();

@@ -12,6 +12,7 @@ import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.cluster.RowReservation;
+import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
@@ -452,6 +453,11 @@ public final class ClusterNode implements Cluster {
   @Override
   public RowReservation reserveRows(TableDescriptor table) {
     return gateway.reserveRows(table.tableId());
+  }
+
+  @Override
+  public Sequences getSequences() {
+    return gateway.getSequences();
   }
 
   @Override

@@ -189,7 +189,9 @@ final class IndexBuilder {
       // Without a waiting session, as in the rebuild of an existing index, a drop would be silent.
       boolean isReportedCorruption =
           isPermanentCorruption(failure) && awaitedIndexIds.contains(indexId);
-      if (TRANSIENT_STATES.contains(failure.getState()) && !isReportedCorruption) {
+      // A unique index stays, and refuses new rows, until its owner drops it.
+      if ((TRANSIENT_STATES.contains(failure.getState()) && !isReportedCorruption)
+          || failure.getState() == SqlState.UNIQUE_VIOLATION) {
         LOG.warn("The build of index {} will be resumed: {}", indexId, failure.getMessage());
         Futures.await(Futures.delay(RETRY_DELAY.toMillis()));
       } else {

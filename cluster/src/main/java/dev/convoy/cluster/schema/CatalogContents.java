@@ -2,6 +2,7 @@ package dev.convoy.cluster.schema;
 
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.ObjectKind;
@@ -172,6 +173,19 @@ public final class CatalogContents {
   /** Returns the ascending ids of the views that have an edge to {@code relationId}. */
   public List<Long> listDependentIds(long relationId) {
     return List.copyOf(indexEntries.getIds(SecondaryIndex.VIEWS_BY_DEPENDENCY, relationId));
+  }
+
+  public List<RelationDescriptor.Sequence> listOwnedSequences(long relationId) {
+    return searchIndex(SecondaryIndex.SEQUENCES_BY_OWNER, relationId)
+        .map(RelationDescriptor.Sequence.class::cast)
+        .toList();
+  }
+
+  public List<RelationDescriptor.Table> listTablesWithDefault(RelationDescriptor sequence) {
+    return searchIndex(
+            SecondaryIndex.TABLES_BY_SEQUENCE_CALL, SequenceReferences.formatCall(sequence))
+        .map(RelationDescriptor.Table.class::cast)
+        .toList();
   }
 
   public Optional<IndexState> findIndex(long indexId) {

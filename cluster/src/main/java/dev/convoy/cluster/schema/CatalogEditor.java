@@ -2,6 +2,7 @@ package dev.convoy.cluster.schema;
 
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -22,6 +23,7 @@ public final class CatalogEditor {
   private final Set<CatalogKey<?, ?>> changedKeys = new LinkedHashSet<>();
   private final List<Long> createdTableIds = new ArrayList<>();
   private final List<Long> droppedTableIds = new ArrayList<>();
+  private final List<Long> droppedRelationIds = new ArrayList<>();
   private CatalogContents contents;
 
   /** {@code commitVersion} is 0 for changes that are not committed. */
@@ -52,6 +54,10 @@ public final class CatalogEditor {
   /** Includes the ids of indexes, and those that the changes have created before. */
   public List<Long> getDroppedTableIds() {
     return droppedTableIds;
+  }
+
+  public List<Long> getDroppedRelationIds() {
+    return droppedRelationIds;
   }
 
   private void applyChange(SchemaChange change) {
@@ -92,6 +98,9 @@ public final class CatalogEditor {
       case SchemaChange.RenameObject rename -> renameObject(rename);
       case SchemaChange.RenameIndex(long indexId, String newName) ->
           renameIndex(getIndex(indexId), newName);
+      case SchemaChange.ReplacePredicate(long indexId, String sql) ->
+          putIndex(
+              getIndex(indexId).withDescriptor(getIndex(indexId).descriptor().withPredicate(sql)));
       case SchemaChange.Materialize(var table, var materialization) -> {
         RelationDescriptor.Table stored = getUnchangedTable(table);
         putRelation(
@@ -155,13 +164,19 @@ public final class CatalogEditor {
     if (object instanceof RelationDescriptor.Schema) {
       contents
           .listMembers(object.name())
-          .forEach(member -> moveRelation(member, newName.name(), member.name()));
+          .forEach(
+              member ->
+                  moveRelation(
+                      contents.findRelation(member.relationId()).orElseThrow(),
+                      newName.name(),
+                      member.name()));
     }
   }
 
   private void moveRelation(RelationDescriptor relation, String schema, String name) {
     if (!(relation instanceof RelationDescriptor.Table table)) {
       putRelation(relation.withName(schema, name));
+      replaceSequenceCalls(relation, relation.withName(schema, name));
       return;
     }
     if (!schema.equals(table.schema())) {
@@ -172,6 +187,11 @@ public final class CatalogEditor {
       }
     }
     alterTable(table.descriptor(), table.descriptor().withName(schema, name));
+    if (!schema.equals(table.schema())) {
+      contents
+          .listOwnedSequences(table.relationId())
+          .forEach(sequence -> moveRelation(sequence, schema, sequence.name()));
+    }
   }
 
   private void renameIndex(IndexState state, String newName) {
@@ -244,9 +264,23 @@ public final class CatalogEditor {
   private void putRelation(RelationDescriptor relation) {
     requireUnused(CatalogContents.Name.of(relation), relation.relationId());
     putValue(CatalogMap.RELATIONS, relation.relationId(), relation);
+    contents.listOwnedSequences(relation.relationId()).stream()
+        .filter(sequence -> !relation.columnIds().contains(sequence.getOwnerColumnId()))
+        .forEach(sequence -> removeRelation(sequence.relationId()));
+  }
+
+  /** A null {@code renamed} drops the defaults that use {@code relation}. */
+  private void replaceSequenceCalls(
+      RelationDescriptor relation, @Nullable RelationDescriptor renamed) {
+    for (RelationDescriptor.Table table : contents.listTablesWithDefault(relation)) {
+      alterTable(
+          table.descriptor(),
+          SequenceReferences.replaceCalls(table.descriptor(), relation, renamed));
+    }
   }
 
   private void removeRelation(long relationId) {
+    RelationDescriptor relation = contents.findRelation(relationId).orElseThrow();
     putValue(
         CatalogMap.RELATIONS,
         relationId,
@@ -254,6 +288,11 @@ public final class CatalogEditor {
             ? CatalogContents.INITIAL_SCHEMA_TOMBSTONE
             : null);
     CatalogMap.RELATION_ATTRIBUTES.forEach(map -> putValue(map, relationId, null));
+    contents
+        .listOwnedSequences(relationId)
+        .forEach(sequence -> removeRelation(sequence.relationId()));
+    replaceSequenceCalls(relation, null);
+    droppedRelationIds.add(relationId);
   }
 
   private <K extends Comparable<K>, V> void putEntry(CatalogMap<K, V> map, CatalogEntry entry) {

@@ -110,4 +110,7 @@ public sealed interface CatalogEntry {
 
   @Tag("RecoveredTable")
   record RecoveredTable(Long key, @Nullable RecoveredRows value) implements CatalogEntry {}
+
+  @Tag("SequenceReset")
+  record SequenceReset(Long key, @Nullable Long value) implements CatalogEntry {}
 }

@@ -93,9 +93,22 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   public static final CatalogMap<LostColumns.Boundary, Long> LOST_COLUMNS =
       new CatalogMap<>(CatalogEntry.LossBoundary.class, CatalogEntry.LossBoundary::new);
 
+  /**
+   * The nonce of the last {@code setval}, by relation id. When it changes, nodes discard their
+   * cached values.
+   */
+  public static final CatalogMap<Long, Long> SEQUENCE_RESETS =
+      new CatalogMap<>(CatalogEntry.SequenceReset.class, CatalogEntry.SequenceReset::new);
+
   /** The maps by relation id whose entries are dropped with their relation. */
   static final List<CatalogMap<Long, ?>> RELATION_ATTRIBUTES =
-      List.of(FIXED_OIDS, RECOVERED_TABLES, RELATION_PRIVILEGES, EXCLUSIVE_WRITERS, COMMENTS);
+      List.of(
+          FIXED_OIDS,
+          RECOVERED_TABLES,
+          RELATION_PRIVILEGES,
+          EXCLUSIVE_WRITERS,
+          COMMENTS,
+          SEQUENCE_RESETS);
 
   private final EntryFactory<K, V> entryFactory;
 

@@ -23,7 +23,7 @@ public record IndexState(IndexDescriptor descriptor, @Nullable IndexBuild build)
 
   /**
    * Gives the storage the new ordinals, names and nullability. A predicate is text, so its names
-   * must stay.
+   * must stay, unless the statement replaces it.
    */
   IndexState withAlteredTable(TableDescriptor previous, TableDescriptor table) {
     rejectRenaming(previous.name(), table.name());
@@ -60,6 +60,7 @@ public record IndexState(IndexDescriptor descriptor, @Nullable IndexBuild build)
   private void rejectRenaming(String oldName, String newName) {
     String predicateSql = descriptor.predicateSql();
     if (predicateSql != null
+        && !descriptor.isUnique()
         && !oldName.equals(newName)
         && Pattern.compile(
                 "(?i)(?<!\\w)" + Pattern.quote(oldName.replace("\"", "\"\"")) + "(?!\\w)")

@@ -123,4 +123,14 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
         List.of(),
         storage.sortKey());
   }
+
+  @Override
+  public List<RelationDescriptor.Sequence> listOwnedSequences(long relationId) {
+    return schema.listOwnedSequences(relationId);
+  }
+
+  @Override
+  public List<RelationDescriptor.Table> listTablesWithDefault(RelationDescriptor sequence) {
+    return schema.listTablesWithDefault(sequence);
+  }
 }

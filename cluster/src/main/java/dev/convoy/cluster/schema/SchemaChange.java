@@ -84,6 +84,10 @@ public sealed interface SchemaChange {
   @Tag("RenameIndex")
   record RenameIndex(long indexId, String newName) implements SchemaChange {}
 
+  /** Gives a predicate the new names of its columns. */
+  @Tag("ReplacePredicate")
+  record ReplacePredicate(long indexId, String predicateSql) implements SchemaChange {}
+
   /** Makes {@code table} a materialized view, or changes whether it is populated. */
   @Tag("Materialize")
   record Materialize(TableDescriptor table, RelationDescriptor.Materialization materialization)
@@ -206,7 +210,9 @@ public sealed interface SchemaChange {
                     table.columnIds(),
                     table.descriptor().getColumnTypes(),
                     table.descriptor().primaryKey());
-            case RelationDescriptor.View _, RelationDescriptor.Schema _ ->
+            case RelationDescriptor.View _,
+                RelationDescriptor.Schema _,
+                RelationDescriptor.Sequence _ ->
                 (Record) relation.withName("", "");
           };
       return new RequireDefinition(

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.schema;
 
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,18 @@ final class SecondaryIndex<K, V> {
                   : List.of(new CatalogContents.Name(table.schema(), table.getPrimaryKeyName())));
   static final SecondaryIndex<Long, RelationDescriptor> VIEWS_BY_DEPENDENCY =
       new SecondaryIndex<>(CatalogMap.RELATIONS, RelationDescriptor::listDependencyIds);
+  static final SecondaryIndex<Long, RelationDescriptor> SEQUENCES_BY_OWNER =
+      new SecondaryIndex<>(
+          CatalogMap.RELATIONS,
+          relation ->
+              relation instanceof RelationDescriptor.Sequence sequence
+                      && sequence.ownerColumn() != null
+                  ? List.of(sequence.ownerColumn().relationId())
+                  : List.of());
+
+  static final SecondaryIndex<String, RelationDescriptor> TABLES_BY_SEQUENCE_CALL =
+      indexTables(SequenceReferences::listCalls);
+
   static final SecondaryIndex<String, IndexState> INDEXES_BY_NAME =
       new SecondaryIndex<>(
           CatalogMap.INDEXES, index -> List.of(index.descriptor().storage().name()));

@@ -24,6 +24,7 @@ public final class CheckpointEditor {
                 image.archive(),
                 image.rewrites(),
                 version,
-                image.locks())));
+                image.locks(),
+                image.sequences())));
   }
 }

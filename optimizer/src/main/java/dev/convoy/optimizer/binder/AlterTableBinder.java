@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.ConstraintDefinition;
+import dev.convoy.parser.syntax.IdentityDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -56,6 +57,8 @@ final class AlterTableBinder {
   private final RelationDescriptor.Table relation;
   private final TableDescriptor table;
   private final ConstraintDraft constraints;
+  private final UniqueIndexDraft indexes;
+  private final ColumnSequences sequences;
   private final Scan scan;
   private final List<ColumnDescriptor> columns;
 
@@ -87,8 +90,10 @@ final class AlterTableBinder {
                 .catalog
                 .findRelation(table.schema(), table.name())
                 .orElseGet(() -> new RelationDescriptor.Table(table.tableId(), table, List.of()));
-    constraints = new ConstraintDraft(context, relation.constraints());
+    indexes = new UniqueIndexDraft(context, context.catalog.listUniqueIndexes(table.tableId()));
+    constraints = new ConstraintDraft(context, relation.constraints(), indexes);
     primaryKeyName = table.getPrimaryKeyName();
+    sequences = new ColumnSequences(context, table.schema(), table.name());
     definitions = new DefinitionBinder(context);
     storedViews = new StoredViews(context);
     scan = FromBinder.createScan(context, table, false);
@@ -133,7 +138,9 @@ final class AlterTableBinder {
         constraints.getConstraints(),
         rewritesRows || constraints.listPendingChecks().isEmpty()
             ? null
-            : bindViolatedCheck(draft, rows));
+            : bindViolatedCheck(draft, rows),
+        sequences.getChanges(),
+        indexes.getChanges());
   }
 
   private TableDescriptor keepStorage(TableDescriptor draft) {
@@ -195,7 +202,8 @@ final class AlterTableBinder {
 
   private static Pass getPass(TableChange change) {
     return switch (change) {
-      case TableChange.DropColumn _, TableChange.DropConstraint _ -> Pass.DROP;
+      case TableChange.DropColumn _, TableChange.DropConstraint _, TableChange.DropIdentity _ ->
+          Pass.DROP;
       case TableChange.SetType _ -> Pass.SET_TYPE;
       case TableChange.ValidateConstraint _ -> Pass.VALIDATE;
       case TableChange.SetDefault set when set.defaultSql() == null -> Pass.DROP;
@@ -221,7 +229,7 @@ final class AlterTableBinder {
     switch (change) {
       case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists, var added) -> {
         if (!ifNotExists || findIndex(column.name()) < 0) {
-          addColumn(DefinitionBinder.bindColumn(column));
+          addColumn(sequences.bindColumn(column));
 
           added.stream().map(TableChange.AddConstraint::new).forEach(pendingChanges::add);
         }
@@ -230,12 +238,18 @@ final class AlterTableBinder {
         if (!ifExists || findIndex(columnName) >= 0) {
           int index = getIndex(columnName);
           addDependents("column " + columnName, listColumnDependents(columnName), isCascade);
+          addSequenceDependents(columnName, isCascade);
           dropColumn(index);
         }
       }
       case TableChange.AddConstraint(ConstraintDefinition.PrimaryKey key) -> addPrimaryKey(key);
       case TableChange.AddConstraint(ConstraintDefinition.Check check) ->
           constraints.addCheck(createDraft(), check);
+      case TableChange.AddConstraint(ConstraintDefinition.Unique unique) -> {
+        constraints.rejectCheckName(table, unique.name());
+        indexes.addIndex(createDraft(), unique);
+        rewritesRows = true;
+      }
       case TableChange.DropConstraint drop -> dropConstraint(drop);
       case TableChange.RenameConstraint(String oldName, String newName)
           when table.hasPrimaryKey(oldName) -> {
@@ -248,6 +262,16 @@ final class AlterTableBinder {
       case TableChange.ValidateConstraint(String constraintName) ->
           constraints.validateConstraint(createDraft(), constraintName);
       case TableChange.SetType set -> setType(set);
+      case TableChange.AddIdentity(String columnName, var identity) ->
+          replaceColumn(columnName, column -> sequences.addIdentity(column, identity));
+      case TableChange.SetIdentity(String columnName, var identity) ->
+          sequences.alterIdentity(columns.get(getIndex(columnName)), identity);
+      case TableChange.DropIdentity(String columnName, boolean ifExists) -> {
+        if (sequences.findIdentity(columns.get(getIndex(columnName))).isPresent()) {
+          addSequenceDependents(columnName, false);
+        }
+        replaceColumn(columnName, column -> sequences.dropIdentity(column, ifExists));
+      }
 
       case TableChange.RenameColumn(String columnName, String newName) -> {
         DefinitionBinder.rejectDuplicateNames(
@@ -259,6 +283,7 @@ final class AlterTableBinder {
                 new ColumnDescriptor(
                     newName, column.type(), column.isNullable(), column.defaultSql()));
         constraints.renameColumn(columnName, newName);
+        indexes.renameColumn(columnName, newName);
         primaryKey =
             primaryKey.stream()
                 .map(keyName -> keyName.equals(columnName) ? newName : keyName)
@@ -267,15 +292,15 @@ final class AlterTableBinder {
       case TableChange.SetDefault(String columnName, String defaultSql) ->
           replaceColumn(
               columnName,
-              column ->
-                  definitions.bindNewDefault(
-                      new ColumnDescriptor(
-                          columnName, column.type(), column.isNullable(), defaultSql)));
+              column -> definitions.bindNewDefault(sequences.setDefault(column, defaultSql)));
       case TableChange.SetNullable(String columnName, boolean isNullable) -> {
         if (isNullable && primaryKey.contains(columnName)) {
           throw new SqlException(
               SqlState.INVALID_TABLE_DEFINITION,
               "column \"" + columnName + "\" is in a primary key");
+        }
+        if (isNullable) {
+          sequences.rejectIdentity(columns.get(getIndex(columnName)));
         }
         // Writing the rows again checks them, and fails the concurrent writes that were bound to
         // the old definition.
@@ -321,7 +346,12 @@ final class AlterTableBinder {
         index,
         definitions.bindNewDefault(
             new ColumnDescriptor(column.name(), type, column.isNullable(), column.defaultSql())));
-    if (!value.equals(source) || !TypeCoercion.isWidening(column.type(), type)) {
+    if (sequences.findIdentity(column).isPresent()) {
+      sequences.alterIdentity(columns.get(index), IdentityDefinition.NONE);
+    } // A unique index must not be missing while it is built again.
+    if ((!TypeCoercion.isString(type) && indexes.usesColumn(table, scan.columns().indexOf(source)))
+        || !value.equals(source)
+        || !TypeCoercion.isWidening(column.type(), type)) {
       rewritesRows = true;
     } else if (!type.equals(column.type())) {
       extendHistory(history.addWidening());
@@ -342,6 +372,8 @@ final class AlterTableBinder {
           "constraint " + drop.name(),
           storedViews.listInvalidatedViews(relation, keepStorage(createDraft())),
           drop.isCascade());
+    } else if (indexes.findConstraint(drop.name()).isPresent()) {
+      indexes.findConstraint(drop.name()).ifPresent(indexes::dropIndex);
     } else if (!drop.ifExists() || constraints.findConstraint(drop.name()).isPresent()) {
       constraints.dropConstraint(constraints.getConstraint(table, drop.name()));
     }
@@ -349,6 +381,24 @@ final class AlterTableBinder {
 
   private List<RelationDescriptor> listColumnDependents(String columnName) {
     return storedViews.listColumnDependents(relation, relation.columnNames().indexOf(columnName));
+  }
+
+  /** The sequences that the column owns are dropped. */
+  private void addSequenceDependents(String columnName, boolean isCascade) {
+    int columnId = relation.columnIds().get(relation.columnNames().indexOf(columnName));
+    for (RelationDescriptor.Sequence sequence :
+        context.catalog.listOwnedSequences(relation.relationId())) {
+      if (sequence.getOwnerColumnId() == columnId) {
+        addDependents(
+            "column " + columnName, storedViews.listDependents(List.of(sequence)), isCascade);
+        if (!isCascade) {
+          new DropBinder(storedViews, context.catalog)
+              .rejectDefaults(
+                  sequence,
+                  (user, column) -> user.equals(relation) && column.name().equals(columnName));
+        }
+      }
+    }
   }
 
   private void addDependents(String part, List<RelationDescriptor> users, boolean isCascade) {
@@ -362,9 +412,7 @@ final class AlterTableBinder {
 
   private void addPrimaryKey(ConstraintDefinition.PrimaryKey key) {
     PrimaryKeyNames.requireNoKey(name, primaryKey);
-    if (key.name() != null) {
-      constraints.requireUnusedName(createDraft(), key.name());
-    }
+    constraints.requireUnusedName(createDraft(), key.name());
     primaryKey = key.columnNames();
     addedPrimaryKey = key;
     rewritesRows = true;

@@ -202,6 +202,8 @@ public final class Binder {
       case Statement.Drop drop ->
           new DropBinder(new StoredViews(context), context.catalog)
               .bindDrop(drop, new ObjectBinder(context));
+      case Statement.CreateSequence create -> new SequenceBinder(context).bindCreation(create);
+      case Statement.AlterSequence alter -> new SequenceBinder(context).bindAlteration(alter);
       case Statement.CreateSchema create -> new BoundStatement.CreateSchema(create);
       case Statement.CreateMaterializedView create ->
           new MaterializedViewBinder(context).bindCreation(create);
@@ -216,9 +218,7 @@ public final class Binder {
                         .bindItems(null, List.of(new FromItem.Table(name, null))));
         yield new BoundStatement.LockTable();
       }
-      case Statement.Truncate truncate ->
-          new BoundStatement.Truncate(
-              truncate.names().stream().map(context::getUserTable).distinct().toList());
+      case Statement.Truncate truncate -> bindTruncate(context, truncate);
       case Statement.Analyze analyze ->
           new BoundStatement.Analyze(
               analyze.names().isEmpty()
@@ -229,6 +229,19 @@ public final class Binder {
               analyze.commandTag());
       case Statement.AlterTable alter -> new ObjectBinder(context).bindAlter(alter);
     };
+  }
+
+  private static BoundStatement bindTruncate(BindingContext context, Statement.Truncate truncate) {
+    List<TableDescriptor> tables =
+        truncate.names().stream().map(context::getUserTable).distinct().toList();
+    return new BoundStatement.Truncate(
+        tables,
+        tables.stream()
+            .filter(_ -> truncate.restartsIdentity())
+            .flatMap(table -> context.catalog.findRelation(table.schema(), table.name()).stream())
+            .flatMap(table -> context.catalog.listOwnedSequences(table.relationId()).stream())
+            .map(SequenceBinder::restartSequence)
+            .toList());
   }
 
   private static BoundQuery bindQuery(BindingContext context, Query query) {

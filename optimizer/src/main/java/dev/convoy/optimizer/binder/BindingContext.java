@@ -100,6 +100,9 @@ final class BindingContext {
   /** The results of explicit casts to a type with modifiers, by identity. */
   final Set<Expression> castResults = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The sequences that the statement creates for its columns. */
+  final Set<QualifiedName> newSequenceNames = new HashSet<>();
+
   /** How many calls with a side effect have been bound. */
   int sideEffectCount;
 

@@ -34,6 +34,7 @@ public sealed interface BoundStatement
         BoundStatement.Analyze,
         BoundStatement.AlterTable,
         BoundStatement.CreateSchema,
+        BoundStatement.CreateSequence,
         BoundStatement.ObjectChange,
         BoundStatement.Skipped {
   /** The command of a Write. */
@@ -59,8 +60,11 @@ public sealed interface BoundStatement
    *   <li>the RETURNING values, one per element of {@code returningNames}.
    * </ol>
    *
-   * @param hasConflictClause whether this is INSERT ON CONFLICT into a table with a primary key
-   * @param keepsPrimaryKey whether each row that replaces another has its primary key
+   * @param conflictKeys those of ON CONFLICT
+   * @param mayRepeatKeys whether the executor must also skip a row that repeats one of those keys
+   *     of an earlier written row
+   * @param keepsKeys whether each row that replaces another has its primary key, and its values in
+   *     all unique indexes
    */
   record Write(
       WriteKind kind,
@@ -68,14 +72,19 @@ public sealed interface BoundStatement
       BoundQuery query,
       boolean deletesRows,
       List<String> returningNames,
-      boolean hasConflictClause,
-      boolean keepsPrimaryKey)
+      List<ConflictKey> conflictKeys,
+      boolean mayRepeatKeys,
+      boolean keepsKeys)
       implements BoundStatement {
+    public boolean hasConflictClause() {
+      return !conflictKeys.isEmpty();
+    }
+
     /** Returns the number of columns that identify the row to delete. */
     public int getAddressColumnCount() {
       return query.getColumnTypes().size()
           - returningNames.size()
-          - (kind == WriteKind.MERGE || hasConflictClause ? 1 : 0)
+          - (kind == WriteKind.MERGE || hasConflictClause() ? 1 : 0)
           - (kind == WriteKind.DELETE ? 0 : table.columns().size());
     }
 
@@ -114,7 +123,9 @@ public sealed interface BoundStatement
       @Nullable BoundQuery rows,
       RelationDescriptor.@Nullable Materialization materialization,
       List<CopiedComment> comments,
-      List<TableConstraint> constraints)
+      List<TableConstraint> constraints,
+      SequenceChanges sequences,
+      List<IndexDescriptor> uniqueIndexes)
       implements BoundStatement {}
 
   /** A column of a new table takes the comment of a column of {@code source}. */
@@ -151,6 +162,23 @@ public sealed interface BoundStatement
   record Refresh(RelationDescriptor.Table object, @Nullable BoundQuery rows)
       implements ObjectChange {}
 
+  /** CREATE SEQUENCE. */
+  record CreateSequence(RelationDescriptor.Sequence sequence) implements BoundStatement {}
+
+  /** What happens to the sequences of a table's serial and identity columns. */
+  record SequenceChanges(
+      Map<String, RelationDescriptor.Sequence> createdByColumnName,
+      List<RelationDescriptor.Sequence> altered,
+      List<RelationDescriptor.Sequence> dropped) {
+    static final SequenceChanges NONE = new SequenceChanges(Map.of(), List.of(), List.of());
+  }
+
+  /** What happens to the unique indexes of a table. Creating one requires a rewrite. */
+  record UniqueChanges(
+      List<IndexDescriptor> created,
+      List<IndexDescriptor> dropped,
+      Map<Long, String> predicatesByIndexId) {}
+
   /** CREATE VIEW. */
   record CreateView(
       ViewDescriptor view, List<RelationDescriptor.Dependency> dependencies, boolean orReplace)
@@ -163,8 +191,8 @@ public sealed interface BoundStatement
   record DropIndex(List<IndexDescriptor> indexes, List<String> notices) implements BoundStatement {}
 
   /**
-   * DROP. {@code objects} are {@code namedObjects} and those that CASCADE reaches, with the schemas
-   * last.
+   * DROP. {@code objects} are {@code namedObjects} and those that CASCADE reaches, with the
+   * sequences first and the schemas last.
    */
   record Drop(
       List<RelationDescriptor> namedObjects,
@@ -177,15 +205,17 @@ public sealed interface BoundStatement
   record LockTable() implements BoundStatement {}
 
   /** TRUNCATE. */
-  record Truncate(List<TableDescriptor> tables) implements BoundStatement {}
+  record Truncate(
+      List<TableDescriptor> tables, List<RelationDescriptor.Sequence> restartedSequences)
+      implements BoundStatement {}
 
   /** ANALYZE or VACUUM. */
   record Analyze(List<TableDescriptor> tables, String commandTag) implements BoundStatement {}
 
   /**
-   * ALTER TABLE. If {@code rows} is null, no stored row changes and {@code newTable} keeps the id.
-   * Otherwise the table is rewritten: {@code rows} reads {@code oldTable} and yields the rows of
-   * {@code newTable}.
+   * ALTER TABLE or CREATE UNIQUE INDEX. If {@code rows} is null, no stored row changes and {@code
+   * newTable} keeps the id. Otherwise the table is rewritten: {@code rows} reads {@code oldTable}
+   * and yields the rows of {@code newTable}.
    *
    * @param droppedOrdinals the dropped columns of {@code oldTable}, whose names may be in use again
    * @param dependents the objects that are dropped with those columns
@@ -199,7 +229,9 @@ public sealed interface BoundStatement
       @Nullable BoundQuery rows,
       Drop dependents,
       List<TableConstraint> constraints,
-      @Nullable BoundQuery violatedCheck)
+      @Nullable BoundQuery violatedCheck,
+      SequenceChanges sequences,
+      UniqueChanges uniqueIndexes)
       implements BoundStatement {}
 
   /** A statement that IF EXISTS or IF NOT EXISTS leaves without effect. */

@@ -70,11 +70,14 @@ final class CallBinder {
           : new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
-    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    List<Expression> arguments =
+        SequenceCalls.isSequenceCall(call)
+            ? new SequenceCalls(context).bindArguments(expressions, call.arguments())
+            : expressions.bindTerms(call.arguments());
     Expression result =
         SetFunctions.containsFunction(name)
             ? bindSetCall(name, arguments)
-            : bindScalarCall(name, arguments);
+            : bindScalarCall(SequenceCalls.selectFunction(name, scope.block().clause), arguments);
     if (call.isStar() || call.isDistinct() || !call.orderBy().isEmpty() || call.filter() != null) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,

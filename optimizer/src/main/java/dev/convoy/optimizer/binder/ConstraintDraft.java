@@ -4,6 +4,7 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
@@ -15,19 +16,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The constraints of a table, other than its primary key, while a statement changes them. Each
- * parameter {@code table} is the draft of that table.
+ * The constraints of a table, other than its keys, while a statement changes them. Each parameter
+ * {@code table} is the draft of that table.
  */
 final class ConstraintDraft {
   private final BindingContext context;
+  private final UniqueIndexDraft indexes;
   private final List<TableConstraint> constraints;
 
   /** The constraints against which the existing rows must be checked. */
   private final Set<Long> uncheckedIds = new HashSet<>();
 
-  ConstraintDraft(BindingContext context, List<TableConstraint> constraints) {
+  ConstraintDraft(
+      BindingContext context, List<TableConstraint> constraints, UniqueIndexDraft indexes) {
+    this.indexes = indexes;
     this.context = context;
     this.constraints = new ArrayList<>(constraints);
   }
@@ -63,15 +68,26 @@ final class ConstraintDraft {
                     describeConstraint(table, name) + " does not exist"));
   }
 
-  void requireUnusedName(TableDescriptor table, String name) {
-    if (isNameInUse(table, name)) {
+  void requireUnusedName(TableDescriptor table, @Nullable String name) {
+    if (name != null && isNameInUse(table, name)) {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, describeConstraint(table, name) + " already exists");
     }
   }
 
+  /** The name of another key is reported as that of a relation. */
+  void rejectCheckName(TableDescriptor table, @Nullable String keyName) {
+    if (keyName != null && findConstraint(keyName).isPresent()) {
+      requireUnusedName(table, keyName);
+    }
+  }
+
   private boolean isNameInUse(TableDescriptor table, String name) {
-    return table.hasPrimaryKey(name) || findConstraint(name).isPresent();
+    return isKeyName(table, name) || findConstraint(name).isPresent();
+  }
+
+  private boolean isKeyName(TableDescriptor table, String name) {
+    return table.hasPrimaryKey(name) || indexes.findConstraint(name).isPresent();
   }
 
   private static String describeConstraint(TableDescriptor table, String name) {
@@ -91,7 +107,10 @@ final class ConstraintDraft {
     if (!FromBinder.getColumnNames(table).containsAll(columnNames)) {
       throw SqlException.createUnsupported("a whole-row reference in a check constraint");
     }
-    if (context.relationLiteralCount > literalCount || context.sideEffectCount > sideEffectCount) {
+    if (context.relationLiteralCount > literalCount
+        || context.sideEffectCount > sideEffectCount
+        || Expressions.usesSequence(
+            new RowExpressions(context, table).bindCheck(SqlParser.parseExpression(sql)))) {
       throw SqlException.createUnsupported(
           "a check constraint that names a relation or has a side effect");
     }
@@ -128,7 +147,7 @@ final class ConstraintDraft {
   }
 
   void validateConstraint(TableDescriptor table, String name) {
-    if (table.hasPrimaryKey(name)
+    if (isKeyName(table, name)
         || !(getConstraint(table, name) instanceof TableConstraint.Check check)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
@@ -51,15 +50,6 @@ final class DefinitionBinder {
     }
   }
 
-  static ColumnDescriptor bindColumn(ColumnDefinition column) {
-
-    return new ColumnDescriptor(
-        column.name(),
-        TypeResolver.resolveType(column.type()),
-        !column.isNotNull(),
-        column.defaultSql());
-  }
-
   /** Validates the default of {@code column}, and makes its time literals absolute. */
   ColumnDescriptor bindNewDefault(ColumnDescriptor column) {
     return column.defaultSql() == null
@@ -73,7 +63,13 @@ final class DefinitionBinder {
   }
 
   BoundStatement bindCreateTable(Statement.CreateTable create) {
-    TableElements elements = new TableElements(context, create);
+    ColumnSequences sequences =
+        new ColumnSequences(
+            context,
+            context.catalog.resolveSchema(
+                context.searchPath.getCreationSchema(context.catalog, create.name())),
+            create.name().name());
+    TableElements elements = new TableElements(context, create, sequences);
     TableDescriptor table =
         PrimaryKeyNames.assignName(
             context.catalog,
@@ -83,9 +79,13 @@ final class DefinitionBinder {
                 elements.getPrimaryKey(),
                 elements.getOptions()),
             elements.getPrimaryKeyName());
-    ConstraintDraft constraints = new ConstraintDraft(context, List.of());
+    UniqueIndexDraft indexes = new UniqueIndexDraft(context, List.of());
+    ConstraintDraft constraints = new ConstraintDraft(context, List.of(), indexes);
     for (ConstraintDefinition constraint : elements.getConstraints()) {
-      if (constraint instanceof ConstraintDefinition.Check check) {
+      if (constraint instanceof ConstraintDefinition.Unique unique) {
+        constraints.rejectCheckName(table, unique.name());
+        indexes.addUnlessRedundant(table, unique);
+      } else if (constraint instanceof ConstraintDefinition.Check check) {
         constraints.addCheck(
             table, new ConstraintDefinition.Check(check.name(), check.conditionSql(), true));
       }
@@ -96,7 +96,9 @@ final class DefinitionBinder {
         null,
         null,
         elements.getComments(),
-        constraints.getConstraints());
+        constraints.getConstraints(),
+        sequences.getChanges(),
+        indexes.getChanges().created());
   }
 
   BoundStatement.CreateTable bindCreateTableAs(Statement.CreateTableAs create) {
@@ -120,6 +122,8 @@ final class DefinitionBinder {
         create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null,
         null,
         List.of(),
+        List.of(),
+        BoundStatement.SequenceChanges.NONE,
         List.of());
   }
 

@@ -1,18 +1,25 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Iterables;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.types.IdentityKind;
 import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,10 +53,23 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
             .flatMap(schema -> catalog.listMembers(schema.name()).stream())
             .toList();
     BoundStatement.Drop drop = bindCascade(objects, members, commandTag);
+    Set<Long> droppedIds =
+        drop.objects().stream().map(RelationDescriptor::relationId).collect(Collectors.toSet());
+    for (RelationDescriptor.Sequence sequence :
+        Iterables.filter(objects, RelationDescriptor.Sequence.class)) {
+      if (sequence.identity() != IdentityKind.NONE
+          && !droppedIds.contains(Objects.requireNonNull(sequence.ownerColumn()).relationId())) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop " + describeObject(sequence) + " because an identity column requires it");
+      }
+    }
     if (!isCascade) {
+      Set<RelationDescriptor> expected = new LinkedHashSet<>(addOwnedSequences(objects));
       rejectDependents(
           objects.stream().map(DropBinder::describeObject).collect(Collectors.joining(", ")),
-          drop.objects().stream().filter(Predicate.not(Set.copyOf(objects)::contains)).toList());
+          drop.objects().stream().filter(Predicate.not(expected::contains)).toList());
+      expected.forEach(object -> rejectDefaults(object, (table, _) -> expected.contains(table)));
     }
     return drop;
   }
@@ -60,19 +80,50 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
       List<RelationDescriptor> impliedObjects,
       String commandTag) {
     List<RelationDescriptor> roots =
-        Stream.concat(namedObjects.stream(), impliedObjects.stream()).distinct().toList();
+        addOwnedSequences(ImmutableLists.concatenate(namedObjects, impliedObjects));
     List<RelationDescriptor> objects =
         ImmutableLists.concatenate(roots, storedViews.listDependents(roots));
     return new BoundStatement.Drop(
         namedObjects,
         objects.stream()
-            .sorted(Comparator.comparing(RelationDescriptor.Schema.class::isInstance))
+            .sorted(
+                Comparator.<RelationDescriptor, Boolean>comparing(
+                        RelationDescriptor.Schema.class::isInstance)
+                    .thenComparing(object -> object.getKind() != ObjectKind.SEQUENCE))
             .toList(),
         commandTag,
         objects.stream()
             .skip(namedObjects.size())
+            .filter(
+                object ->
+                    !(object instanceof RelationDescriptor.Sequence sequence)
+                        || sequence.ownerColumn() == null)
             .map(object -> "drop cascades to " + describeObject(object))
             .toList());
+  }
+
+  private List<RelationDescriptor> addOwnedSequences(List<RelationDescriptor> objects) {
+    return Stream.concat(
+            objects.stream(),
+            objects.stream()
+                .flatMap(object -> catalog.listOwnedSequences(object.relationId()).stream()))
+        .distinct()
+        .toList();
+  }
+
+  /** Raises 2BP01 if the default of a column that remains uses {@code sequence}. */
+  void rejectDefaults(
+      RelationDescriptor sequence, BiPredicate<RelationDescriptor, ColumnDescriptor> isDropped) {
+    for (RelationDescriptor.Table table : catalog.listTablesWithDefault(sequence)) {
+      for (ColumnDescriptor column : table.descriptor().columns()) {
+        if (SequenceReferences.usesSequence(column, sequence) && !isDropped.test(table, column)) {
+          throw new SqlException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop %s because the default of column %s of %s depends on it; use CASCADE to drop both"
+                  .formatted(describeObject(sequence), column.name(), describeObject(table)));
+        }
+      }
+    }
   }
 
   static void rejectDependents(String description, List<RelationDescriptor> dependents) {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -181,7 +183,8 @@ public final class IndexBinder {
                 index.storage().name(),
                 names.subList(0, keyCount),
                 names.subList(keyCount, names.size()),
-                index.predicateSql())
+                index.predicateSql(),
+                index.isConstraint())
             .withNonce(index.nonce());
     boolean keepsKeyType =
         rebound
@@ -197,9 +200,15 @@ public final class IndexBinder {
     List<String> keyNames = new ArrayList<>();
     for (Term key : create.keys()) {
       if (!(key.removeCollation() instanceof Term.Name(List<String> parts))) {
+        if (create.isUnique()) {
+          throw SqlException.createUnsupported("a unique index on an expression");
+        }
         return skipCreation("no index was created: a key of an index must be a column");
       }
       keyNames.add(parts.getLast());
+    }
+    if (create.isUnique()) {
+      return bindUniqueIndex(create, table, keyNames);
     }
     if (!SUPPORTED_METHODS.contains(create.method())) {
       return skipCreation(
@@ -220,8 +229,32 @@ public final class IndexBinder {
     }
     return new BoundStatement.CreateIndex(
         table,
-        describeIndex(table, name, keyNames, create.includedNames(), create.predicateSql())
+        describeIndex(table, name, keyNames, create.includedNames(), create.predicateSql(), null)
             .withNonce(ThreadLocalRandom.current().nextLong()));
+  }
+
+  private BoundStatement bindUniqueIndex(
+      Statement.CreateIndex create, TableDescriptor table, List<String> keyNames) {
+    if (!create.method().equals("btree")) {
+      throw SqlException.createUnsupported(
+          "a unique index with the access method " + create.method());
+    }
+    if (create.ifNotExists()
+        && context
+            .findIndexSchema(new QualifiedName(table.schema(), requireNonNull(create.name())))
+            .isPresent()) {
+      return skipCreation("relation \"" + create.name() + "\" already exists, skipping");
+    }
+    return new AlterTableBinder(context, table)
+        .bindChanges(
+            List.of(
+                new TableChange.AddConstraint(
+                    new ConstraintDefinition.Unique(
+                        create.name(),
+                        keyNames,
+                        create.includedNames(),
+                        create.predicateSql(),
+                        false))));
   }
 
   BoundStatement bindDropIndex(Statement.DropIndex drop) {
@@ -230,12 +263,12 @@ public final class IndexBinder {
     for (QualifiedName name : drop.names()) {
       Optional<IndexDescriptor> index = context.findIndex(name);
       String message = "index \"" + name + "\" does not exist";
-      if (index.isPresent()) {
+      if (index.isPresent() && !index.get().belongsToConstraint()) {
         indexes.add(index.get());
-      } else if (context.isPrimaryKey(name)) {
+      } else if (index.isPresent() || context.isPrimaryKey(name)) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop index " + name + " because its primary key constraint requires it");
+            "cannot drop index " + name + " because its constraint requires it");
       } else if (context.findTable(name).isPresent() || context.findView(name).isPresent()) {
         throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not an index");
       } else if (drop.ifExists()) {
@@ -304,12 +337,13 @@ public final class IndexBinder {
   /**
    * Returns a validated descriptor whose storage has the id 0. A repeated column is stored once.
    */
-  private static IndexDescriptor describeIndex(
+  static IndexDescriptor describeIndex(
       TableDescriptor table,
       String name,
       List<String> keyNames,
       List<String> includedNames,
-      @Nullable String predicateSql) {
+      @Nullable String predicateSql,
+      @Nullable Boolean isConstraint) {
     List<Integer> ordinals =
         Stream.concat(keyNames.stream(), includedNames.stream())
             .distinct()
@@ -327,10 +361,19 @@ public final class IndexBinder {
             ordinals.stream().map(table.columns()::get).toList(),
             TableDistribution.SHARDED,
             0,
-            List.of(),
-            List.of(chooseSortOrdinal(table, ordinals, keyCount)));
+            isConstraint == null ? List.of() : IntStream.range(0, keyCount).boxed().toList(),
+            List.of(isConstraint == null ? chooseSortOrdinal(table, ordinals, keyCount) : 0));
     return new IndexDescriptor(
-        table.tableId(), storage, ordinals, keyCount, predicateSql, List.of(), false);
+        table.tableId(),
+        storage,
+        ordinals,
+        keyCount,
+        predicateSql,
+        List.of(),
+        false,
+        predicateSql == null ? null : IndexDescriptor.PREDICATE_VERSION,
+        null,
+        isConstraint);
   }
 
   private static int getOrdinal(TableDescriptor table, String columnName) {
@@ -363,7 +406,7 @@ public final class IndexBinder {
    * Raises 42P17 unless the predicate depends only on the row, and not on the time or the time
    * zone.
    */
-  private static void requireImmutable(TableDescriptor table, String predicateSql) {
+  static void requireImmutable(TableDescriptor table, String predicateSql) {
     IdAllocator ids = new IdAllocator();
     List<Column> columns =
         table.columns().stream()

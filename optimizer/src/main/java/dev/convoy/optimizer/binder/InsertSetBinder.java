@@ -11,6 +11,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Values;
+import dev.convoy.types.IdentityKind;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +31,7 @@ final class InsertSetBinder extends WriteSetBinder {
   private final List<List<Expression>> rows = new ArrayList<>();
   private List<Integer> ordinals = List.of();
 
+  private int[] generatedIndexes = {};
   private final boolean hasActionParameter;
   // If so, the action of each row. It reads the next two in place of the columns of the join.
   private final List<WriteBinder.ConflictAction> actions = new ArrayList<>();
@@ -62,11 +64,21 @@ final class InsertSetBinder extends WriteSetBinder {
       ordinals =
           WriteBinder.selectOrdinals(
               form.columnNames(), writes.target.getOrdinals(form.columnNames()), columnCount);
+      generatedIndexes =
+          IntStream.range(0, columnCount)
+              .filter(
+                  index -> writes.target.getIdentity(ordinals.get(index)) == IdentityKind.ALWAYS)
+              .toArray();
     } else if (columnCount != ordinals.size()) {
       return Membership.REFUSED;
     }
     List<List<Expression>> newRows = new ArrayList<>();
     for (List<Term> terms : values.rows()) {
+      for (int index : generatedIndexes) {
+        if (!(terms.get(index) instanceof Term.DefaultValue)) {
+          return Membership.REFUSED;
+        }
+      }
       List<Expression> row = writes.bindValueRow(terms, ordinals);
       if (!isSelfContained(row)) {
         return Membership.REFUSED;
@@ -99,7 +111,8 @@ final class InsertSetBinder extends WriteSetBinder {
 
   private Membership addKeys(List<List<Expression>> newRows) {
     List<Integer> keyOrdinals = writes.table.primaryKey();
-    if (!ordinals.containsAll(keyOrdinals)) {
+    if (!ordinals.containsAll(keyOrdinals)
+        || !context.catalog.listUniqueIndexes(writes.table.tableId()).isEmpty()) {
       return Membership.REFUSED;
     }
     PrimaryKeySet ownKeys = new PrimaryKeySet(context, writes.table);

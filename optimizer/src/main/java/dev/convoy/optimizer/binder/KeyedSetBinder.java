@@ -52,7 +52,7 @@ final class KeyedSetBinder extends WriteSetBinder {
     if (key == null
         || !isSelfContained(conjuncts)
         || !isSelfContained(newRow)
-        || !writes.keepsPrimaryKey(scan, newRow)) {
+        || !writes.keepsKeys(scan, newRow)) {
       return Membership.REFUSED;
     }
     Membership membership = keys.addKey(key);

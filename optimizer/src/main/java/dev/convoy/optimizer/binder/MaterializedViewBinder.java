@@ -34,6 +34,8 @@ record MaterializedViewBinder(BindingContext context) {
         new RelationDescriptor.Materialization(
             view.view(), view.dependencies(), definition.withData()),
         List.of(),
+        List.of(),
+        BoundStatement.SequenceChanges.NONE,
         List.of());
   }
 

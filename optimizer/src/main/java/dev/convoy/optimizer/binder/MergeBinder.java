@@ -3,6 +3,7 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.MergeClause;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
@@ -38,7 +39,7 @@ final class MergeBinder {
   private final WriteBinder writes;
   private final Scan scan;
   private final Column rowId;
-  private boolean keepsPrimaryKey = true;
+  private boolean keepsKeys = true;
 
   MergeBinder(BindingContext context, Statement.Merge merge) {
     this.context = context;
@@ -93,7 +94,7 @@ final class MergeBinder {
         Namespace.EMPTY,
         List.of(),
         null,
-        keepsPrimaryKey);
+        keepsKeys);
   }
 
   private void rejectUnreachableClauses() {
@@ -172,7 +173,7 @@ final class MergeBinder {
       MergeClause clause = merge.clauses().get(index);
       List<Expression> values = bindAction(clause, getScope.apply(clause));
       if (clause.action() instanceof MergeClause.Update) {
-        keepsPrimaryKey &= writes.keepsPrimaryKey(scan, values);
+        keepsKeys &= writes.keepsKeys(scan, values);
       }
       Expression isChosen =
           new Comparison(ComparisonOperator.EQUAL, clauseIndex, createIndex(index));
@@ -203,13 +204,15 @@ final class MergeBinder {
         WriteBinder.selectOrdinals(
             insert.columnNames(), target.getOrdinals(insert.columnNames()), insert.values().size());
     ExpressionBinder expressions = scope.enterClause(Clause.VALUES);
-    return target.completeRow(
+    return target.completeInsertedRow(
         ordinals,
         IntStream.range(0, ordinals.size())
             .mapToObj(
                 index ->
                     target.bindValue(expressions, ordinals.get(index), insert.values().get(index)))
-            .toList());
+            .toList(),
+        insert.overriding(),
+        index -> insert.values().get(index) instanceof Term.DefaultValue);
   }
 
   private static Expression createIndex(int index) {

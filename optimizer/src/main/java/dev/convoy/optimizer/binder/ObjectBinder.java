@@ -95,7 +95,7 @@ record ObjectBinder(BindingContext context) {
         context.catalog.findRelation(schema, table.name()).orElseThrow();
   }
 
-  private static BoundStatement skipMissing(String commandTag, QualifiedName name) {
+  static BoundStatement skipMissing(String commandTag, QualifiedName name) {
     return new BoundStatement.Skipped(
         commandTag, "relation \"" + name + "\" does not exist, skipping");
   }
@@ -104,6 +104,15 @@ record ObjectBinder(BindingContext context) {
     String commandTag = "ALTER " + alter.kind().getKeywords();
     if (alter.ifExists() && !containsObject(alter.name())) {
       return skipMissing(commandTag, alter.name());
+    }
+    TableDescriptor table = context.findTable(alter.name()).orElse(null);
+    if (table != null
+        && alter.changes().getFirst()
+            instanceof TableChange.RenameConstraint(String name, String newName)
+        && readUniqueIndexes(table).findConstraint(name).isPresent()) {
+      return bindRename(
+          new Statement.Rename(
+              ObjectKind.TABLE, new QualifiedName(table.schema(), name), false, false, newName));
     }
     if (!(alter.changes().getFirst() instanceof TableChange.RenameColumn rename)) {
       if (alter.kind() != ObjectKind.TABLE || context.findView(alter.name()).isPresent()) {
@@ -163,6 +172,11 @@ record ObjectBinder(BindingContext context) {
           SqlState.FEATURE_NOT_SUPPORTED, "cannot move objects into or out of temporary schemas");
     }
     if (!schema.equals(object.schema())) {
+      if (object instanceof RelationDescriptor.Sequence sequence
+          && sequence.ownerColumn() != null) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, "cannot move an owned sequence into another schema");
+      }
       requireUnusedName(schema, object.name());
       if (object instanceof RelationDescriptor.Table table
           && !table.descriptor().primaryKey().isEmpty()) {
@@ -172,7 +186,7 @@ record ObjectBinder(BindingContext context) {
     return new BoundStatement.Rename(object, schema, object.name(), commandTag);
   }
 
-  private void requireUnusedName(String schema, String name) {
+  void requireUnusedName(String schema, String name) {
     if (context.findIndexSchema(new QualifiedName(schema, name)).isPresent()) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
@@ -204,13 +218,7 @@ record ObjectBinder(BindingContext context) {
     }
     if (object instanceof RelationDescriptor.Table table) {
       return new BoundStatement.Comment(
-          table,
-          table.descriptor().hasPrimaryKey(comment.constraintName())
-              ? CommentKeys.getPrimaryConstraintKey(table)
-              : CommentKeys.getConstraintKey(
-                  new ConstraintDraft(context, table.constraints())
-                      .getConstraint(table.descriptor(), comment.constraintName())),
-          comment.text());
+          table, getConstraintKey(table, comment.constraintName()), comment.text());
     }
     throw new SqlException(
         SqlState.UNDEFINED_OBJECT,
@@ -218,7 +226,26 @@ record ObjectBinder(BindingContext context) {
             .formatted(comment.constraintName(), object.name()));
   }
 
-  private static int getOrdinal(RelationDescriptor relation, String columnName) {
+  private String getConstraintKey(RelationDescriptor.Table table, String name) {
+    if (table.descriptor().hasPrimaryKey(name)) {
+      return CommentKeys.getPrimaryConstraintKey(table);
+    }
+    UniqueIndexDraft indexes = readUniqueIndexes(table.descriptor());
+    return indexes
+        .findConstraint(name)
+        .map(CommentKeys::getConstraintKey)
+        .orElseGet(
+            () ->
+                CommentKeys.getConstraintKey(
+                    new ConstraintDraft(context, table.constraints(), indexes)
+                        .getConstraint(table.descriptor(), name)));
+  }
+
+  private UniqueIndexDraft readUniqueIndexes(TableDescriptor table) {
+    return new UniqueIndexDraft(context, context.catalog.listUniqueIndexes(table.tableId()));
+  }
+
+  static int getOrdinal(RelationDescriptor relation, String columnName) {
     int ordinal = relation.columnNames().indexOf(columnName);
     if (ordinal < 0) {
       throw new SqlException(

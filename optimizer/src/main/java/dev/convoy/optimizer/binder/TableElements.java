@@ -7,6 +7,7 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableElement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -25,7 +26,7 @@ final class TableElements {
   private @Nullable String primaryKeyName;
   private List<Option> options;
 
-  TableElements(BindingContext context, Statement.CreateTable create) {
+  TableElements(BindingContext context, Statement.CreateTable create, ColumnSequences sequences) {
     for (ConstraintDefinition constraint : create.constraints()) {
       if (constraint instanceof ConstraintDefinition.PrimaryKey key) {
         PrimaryKeyNames.requireNoKey(create.name().name(), primaryKey);
@@ -38,8 +39,8 @@ final class TableElements {
     options = create.options();
     for (TableElement element : create.elements()) {
       switch (element) {
-        case ColumnDefinition column -> columns.add(DefinitionBinder.bindColumn(column));
-        case TableElement.Like like -> copyDefinition(context, like);
+        case ColumnDefinition column -> columns.add(sequences.bindColumn(column));
+        case TableElement.Like like -> copyDefinition(context, like, sequences);
       }
     }
   }
@@ -69,7 +70,8 @@ final class TableElements {
     return options;
   }
 
-  private void copyDefinition(BindingContext context, TableElement.Like like) {
+  private void copyDefinition(
+      BindingContext context, TableElement.Like like, ColumnSequences sequences) {
     // Binding the source as a FROM item checks the privilege to read it.
     new FromBinder(Scope.createRoot(context))
         .bindItems(null, List.of(new FromItem.Table(like.source(), null)));
@@ -86,14 +88,7 @@ final class TableElements {
         comments.add(new BoundStatement.CopiedComment(relation, sourceColumnId, ++columnId));
       }
     }
-    for (ColumnDescriptor column : source.columns()) {
-      columns.add(
-          new ColumnDescriptor(
-              column.name(),
-              column.type(),
-              column.isNullable(),
-              like.includesDefaults() ? column.defaultSql() : null));
-    }
+    source.columns().forEach(column -> columns.add(sequences.copyColumn(column, like)));
     if (like.includesConstraints()) {
       context
           .catalog
@@ -105,6 +100,16 @@ final class TableElements {
     }
     if (like.includesIndexes()) {
       copyKeys(source);
+      for (IndexDescriptor index : context.catalog.listUniqueIndexes(source.tableId())) {
+        List<String> names = FromBinder.getColumnNames(index.storage());
+        constraints.add(
+            new ConstraintDefinition.Unique(
+                null,
+                names.subList(0, index.keyColumnCount()),
+                names.subList(index.keyColumnCount(), names.size()),
+                index.getWrittenPredicate(),
+                index.belongsToConstraint()));
+      }
     }
   }
 

@@ -1,14 +1,18 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Overriding;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -19,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Resolves the columns of a table that a statement writes, and converts values to their types. */
@@ -126,6 +131,44 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
         .toList();
   }
 
+  /**
+   * As {@link #completeRow}, for the values of an insert. {@code isDefault} tells by its index
+   * whether a value is DEFAULT in all rows.
+   */
+  List<Expression> completeInsertedRow(
+      List<Integer> ordinals,
+      List<Expression> values,
+      Overriding overriding,
+      IntPredicate isDefault) {
+    List<Expression> row = new ArrayList<>(completeRow(ordinals, values));
+    for (int index = 0; index < ordinals.size(); index++) {
+      int ordinal = ordinals.get(index);
+      if (getIdentity(ordinal) != IdentityKind.NONE && !isDefault.test(index)) {
+        if (overriding == Overriding.USER_VALUE) {
+          row.set(ordinal, bindDefault(ordinal));
+        } else if (overriding == Overriding.NONE) {
+          checkAssignable(ordinal);
+        }
+      }
+    }
+    return row;
+  }
+
+  IdentityKind getIdentity(int ordinal) {
+    return SequenceReferences.findIdentity(context.catalog, descriptor.columns().get(ordinal))
+        .map(RelationDescriptor.Sequence::identity)
+        .orElse(IdentityKind.NONE);
+  }
+
+  void checkAssignable(int ordinal) {
+    if (getIdentity(ordinal) == IdentityKind.ALWAYS) {
+      throw new SqlException(
+          SqlState.GENERATED_ALWAYS,
+          "column \"%s\" is GENERATED ALWAYS: assign DEFAULT, or insert with OVERRIDING SYSTEM VALUE"
+              .formatted(descriptor.columns().get(ordinal).name()));
+    }
+  }
+
   /** Returns {@code oldRow} with the SET clauses applied. */
   List<Expression> bindAssignments(
       Scope scope, List<Statement.SetClause> clauses, List<Column> oldRow) {
@@ -140,6 +183,15 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
           throw new SqlException(
               SqlState.SYNTAX_ERROR,
               "multiple assignments to same column \"" + clause.columnNames().get(index) + "\"");
+        }
+        Term term =
+            clause.isRow()
+                    && clause.value() instanceof Term.Row(List<Term> fields)
+                    && fields.size() == ordinals.size()
+                ? fields.get(index)
+                : clause.value();
+        if (!(term instanceof Term.DefaultValue)) {
+          checkAssignable(ordinals.get(index));
         }
         row.set(ordinals.get(index), values.get(index));
       }

@@ -7,6 +7,7 @@ import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -22,6 +23,7 @@ import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
@@ -59,6 +61,9 @@ final class WriteBinder {
   final TargetTable target;
   final String targetName;
   private @Nullable Column statementIndex;
+  private List<ConflictKey> conflictKeys = List.of();
+  private boolean mayRepeatKeys;
+  private List<SortKey> rowOrder = List.of();
 
   WriteBinder(BindingContext context, List<Query.CommonTable> with, FromItem.Table targetItem) {
     this.context = context;
@@ -66,6 +71,13 @@ final class WriteBinder {
     scope = commonTables.getScope().createBlock();
     if (context.findTable(targetItem.name()).isEmpty()
         && context.findView(targetItem.name()).isPresent()) {
+      if (context
+          .findView(targetItem.name())
+          .flatMap(view -> context.catalog.findSequence(view.schema(), view.name()))
+          .isPresent()) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"" + targetItem.name() + "\"");
+      }
       throw SqlException.createUnsupported("writing to the view \"" + targetItem.name() + "\"");
     }
     table = context.getUserTable(targetItem.name());
@@ -97,14 +109,18 @@ final class WriteBinder {
     PlanBuilder builder = new PlanBuilder(context, source.plan());
     List<Column> row = computeRow(builder, source.values());
 
-    if (onConflict != null && hasConflictKey(onConflict)) {
+    conflictKeys = onConflict == null ? List.of() : ConflictKey.listKeys(target, onConflict);
+    if (onConflict != null && !conflictKeys.isEmpty()) {
+      if (onConflict.assignments().isEmpty() && conflictKeys.getLast().indexName() != null) {
+        return bindSkippingInsert(returning, builder, row, source.order());
+      }
       return bindUpsert(
           returning,
           onConflict,
           builder,
           row,
           source.order(),
-          hasDistinctConstantKeys(source),
+          conflictKeys.getFirst().indexName() == null && hasDistinctConstantKeys(source),
           actionBinder != null
               ? actionBinder
               : (existingRow, proposedRow) ->
@@ -134,8 +150,9 @@ final class WriteBinder {
       BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
     List<Column> violations = computeViolations(builder, proposedRow);
     Scan existing = FromBinder.createScan(context, table, true);
-    List<Column> key = table.primaryKey().stream().map(proposedRow::get).toList();
-    Expression isSameKey = new PrimaryKeySet(context, table).createMatch(key, getRow(existing));
+    ConflictKey conflictKey = conflictKeys.getFirst();
+    List<Column> key = conflictKey.selectColumns(proposedRow);
+    Expression isSameKey = conflictKey.createMatch(proposedRow, getRow(existing));
     boolean updatesRows = !onConflict.assignments().isEmpty();
     if (!updatesRows && !hasDistinctKeys) {
       // A duplicate that violates a constraint must not be discarded.
@@ -189,11 +206,70 @@ final class WriteBinder {
         createNamespace(targetName, row),
         returning,
         isWritten,
-        table.primaryKey().stream()
+        listKeyOrdinals().stream()
             .allMatch(
                 ordinal ->
-                    List.of(proposedRow.get(ordinal), getRow(existing).get(ordinal))
-                        .contains(updatedRow.get(ordinal))));
+                    updatedRow.get(ordinal).equals(getRow(existing).get(ordinal))
+                        || (conflictKey.ordinals().contains(ordinal)
+                            && updatedRow.get(ordinal).equals(proposedRow.get(ordinal)))));
+  }
+
+  /**
+   * Binds DO NOTHING for unique indexes. Whether a row repeats a written one depends on the outcome
+   * of all earlier rows, so the executor decides that.
+   */
+  private BoundStatement.Write bindSkippingInsert(
+      List<SelectItem> returning, PlanBuilder builder, List<Column> row, List<SortKey> order) {
+    List<Expression> writeTests = new ArrayList<>(computeViolations(builder, row));
+    List<Expression> address = List.of();
+    for (ConflictKey key : conflictKeys) {
+      Scan existing = FromBinder.createScan(context, table, true);
+      builder.setPlan(
+          new Join(
+              JoinKind.LEFT,
+              builder.getPlan(),
+              existing,
+              key.createMatch(row, getRow(existing)),
+              null));
+      List<Expression> earlier = address;
+      List<Expression> found = getRowKey(existing);
+      address =
+          earlier.isEmpty()
+              ? found
+              : IntStream.range(0, found.size())
+                  .<Expression>mapToObj(
+                      index ->
+                          new Case(
+                              List.of(
+                                  new IsNull(found.getFirst()),
+                                  earlier.get(index),
+                                  found.get(index))))
+                  .toList();
+    }
+    writeTests.add(new IsNull(address.getFirst()));
+    writeTests.add(Constant.FALSE);
+    mayRepeatKeys = true;
+    rowOrder = order;
+    return createWrite(
+        BoundStatement.WriteKind.INSERT,
+        builder,
+        address,
+        row,
+        createNamespace(targetName, row),
+        returning,
+        builder.computeColumn(new Coalesce(writeTests)),
+        true);
+  }
+
+  /** Returns the columns of the primary key, and those that unique indexes use. */
+  private List<Integer> listKeyOrdinals() {
+    List<Integer> ordinals = table.primaryKey();
+    for (IndexDescriptor index : context.catalog.listUniqueIndexes(table.tableId())) {
+      ordinals =
+          ImmutableLists.concatenate(
+              ordinals, RowAddressBinder.listOrdinals(table, List.of(index), true));
+    }
+    return ordinals;
   }
 
   /**
@@ -256,10 +332,30 @@ final class WriteBinder {
                 selectOrdinals(insert.columnNames(), ordinals, QueryBinder.getColumnCount(values)),
                 insert.onConflict() != null)
             : QueryBinder.bindQuery(scope, query);
-    return source.withValues(
-        target.completeRow(
+    List<Expression> row =
+        target.completeInsertedRow(
             selectOrdinals(insert.columnNames(), ordinals, source.values().size()),
-            source.values()));
+            source.values(),
+            insert.overriding(),
+            index ->
+                query.body() instanceof Query.ValueRows values
+                    && values.rows().stream()
+                        .allMatch(terms -> terms.get(index) instanceof Term.DefaultValue));
+    boolean numbersRows =
+        !source.order().isEmpty()
+            && row.stream().anyMatch(Expressions::usesSequence)
+            && !(query.body() instanceof Query.ValueRows && query.orderBy().isEmpty());
+    // Rows get their numbers in order. The optimizer would remove a Sort here, but keeps a Limit.
+    return (numbersRows
+            ? source.withPlan(
+                new Limit(
+                    source.plan(),
+                    source.order(),
+                    new Constant(SqlType.BIGINT, Long.MAX_VALUE),
+                    new Constant(SqlType.BIGINT, 0L),
+                    false))
+            : source)
+        .withValues(row);
   }
 
   static List<Integer> selectOrdinals(
@@ -317,36 +413,6 @@ final class WriteBinder {
     return row;
   }
 
-  private boolean hasConflictKey(Statement.OnConflict onConflict) {
-    String constraintName = onConflict.constraintName();
-    if (constraintName != null) {
-      if (table.primaryKey().isEmpty() || !constraintName.equals(table.getPrimaryKeyName())) {
-        throw new SqlException(
-            SqlState.UNDEFINED_OBJECT,
-            "constraint \""
-                + constraintName
-                + "\" for table \""
-                + table.name()
-                + "\" does not exist");
-      }
-      return true;
-    }
-    if (onConflict.columnNames().isEmpty()) {
-      if (!onConflict.assignments().isEmpty()) {
-        throw new SqlException(
-            SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires a list of key columns");
-      }
-      return !table.primaryKey().isEmpty();
-    }
-    if (!Set.copyOf(target.getOrdinals(onConflict.columnNames()))
-        .equals(Set.copyOf(table.primaryKey()))) {
-      throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE,
-          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-    }
-    return true;
-  }
-
   /**
    * Returns {@code isWritten} as a value that raises 21000, as PostgreSQL does, for a proposed row
    * that follows a written one with the same key. Among rows that {@code order} does not
@@ -358,8 +424,11 @@ final class WriteBinder {
       List<SortKey> order,
       Expression isWritten,
       List<Column> violations) {
-    Expression isValid =
-        Expressions.createConjunction(violations.stream().map(IsNull::new).toList());
+    List<Expression> conditions = new ArrayList<>(violations.stream().map(IsNull::new).toList());
+    if (conflictKeys.getFirst().indexName() != null) {
+      key.forEach(column -> conditions.add(new Not(new IsNull(column))));
+    }
+    Expression isValid = Expressions.createConjunction(conditions);
     Column written =
         builder.computeColumn(
             new Coalesce(List.of(PlanBuilder.createGuarded(isValid, isWritten), Constant.FALSE)));
@@ -382,7 +451,9 @@ final class WriteBinder {
                 "ON CONFLICT DO UPDATE command cannot affect a row of \""
                     + table.name()
                     + "\" a second time"),
-            written));
+            conflictKeys.getFirst().indexName() == null
+                ? written
+                : new Or(List.of(written, new Not(isValid)))));
   }
 
   /** The SET and WHERE clauses of ON CONFLICT. */
@@ -427,11 +498,11 @@ final class WriteBinder {
         createNamespace(targetName, newRow).concatenate(others),
         update.returning(),
         null,
-        keepsPrimaryKey(scan, newRow));
+        keepsKeys(scan, newRow));
   }
 
-  boolean keepsPrimaryKey(Scan scan, List<? extends Expression> newRow) {
-    return table.primaryKey().stream()
+  boolean keepsKeys(Scan scan, List<? extends Expression> newRow) {
+    return listKeyOrdinals().stream()
         .allMatch(ordinal -> newRow.get(ordinal).equals(getRow(scan).get(ordinal)));
   }
 
@@ -575,7 +646,7 @@ final class WriteBinder {
       Namespace returningNamespace,
       List<SelectItem> returning,
       @Nullable Column isWritten,
-      boolean keepsPrimaryKey) {
+      boolean keepsKeys) {
     scope.block().clause = Clause.RETURNING;
     SelectList items = new SelectList(scope.withNamespace(returningNamespace), returning);
     List<Expression> values = new ArrayList<>(deletedRow);
@@ -606,14 +677,15 @@ final class WriteBinder {
     names.addAll(returningNames);
     Relation rows =
         new Relation(
-            commonTables.addDefinitions(builder.getPlan()), List.copyOf(names), values, List.of());
+            commonTables.addDefinitions(builder.getPlan()), List.copyOf(names), values, rowOrder);
     return new BoundStatement.Write(
         kind,
         table,
         Binder.createQuery(context, rows),
         !deletedRow.isEmpty(),
         List.copyOf(returningNames),
-        isWritten != null,
-        keepsPrimaryKey);
+        conflictKeys,
+        mayRepeatKeys,
+        keepsKeys);
   }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.Overriding;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
@@ -28,7 +29,9 @@ public abstract class WriteSetBinder {
     public static @Nullable Form tryCreate(Statement statement) {
       return switch (statement) {
         case Statement.Insert insert
-            when insert.with().isEmpty() && InsertSetBinder.findValueRows(insert) != null ->
+            when insert.with().isEmpty()
+                && insert.overriding() == Overriding.NONE
+                && InsertSetBinder.findValueRows(insert) != null ->
             new Form(
                 BoundStatement.WriteKind.INSERT,
                 insert.target(),

@@ -5,6 +5,7 @@ import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.Placement;
@@ -39,7 +40,13 @@ public final class RowwisePlanner {
               : CostModel.getExpressionWork(expression, 1);
     }
     double copyWork = node instanceof Project ? 0 : CostModel.getCopyWork(estimate);
-    for (Candidate candidate : input.getCandidates()) {
+    boolean needsSession =
+        !isDeterministic
+            && NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::usesSequence);
+    for (Candidate candidate :
+        needsSession
+            ? List.of(input.enforceDistribution(Distribution.COORDINATOR))
+            : input.getCandidates()) {
       if (isDeterministic || !candidate.distribution.isReplicated()) {
         Distribution distribution =
             node instanceof Project project

@@ -22,9 +22,11 @@ import dev.convoy.optimizer.rewrite.LogicalRewriter;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.ExchangeObservation;
+import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
@@ -212,14 +214,21 @@ public final class Optimizer {
    * none if {@code minRowCount} is 0.
    */
   public PhysicalPlan addLimits(OptimizedPlan found, long minRowCount) {
+    // A second plan would repeat the calls of sequence functions.
+    long effectiveRowCount = usesSequence(found.plan().root()) ? 0 : minRowCount;
     return new PhysicalPlan(
         found.plan().root(),
         found.plan().shardIds(),
-        minRowCount == 0
+        effectiveRowCount == 0
             ? List.of()
             : ExchangeLimits.computeLimits(
-                found, createCostModel(found.plan().workersPerShard()), minRowCount),
+                found, createCostModel(found.plan().workersPerShard()), effectiveRowCount),
         found.plan().workersPerShard());
+  }
+
+  private static boolean usesSequence(PlanNode node) {
+    return NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::usesSequence)
+        || node.getInputs().stream().anyMatch(Optimizer::usesSequence);
   }
 
   /**

@@ -18,14 +18,16 @@ statement
     | CREATE (UNLOGGED | temporary)? TABLE ifNotExists? qualifiedName identifierList? (WITH optionList)? onCommit?
       AS query (WITH NO? DATA)? # createTableAs
     | CREATE (OR REPLACE)? VIEW qualifiedName identifierList? AS query # createView
-    | CREATE INDEX CONCURRENTLY? (ifNotExists? name=identifier)? ON ONLY? qualifiedName (USING method=identifier)?
-      open indexKey (COMMA indexKey)* CLOSE_PAREN (INCLUDE identifierList)? (WITH optionList)?
+    | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? name=identifier)? ON ONLY? qualifiedName (USING method=identifier)?
+      open indexKey (COMMA indexKey)* CLOSE_PAREN (INCLUDE identifierList)? (NULLS DISTINCT)? (WITH optionList)?
       (WHERE expression)? # createIndex
     | DROP INDEX CONCURRENTLY? ifExists? qualifiedNames (CASCADE | RESTRICT)? # dropIndex
     | CREATE MATERIALIZED VIEW ifNotExists? qualifiedName identifierList? (WITH optionList)?
       AS query (WITH NO? DATA)? # createMaterializedView
     | REFRESH MATERIALIZED VIEW CONCURRENTLY? qualifiedName (WITH NO? DATA)? # refresh
     | CREATE SCHEMA ifNotExists? (identifier (AUTHORIZATION roleName)? | AUTHORIZATION roleName) # createSchema
+    | CREATE UNLOGGED? SEQUENCE ifNotExists? qualifiedName sequenceOption* # createSequence
+    | ALTER SEQUENCE ifExists? qualifiedName sequenceOption+ # alterSequence
     | DROP objectKind ifExists? qualifiedNames (CASCADE | RESTRICT)? # drop
     | ALTER (objectKind | INDEX) ifExists? ONLY? qualifiedName (RENAME TO | SET SCHEMA) identifier # rename
     | COMMENT ON ((objectKind | INDEX | CONSTRAINT identifier ON) qualifiedName | COLUMN identifier (DOT label)+)
@@ -71,10 +73,10 @@ accessControlStatement
     | DROP OWNED BY roleNames (CASCADE | RESTRICT)? # dropOwned
     ;
 
-objectKind: TABLE | MATERIALIZED? VIEW | SCHEMA;
+objectKind: TABLE | MATERIALIZED? VIEW | SCHEMA | SEQUENCE;
 privileges: ALL PRIVILEGES? | privilege (COMMA privilege)*;
 privilege: SELECT | CREATE | REFERENCES | identifier;
-grantTarget: ALL TABLES IN SCHEMA identifiers | (SCHEMA | DATABASE) identifiers | TABLE? qualifiedNames;
+grantTarget: ALL (TABLES | SEQUENCES) IN SCHEMA identifiers | (SCHEMA | DATABASE) identifiers | (TABLE | SEQUENCE)? qualifiedNames;
 roleNames: GROUP? roleName (COMMA GROUP? roleName)*;
 roleName: identifier | CURRENT_USER | CURRENT_ROLE | SESSION_USER;
 temporary: (GLOBAL | LOCAL)? (TEMP | TEMPORARY);
@@ -118,14 +120,29 @@ indexKey: expression operatorClass=qualifiedName? (ASC | DESC)? (NULLS (FIRST | 
 
 tableElement: tableConstraint | columnDefinition | LIKE qualifiedName likeOption*;
 likeOption: (INCLUDING | EXCLUDING) (ALL | identifier);
-tableConstraint: (CONSTRAINT identifier)? (PRIMARY KEY identifierList | check notValid?) immediate*;
+tableConstraint: (CONSTRAINT identifier)? (PRIMARY KEY identifierList | unique identifierList (INCLUDE identifierList)? | check notValid?) immediate*;
 check: CHECK (OPEN expression CLOSE_PAREN | subquery) (NO INHERIT)?;
+unique: UNIQUE (NULLS DISTINCT)?;
 notValid: NOT VALID;
+identity: generation AS IDENTITY (OPEN sequenceOption+ CLOSE_PAREN)?;
+generation: GENERATED (ALWAYS | BY DEFAULT);
+signedNumber: (PLUS | MINUS)? NUMBER;
+
+sequenceOption
+    : AS typeName
+    | (INCREMENT BY? | START WITH? | MINVALUE | MAXVALUE | CACHE) signedNumber
+    | RESTART (WITH? signedNumber)?
+    | NO (MINVALUE | MAXVALUE | CYCLE)
+    | CYCLE
+    | OWNED BY identifier (DOT label)*
+    | SEQUENCE IDENTIFIER qualifiedName
+    ;
+
 immediate: NOT DEFERRABLE | INITIALLY IMMEDIATE;
 columnDefinition: identifier typeName columnConstraint*;
 
 columnConstraint
-    : (CONSTRAINT identifier)? (NOT? NULL | PRIMARY KEY immediate* | check | DEFAULT valueExpression | COLLATE qualifiedName)
+    : (CONSTRAINT identifier)? (NOT? NULL | (PRIMARY KEY | unique) immediate* | check | identity | DEFAULT valueExpression | COLLATE qualifiedName)
     ;
 
 tableChange
@@ -139,6 +156,9 @@ tableChange
     | RENAME COLUMN? identifier TO identifier # renameColumn
     | ALTER COLUMN? identifier (SET DEFAULT expression | DROP DEFAULT) # setDefault
     | ALTER COLUMN? identifier (SET | DROP) NOT NULL # setNullable
+    | ALTER COLUMN? identifier ADD identity # addIdentity
+    | ALTER COLUMN? identifier DROP IDENTITY ifExists? # dropIdentity
+    | ALTER COLUMN? identifier (SET generation | SET? sequenceOption)+ # setIdentity
     ;
 
 // Queries and writes
@@ -146,16 +166,17 @@ tableChange
 dataStatement: withClause? (orderedQuery | insert | update | delete | merge);
 
 insert
-    : INSERT INTO qualifiedName (AS identifier)? identifierList? (query | DEFAULT VALUES) onConflict? returning?
+    : INSERT INTO qualifiedName (AS identifier)? identifierList? (overriding? query | DEFAULT VALUES) onConflict? returning?
     ;
 
+overriding: OVERRIDING (SYSTEM | USER) VALUE;
 onConflict: ON CONFLICT (identifierList | ON CONSTRAINT identifier)? DO (NOTHING | UPDATE setClauses (WHERE expression)?);
 update: UPDATE writeTarget setClauses (FROM fromList)? (WHERE expression)? returning?;
 delete: DELETE FROM writeTarget (USING fromList)? (WHERE expression)? returning?;
 merge: MERGE INTO writeTarget USING tableReference ON expression mergeClause+;
 mergeClause
     : WHEN MATCHED (AND expression)? THEN (UPDATE setClauses | DELETE | DO NOTHING)
-    | WHEN NOT MATCHED (AND expression)? THEN (INSERT (identifierList? VALUES valuesRow | DEFAULT VALUES) | DO NOTHING)
+    | WHEN NOT MATCHED (AND expression)? THEN (INSERT (identifierList? overriding? VALUES valuesRow | DEFAULT VALUES) | DO NOTHING)
     ;
 writeTarget: ONLY? qualifiedName (AS? identifier)?;
 setClauses: SET setClause (COMMA setClause)*;
@@ -364,6 +385,7 @@ unreservedWord
     | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID | COMMENT | REFRESH
     | ACCESS | EXCLUSIVE | LOCK | MODE | NOWAIT | SHARE | EXCLUDING | INCLUDING | MATCHED | MERGE
     | IMMEDIATE | INHERIT | INITIALLY | TYPE | VALIDATE
+    | ALWAYS | CACHE | CYCLE | GENERATED | INCREMENT | MAXVALUE | MINVALUE | OVERRIDING | SEQUENCE | SEQUENCES | VALUE
     ;
 
 // Tokens
@@ -414,6 +436,8 @@ ACCESS: 'ACCESS'; EXCLUSIVE: 'EXCLUSIVE'; LOCK: 'LOCK'; MODE: 'MODE'; NOWAIT: 'N
 EXCLUDING: 'EXCLUDING'; INCLUDING: 'INCLUDING'; MATCHED: 'MATCHED'; MERGE: 'MERGE';
 COMMENT: 'COMMENT'; REFRESH: 'REFRESH';
 IMMEDIATE: 'IMMEDIATE'; INHERIT: 'INHERIT'; INITIALLY: 'INITIALLY'; TYPE: 'TYPE'; VALIDATE: 'VALIDATE';
+ALWAYS: 'ALWAYS'; CACHE: 'CACHE'; CYCLE: 'CYCLE'; GENERATED: 'GENERATED'; INCREMENT: 'INCREMENT'; MAXVALUE: 'MAXVALUE';
+MINVALUE: 'MINVALUE'; OVERRIDING: 'OVERRIDING'; SEQUENCE: 'SEQUENCE'; SEQUENCES: 'SEQUENCES'; VALUE: 'VALUE';
 
 OPEN: '(';
 CLOSE_PAREN: ')';

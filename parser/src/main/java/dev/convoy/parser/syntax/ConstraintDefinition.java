@@ -15,4 +15,13 @@ public sealed interface ConstraintDefinition {
   /** CHECK. {@code isValidated} is false with NOT VALID. */
   record Check(@Nullable String name, String conditionSql, boolean isValidated)
       implements ConstraintDefinition {}
+
+  /** UNIQUE, or CREATE UNIQUE INDEX unless {@code isConstraint}. */
+  record Unique(
+      @Nullable String name,
+      List<String> keyNames,
+      List<String> includedNames,
+      @Nullable String predicateSql,
+      boolean isConstraint)
+      implements ConstraintDefinition {}
 }

@@ -12,7 +12,8 @@ public record MergeClause(boolean isMatched, @Nullable Term condition, Action ac
   public record Update(List<Statement.SetClause> assignments) implements Action {}
 
   /** INSERT. {@code values} is empty for DEFAULT VALUES. */
-  public record Insert(List<String> columnNames, List<Term> values) implements Action {}
+  public record Insert(Overriding overriding, List<String> columnNames, List<Term> values)
+      implements Action {}
 
   /** DELETE. */
   public record Delete() implements Action {}

@@ -1,6 +1,8 @@
 package dev.convoy.parser.syntax;
 
 import dev.convoy.types.ObjectKind;
+import dev.convoy.types.format.ObjectKeys;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,5 +19,11 @@ public record QualifiedName(@Nullable String schema, String name) {
   @Override
   public String toString() {
     return schema == null || schema.equals(ObjectKind.NO_SCHEMA) ? name : schema + "." + name;
+  }
+
+  /** Parses the text of a regclass. */
+  public static QualifiedName parse(String text) {
+    List<String> parts = ObjectKeys.splitName(text).reversed();
+    return new QualifiedName(parts.size() > 1 ? parts.get(1) : null, parts.getFirst());
   }
 }

@@ -17,6 +17,7 @@ public sealed interface Statement {
       List<Query.CommonTable> with,
       FromItem.Table target,
       List<String> columnNames,
+      Overriding overriding,
       @Nullable Query source,
       @Nullable OnConflict onConflict,
       List<SelectItem> returning)
@@ -81,6 +82,14 @@ public sealed interface Statement {
       List<Option> options)
       implements Bindable {}
 
+  /** CREATE SEQUENCE. */
+  record CreateSequence(QualifiedName name, boolean ifNotExists, List<SequenceOption> options)
+      implements Bindable {}
+
+  /** ALTER SEQUENCE with options. */
+  record AlterSequence(QualifiedName name, boolean ifExists, List<SequenceOption> options)
+      implements Bindable {}
+
   /** CREATE TABLE AS. */
   record CreateTableAs(
       QualifiedName name,
@@ -102,6 +111,7 @@ public sealed interface Statement {
    * @param method the name after USING, or {@code btree}
    */
   record CreateIndex(
+      boolean isUnique,
       @Nullable String name,
       boolean ifNotExists,
       QualifiedName table,
@@ -151,7 +161,7 @@ public sealed interface Statement {
   record LockTable(List<QualifiedName> names, String mode, boolean isNoWait) implements Bindable {}
 
   /** TRUNCATE. */
-  record Truncate(List<QualifiedName> names) implements Bindable {}
+  record Truncate(List<QualifiedName> names, boolean restartsIdentity) implements Bindable {}
 
   /** ANALYZE or VACUUM ({@code commandTag}) of the named tables, or of all if there is none. */
   record Analyze(List<QualifiedName> names, String commandTag) implements Bindable {}

@@ -37,4 +37,15 @@ public sealed interface TableChange {
 
   /** SET NOT NULL or DROP NOT NULL. */
   record SetNullable(String columnName, boolean isNullable) implements TableChange {}
+
+  /** ADD GENERATED AS IDENTITY. */
+  record AddIdentity(String columnName, IdentityDefinition identity) implements TableChange {}
+
+  /**
+   * SET GENERATED, RESTART or SET of a sequence option. The kind NONE stands for the current one.
+   */
+  record SetIdentity(String columnName, IdentityDefinition identity) implements TableChange {}
+
+  /** DROP IDENTITY. */
+  record DropIdentity(String columnName, boolean ifExists) implements TableChange {}
 }

@@ -7,6 +7,7 @@ public sealed interface TableElement permits ColumnDefinition, TableElement.Like
       QualifiedName source,
       boolean includesDefaults,
       boolean includesConstraints,
+      boolean includesIdentity,
       boolean includesIndexes,
       boolean includesComments)
       implements TableElement {}

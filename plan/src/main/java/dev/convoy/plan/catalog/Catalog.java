@@ -51,6 +51,17 @@ public interface Catalog {
 
   List<ViewDescriptor> getViews();
 
+  default Optional<RelationDescriptor.Sequence> findSequence(String schema, String name) {
+    return findRelation(schema, name)
+        .filter(RelationDescriptor.Sequence.class::isInstance)
+        .map(RelationDescriptor.Sequence.class::cast);
+  }
+
+  /** Returns the sequences that the columns of the table {@code relationId} own. */
+  default List<RelationDescriptor.Sequence> listOwnedSequences(long relationId) {
+    return List.of();
+  }
+
   default <T extends TableConstraint> List<T> listConstraints(
       TableDescriptor table, Class<T> type) {
     return findRelation(table.schema(), table.name()).orElse(null)
@@ -90,5 +101,17 @@ public interface Catalog {
    */
   default TableDescriptor getScannedTable(TableDescriptor table) {
     return table;
+  }
+
+  /** Returns the tables that have a default which uses {@code sequence}. */
+  default List<RelationDescriptor.Table> listTablesWithDefault(RelationDescriptor sequence) {
+    return List.of();
+  }
+
+  default List<IndexDescriptor> listUniqueIndexes(long tableId) {
+    List<IndexDescriptor> indexes = getIndexes(tableId);
+    return indexes.isEmpty()
+        ? indexes
+        : indexes.stream().filter(IndexDescriptor::isUnique).toList();
   }
 }

@@ -30,6 +30,10 @@ public final class CommentKeys {
         + table.descriptor().primaryKey().stream().map(table.columnIds()::get).toList();
   }
 
+  public static String getConstraintKey(IndexDescriptor index) {
+    return "constraint of " + getIndexKey(index);
+  }
+
   public static String getPrimaryIndexKey(RelationDescriptor.Table table) {
     return "index of " + getPrimaryConstraintKey(table);
   }
@@ -44,7 +48,7 @@ public final class CommentKeys {
       table.constraints().forEach(constraint -> keys.add(getConstraintKey(constraint)));
       catalog
           .getIndexes(table.descriptor().tableId())
-          .forEach(index -> keys.add(getIndexKey(index)));
+          .forEach(index -> Collections.addAll(keys, getIndexKey(index), getConstraintKey(index)));
     }
     return keys;
   }

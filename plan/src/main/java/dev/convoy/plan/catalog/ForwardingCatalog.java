@@ -56,4 +56,14 @@ public interface ForwardingCatalog extends Catalog {
   default List<RelationDescriptor> listMembers(String schema) {
     return catalog().listMembers(schema);
   }
+
+  @Override
+  default List<RelationDescriptor.Sequence> listOwnedSequences(long relationId) {
+    return catalog().listOwnedSequences(relationId);
+  }
+
+  @Override
+  default List<RelationDescriptor.Table> listTablesWithDefault(RelationDescriptor sequence) {
+    return catalog().listTablesWithDefault(sequence);
+  }
 }

@@ -1,9 +1,11 @@
 package dev.convoy.plan.catalog;
 
 import dev.convoy.types.Tag;
+import dev.convoy.types.function.StringFunctions;
 import dev.convoy.types.io.Appended;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     rows; null without a predicate, and for version 0
  * @param nonce a random number of CREATE INDEX that distinguishes the index from an earlier one of
  *     its name. Unlike the index id, it survives TRUNCATE and a rewrite of the table.
+ * @param isConstraint whether a UNIQUE constraint owns the index; null unless it is unique
  */
 @Tag("IndexDescriptor")
 public record IndexDescriptor(
@@ -34,7 +37,8 @@ public record IndexDescriptor(
     List<@Nullable Object> spreadKeys,
     boolean isReady,
     @Appended @Nullable Integer predicateVersion,
-    @Appended @Nullable Long nonce) {
+    @Appended @Nullable Long nonce,
+    @Appended @Nullable Boolean isConstraint) {
   /** The schema of all storage tables. */
   public static final String STORAGE_SCHEMA = "convoy_index";
 
@@ -58,7 +62,63 @@ public record IndexDescriptor(
         spreadKeys,
         isReady,
         predicateSql == null ? null : PREDICATE_VERSION,
+        null,
         null);
+  }
+
+  /**
+   * The storage of a unique index has a primary key, and its predicate excludes the keys with a
+   * NULL.
+   */
+  public boolean isUnique() {
+    return isConstraint != null;
+  }
+
+  public boolean belongsToConstraint() {
+    return Boolean.TRUE.equals(isConstraint);
+  }
+
+  public List<Integer> getKeyOrdinals() {
+    return tableOrdinals.subList(0, keyColumnCount);
+  }
+
+  /** Returns the stored predicate of a unique index. */
+  public static String formatUniquePredicate(List<String> keyNames, @Nullable String writtenSql) {
+    return keyNames.stream()
+            .map(name -> StringFunctions.quoteIdentifier(name) + " IS NOT NULL")
+            .collect(Collectors.joining(" AND "))
+        + (writtenSql == null ? "" : " AND (" + writtenSql + ")");
+  }
+
+  /** Returns the WHERE clause of CREATE INDEX. */
+  public @Nullable String getWrittenPredicate() {
+    if (predicateSql == null || !isUnique()) {
+      return predicateSql;
+    }
+    String rest =
+        predicateSql.substring(
+            formatUniquePredicate(
+                    storage.columns().stream()
+                        .limit(keyColumnCount)
+                        .map(ColumnDescriptor::name)
+                        .toList(),
+                    null)
+                .length());
+    return rest.isEmpty() ? null : rest.substring(" AND (".length(), rest.length() - 1);
+  }
+
+  public IndexDescriptor withPredicate(String sql) {
+    return new IndexDescriptor(
+        tableId,
+        storage,
+        tableOrdinals,
+        keyColumnCount,
+        sql,
+        spreadKeys,
+        isReady,
+        predicateVersion,
+        nonce,
+        isConstraint);
   }
 
   public long getIndexId() {
@@ -90,7 +150,8 @@ public record IndexDescriptor(
         spreadKeys,
         isReady,
         predicateVersion,
-        nonce);
+        nonce,
+        isConstraint);
   }
 
   public IndexDescriptor withName(String name) {
@@ -107,7 +168,8 @@ public record IndexDescriptor(
         newSpreadKeys,
         isReady,
         predicateVersion,
-        nonce);
+        nonce,
+        isConstraint);
   }
 
   public IndexDescriptor withNonce(@Nullable Long newNonce) {
@@ -120,7 +182,8 @@ public record IndexDescriptor(
         spreadKeys,
         isReady,
         predicateVersion,
-        newNonce);
+        newNonce,
+        isConstraint);
   }
 
   public IndexDescriptor withReadiness(boolean isReadyNow) {
@@ -133,7 +196,8 @@ public record IndexDescriptor(
         spreadKeys,
         isReadyNow,
         predicateVersion,
-        nonce);
+        nonce,
+        isConstraint);
   }
 
   public IndexDescriptor withTableOrdinals(List<Integer> ordinals) {
@@ -146,6 +210,7 @@ public record IndexDescriptor(
         spreadKeys,
         isReady,
         predicateVersion,
-        nonce);
+        nonce,
+        isConstraint);
   }
 }

@@ -1,9 +1,11 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.IdentityKind;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.Tag;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,6 +77,53 @@ public sealed interface RelationDescriptor {
     @Override
     public Schema withName(String newSchema, String newName) {
       return new Schema(relationId, newName);
+    }
+  }
+
+  /**
+   * A sequence. Its counter is not in the catalog.
+   *
+   * @param ownerColumn the column with which it is dropped
+   */
+  @Tag("Sequence")
+  record Sequence(
+      long relationId,
+      String schema,
+      String name,
+      SequenceOptions options,
+      @Nullable Dependency ownerColumn,
+      IdentityKind identity)
+      implements RelationDescriptor {
+    @Override
+    public List<Integer> columnIds() {
+      return List.of(1, 2, 3);
+    }
+
+    @Override
+    public List<String> columnNames() {
+      return List.of("last_value", "log_cnt", "is_called");
+    }
+
+    @Override
+    public ObjectKind getKind() {
+      return ObjectKind.SEQUENCE;
+    }
+
+    @Override
+    public Sequence withName(String newSchema, String newName) {
+      return new Sequence(relationId, newSchema, newName, options, ownerColumn, identity);
+    }
+
+    public Sequence withOptions(SequenceOptions newOptions, IdentityKind newIdentity) {
+      return new Sequence(relationId, schema, name, newOptions, ownerColumn, newIdentity);
+    }
+
+    public Sequence withIds(long newRelationId, @Nullable Dependency newOwnerColumn) {
+      return new Sequence(newRelationId, schema, name, options, newOwnerColumn, identity);
+    }
+
+    public int getOwnerColumnId() {
+      return Objects.requireNonNull(ownerColumn).columnIds().getFirst();
     }
   }
 

@@ -86,6 +86,15 @@ public final class Expressions {
         expression, node -> node instanceof Call call && call.function().isVolatile());
   }
 
+  /** Returns whether {@code expression} needs the session, and so the coordinator. */
+  public static boolean usesSequence(Expression expression) {
+    return containsMatch(
+        expression,
+        node ->
+            node instanceof Call call
+                && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME));
+  }
+
   public static boolean hasSideEffect(Expression expression) {
     return containsMatch(expression, Expressions::isSideEffectCall);
   }

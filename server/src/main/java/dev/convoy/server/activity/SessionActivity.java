@@ -9,6 +9,7 @@ import dev.convoy.types.SqlState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -36,6 +37,7 @@ public final class SessionActivity {
   // The trace of an open cursor keeps running while its session is idle.
   private volatile boolean isIdle;
   private volatile @Nullable TableLocks locks;
+  private volatile @Nullable SequenceFunctions sequenceFunctions;
   private volatile @Nullable StatementTrace currentTrace;
   private volatile @Nullable StatementTrace previousTrace;
   private volatile @Nullable StatementTrace unsummarizedTrace;
@@ -222,5 +224,13 @@ public final class SessionActivity {
   /** Returns the boxed timestamp of {@code time}. */
   public static long toMicroseconds(Instant time) {
     return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
+  }
+
+  public SequenceFunctions getSequenceFunctions() {
+    return Objects.requireNonNull(sequenceFunctions);
+  }
+
+  public void setSequenceFunctions(SequenceFunctions functions) {
+    sequenceFunctions = functions;
   }
 }

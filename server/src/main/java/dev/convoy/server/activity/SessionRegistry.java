@@ -55,6 +55,7 @@ public final class SessionRegistry {
   private final Transport transport;
   private final QueryLog queryLog;
   private final Map<Integer, SessionActivity> sessions = new ConcurrentHashMap<>();
+  private final Map<String, SessionActivity> sessionsByKey = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
   private int sequence;
 
@@ -88,15 +89,17 @@ public final class SessionRegistry {
             queryLog,
             disconnector);
     sessions.put(processId, session);
+    sessionsByKey.put(session.getKey(), session);
     return session;
   }
 
   public void unregister(SessionActivity session) {
     sessions.remove(session.getProcessId());
+    sessionsByKey.remove(session.getKey());
   }
 
   public Optional<SessionActivity> findByKey(String key) {
-    return sessions.values().stream().filter(session -> session.getKey().equals(key)).findFirst();
+    return Optional.ofNullable(sessionsByKey.get(key));
   }
 
   public int getSessionCount() {

@@ -4,6 +4,7 @@ import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.DefaultPrivilegeScope;
+import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogKey;
@@ -17,6 +18,7 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -121,6 +123,14 @@ public record AccessCatalog(CatalogContents contents) {
     return findKey(object)
         .flatMap(key -> key.findValue(contents))
         .orElseGet(object::createDefaultList);
+  }
+
+  public Set<Privilege> listValidPrivileges(Securable object) {
+    return object.hasRelationId()
+            && contents.findRelation(object.getRelationName()).orElse(null)
+                instanceof RelationDescriptor.Sequence
+        ? EnumSet.of(Privilege.SELECT, Privilege.UPDATE, Privilege.USAGE)
+        : object.kind().getPrivileges();
   }
 
   public Map<String, String> getDefaultSettings() {

@@ -20,8 +20,10 @@ import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.SchemaWriter;
 import dev.convoy.server.statement.SelectRunner;
+import dev.convoy.server.statement.SequenceWriter;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import java.util.List;
 import java.util.Optional;
@@ -93,7 +95,7 @@ final class DataStatementRunner {
           trace,
           context ->
               (StatementResult.Rows)
-                  runBound(context.bindStatement(statement, parameters), context));
+                  runBound(statement, context.bindStatement(statement, parameters), context));
     }
 
     if (statement instanceof Statement.LockTable
@@ -170,20 +172,45 @@ final class DataStatementRunner {
       if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
         resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
       }
-      return (preparedWrites.isSelected(bound)
-              ? preparedWrites.runSelected(statement, parameters, context)
-              : runBound(bound, context))
-          .closeOnFailure(
-              () -> {
-                transactions.getTemporaryTables().recordChange(statement, bound, context);
-                activity.getCanceller().checkCancellation();
-                context.transaction().flush();
-                locked.recordReads();
-              });
+      try {
+        return (preparedWrites.isSelected(bound)
+                ? preparedWrites.runSelected(statement, parameters, context)
+                : runBound(statement, bound, context))
+            .closeOnFailure(
+                () -> {
+                  transactions.getTemporaryTables().recordChange(statement, bound, context);
+                  activity.getCanceller().checkCancellation();
+                  context.transaction().flush();
+                  locked.recordReads();
+                });
+      } catch (SqlException failure) {
+        throw nameIndexedTable(failure, bound);
+      }
     }
   }
 
-  private StatementResult runBound(BoundStatement bound, StatementContext context) {
+  /** A shard that finds a duplicate in a unique index does not know the table of that index. */
+  private static SqlException nameIndexedTable(SqlException failure, BoundStatement bound) {
+    TableDescriptor table =
+        switch (bound) {
+          case BoundStatement.Write write -> write.table();
+          case BoundStatement.CopyFrom copy -> copy.table();
+          case BoundStatement.AlterTable alter -> alter.newTable();
+          default -> null;
+        };
+    return table != null
+            && failure.getDetail() instanceof ErrorDetail.ViolatedConstraint violated
+            && violated.schema().equals(IndexDescriptor.STORAGE_SCHEMA)
+        ? SqlException.createDetailed(
+            failure.getState(),
+            String.valueOf(failure.getMessage()),
+            new ErrorDetail.ViolatedConstraint(
+                table.schema(), table.name(), violated.constraintName(), violated.description()))
+        : failure;
+  }
+
+  private StatementResult runBound(
+      Statement statement, BoundStatement bound, StatementContext context) {
     return switch (bound) {
       case BoundQuery query -> new QueryRunner(context).runSelect(query);
       case BoundStatement.CopyTo copy -> new QueryRunner(context).runCopyTo(copy);
@@ -199,9 +226,15 @@ final class DataStatementRunner {
       case BoundStatement.Drop drop -> new ObjectWriter(context).dropObjects(drop);
       case BoundStatement.CreateSchema create ->
           new ObjectWriter(context).createSchema(create.statement());
+      case BoundStatement.CreateSequence create ->
+          new SequenceWriter(context).createSequence(create.sequence());
       case BoundStatement.ObjectChange change -> new ObjectWriter(context).changeObject(change);
       case BoundStatement.Truncate truncate -> new SchemaWriter(context).truncateTables(truncate);
-      case BoundStatement.AlterTable alter -> new SchemaWriter(context).alterTable(alter);
+      case BoundStatement.AlterTable alter ->
+          new SchemaWriter(context)
+              .alterTable(
+                  alter,
+                  statement instanceof Statement.CreateIndex ? "CREATE INDEX" : "ALTER TABLE");
       case BoundStatement.LockTable _ -> {
         context.transaction().discardUnusedSnapshot();
         yield new StatementResult.Command("LOCK TABLE");

@@ -516,6 +516,9 @@ public final class Session implements AutoCloseable {
     if (Set.of("all", "temp", "temporary").contains(target)) {
       transactions.dropTemporaryTables();
     }
+    if (Set.of("all", "sequences").contains(target)) {
+      transactions.getSequences().discardValues();
+    }
     if (target.equals("all")) {
       objects.closeAllPortals();
       objects.removeNamedPreparedQueries();

@@ -78,17 +78,21 @@ record StatementContexts(
         .getTransaction()
         .setLockTimeout(
             Duration.ofMillis(transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT)));
-    return new StatementContext(
-        node,
-        transactions.getTransaction(),
-        snapshot,
-        authorizer,
-        activity,
-        trace,
-        transactions.getSettings(),
-        createEvaluationContext(trace.getStartTime()),
-        client,
-        transactions.getTemporaryTables());
+    StatementContext context =
+        new StatementContext(
+            node,
+            transactions.getTransaction(),
+            snapshot,
+            authorizer,
+            activity,
+            trace,
+            transactions.getSettings(),
+            createEvaluationContext(trace.getStartTime()),
+            client,
+            transactions.getTemporaryTables(),
+            transactions.getSequences());
+    context.sequences().startStatement(context);
+    return context;
   }
 
   EvaluationContext createEvaluationContext(Instant statementStart) {
@@ -99,11 +103,7 @@ record StatementContexts(
   }
 
   void checkNotReadOnly() {
-    if (transactions.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)
-        || transactions.getSettings().getCount(Setting.SNAPSHOT_ID) != 0) {
-      throw new SqlException(
-          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
-    }
+    transactions.getSettings().checkNotReadOnly();
   }
 
   /** Returns 0 unless the session reads a retained snapshot. */

@@ -151,6 +151,7 @@ final class TemporaryTables implements ResidentTables {
           .filter(table -> table.schema().equals(schema))
           .forEach(table -> removeIndexes(table.name()::equals));
     } else if (statement instanceof Statement.CreateIndex create
+        && !create.isUnique()
         && isSearchedFirst(create.table(), context)
         && catalog.findTable(schema, create.table().name()).isPresent()) {
       addIndex(create);

@@ -8,6 +8,7 @@ import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.GrantScopes;
+import dev.convoy.server.statement.SessionSequences;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
@@ -34,6 +35,7 @@ final class TransactionState {
   private final SessionObjects objects;
   private final SessionMemory memory;
   private final TemporaryTables temporaryTables;
+  private final SessionSequences sequences = new SessionSequences();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Runnable> commitActions = new ArrayList<>();
   private TransactionStatus status = TransactionStatus.IDLE;
@@ -57,6 +59,7 @@ final class TransactionState {
       SessionMemory memory,
       TemporaryTables temporaryTables) {
     this.memory = memory;
+    activity.setSequenceFunctions(sequences);
     this.temporaryTables = temporaryTables;
     this.cluster = cluster;
     this.activity = activity;
@@ -68,6 +71,10 @@ final class TransactionState {
 
   TransactionStatus getStatus() {
     return status;
+  }
+
+  SessionSequences getSequences() {
+    return sequences;
   }
 
   TemporaryTables getTemporaryTables() {
@@ -252,6 +259,7 @@ final class TransactionState {
     hasWrites = false;
     grantScopes = new GrantScopes();
     temporaryTables.discardChanges();
+    sequences.endTransaction();
   }
 
   void rollBack() {

@@ -233,7 +233,7 @@ final class WriteSetRunner {
   private static boolean changesConflictingKeys(BoundStatement bound) {
     return bound instanceof BoundStatement.Write write
         && write.hasConflictClause()
-        && !write.keepsPrimaryKey();
+        && !write.keepsKeys();
   }
 
   /**

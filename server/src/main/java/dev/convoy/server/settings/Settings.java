@@ -173,4 +173,11 @@ public final class Settings {
     String value = getValue(setting);
     return units.parseNormalized(value);
   }
+
+  public void checkNotReadOnly() {
+    if (isEnabled(Setting.TRANSACTION_READ_ONLY) || getCount(Setting.SNAPSHOT_ID) != 0) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
+    }
+  }
 }

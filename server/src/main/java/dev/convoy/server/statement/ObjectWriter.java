@@ -8,10 +8,13 @@ import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.CommentKeys;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
@@ -72,7 +75,7 @@ public record ObjectWriter(StatementContext context) {
     for (RelationDescriptor object : drop.objects()) {
       if (object instanceof RelationDescriptor.Table table) {
         recordRemoval(table);
-        context.transaction().dropTable(table.descriptor());
+        context.transaction().dropTable(removeDefaults(table.descriptor(), drop.objects()));
         context.residentTables().removeTable(table.descriptor());
       } else {
         context.transaction().addPrecondition(SchemaChange.RequireName.of(object));
@@ -83,6 +86,22 @@ public record ObjectWriter(StatementContext context) {
       }
     }
     return new StatementResult.Command(drop.commandTag());
+  }
+
+  /** Returns {@code table} as it is once the sequences among {@code droppedObjects} are gone. */
+  private TableDescriptor removeDefaults(
+      TableDescriptor table, List<RelationDescriptor> droppedObjects) {
+    TableDescriptor changed = table;
+    for (ColumnDescriptor column : table.columns()) {
+      for (RelationDescriptor sequence :
+          SequenceReferences.listSequences(context.getCatalog(), column)) {
+        changed =
+            droppedObjects.contains(sequence)
+                ? SequenceReferences.replaceCalls(changed, sequence, null)
+                : changed;
+      }
+    }
+    return changed;
   }
 
   public StatementResult changeObject(BoundStatement.ObjectChange change) {
@@ -98,6 +117,9 @@ public record ObjectWriter(StatementContext context) {
             yield rename.commandTag();
           }
           case BoundStatement.Replace(RelationDescriptor object, String commandTag) -> {
+            if (object instanceof RelationDescriptor.Sequence sequence) {
+              new SequenceWriter(context).checkReplacement(sequence);
+            }
             context
                 .transaction()
                 .addPrecondition(

@@ -108,8 +108,10 @@ record PrivilegeChecker(
         checkTable(copy.table(), Privilege.INSERT);
         hideValuesUnlessSelectable(copy.table());
       }
-      case BoundStatement.Truncate truncate ->
-          truncate.tables().forEach(table -> checkTable(table, Privilege.TRUNCATE));
+      case BoundStatement.Truncate truncate -> {
+        truncate.tables().forEach(table -> checkTable(table, Privilege.TRUNCATE));
+        truncate.restartedSequences().forEach(this::checkOwner);
+      }
       case BoundStatement.Analyze analyze -> analyze.tables().forEach(this::checkAnalyze);
       case BoundStatement.CreateTable create when !isPermanent(create.table()) ->
           authorizer.checkPrivilege(Securable.DATABASE, Privilege.TEMPORARY);
@@ -119,6 +121,7 @@ record PrivilegeChecker(
           authorizer.checkOwner(Securable.ofRelation(create.view().schema(), create.view().name()));
       case BoundStatement.CreateTable create -> checkCreation(create.table().schema());
       case BoundStatement.CreateView create -> checkCreation(create.view().schema());
+      case BoundStatement.CreateSequence create -> checkCreation(create.sequence().schema());
       case BoundStatement.AlterTable alter -> checkOwner(alter.oldTable());
       case BoundStatement.CreateIndex create -> checkOwner(create.table());
       case BoundStatement.DropIndex drop ->

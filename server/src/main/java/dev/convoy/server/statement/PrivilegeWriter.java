@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 record PrivilegeWriter(
     StatementContext context, Authorizer authorizer, AccessStore store, RoleNames names) {
   void grantPrivileges(Statement.Grant grant, GrantScopes scopes) {
-    if (grant.target() instanceof GrantTarget.AllRelations) {
+    if (grant.target() instanceof GrantTarget.AllRelations all && !all.areSequences()) {
       scopes.addAllTables();
     }
     List<String> granteeNames = grant.grantees().stream().map(names::getGranteeName).toList();
@@ -125,7 +125,24 @@ record PrivilegeWriter(
     if (alter.kind() == ObjectKind.SCHEMA) {
       authorizer.checkPrivilege(Securable.DATABASE, Privilege.CREATE);
     }
-    changeOwner(List.of(object), alter.owner());
+    RelationDescriptor relation =
+        store.readRelations().findRelation(object.schema(), object.name()).orElseThrow();
+    if (relation instanceof RelationDescriptor.Sequence sequence
+        && sequence.ownerColumn() != null
+        && !store.readCatalog().getList(object).ownerName().equals(getOwnRoleName(alter.owner()))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot change owner of sequence \""
+              + sequence.name()
+              + "\", which is linked to a table");
+    }
+    changeOwner(
+        Stream.concat(
+                Stream.of(relation),
+                store.readRelations().listOwnedSequences(relation.relationId()).stream())
+            .map(Securable::of)
+            .toList(),
+        alter.owner());
   }
 
   void reassignOwned(Statement.ReassignOwned reassign) {
@@ -216,10 +233,11 @@ record PrivilegeWriter(
     return switch (target) {
       case GrantTarget.Relations(List<QualifiedName> relations) ->
           relations.stream().map(this::getRelation).toList();
-      case GrantTarget.AllRelations(List<String> schemas) ->
+      case GrantTarget.AllRelations(List<String> schemas, boolean areSequences) ->
           schemas.stream()
               .map(this::getSchema)
               .flatMap(schema -> store.readRelations().listMembers(schema.name()).stream())
+              .filter(member -> (member.getKind() == ObjectKind.SEQUENCE) == areSequences)
               .map(Securable::of)
               .toList();
       case GrantTarget.FutureRelations(List<String> owners, List<String> schemas) ->
@@ -276,8 +294,8 @@ record PrivilegeWriter(
     return Securable.ofSchema(name);
   }
 
-  private static Set<Privilege> getPrivileges(List<String> privilegeNames, Securable object) {
-    Set<Privilege> valid = object.kind().getPrivileges();
+  private Set<Privilege> getPrivileges(List<String> privilegeNames, Securable object) {
+    Set<Privilege> valid = store.readCatalog().listValidPrivileges(object);
     Set<Privilege> privileges =
         privilegeNames.stream().map(Privilege::getByName).collect(Collectors.toSet());
     if (!valid.containsAll(privileges)) {

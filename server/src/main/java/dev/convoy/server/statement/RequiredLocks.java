@@ -59,6 +59,7 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
           BoundStatement.Skipped _ ->
           listNamedTarget();
       case BoundStatement.CreateTable create -> createSchemaLock(create.table().schema());
+      case BoundStatement.CreateSequence create -> createSchemaLock(create.sequence().schema());
       case BoundStatement.CreateView create ->
           Stream.concat(
               createSchemaLock(create.view().schema()),
@@ -88,7 +89,8 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
                   : ACCESS_EXCLUSIVE);
       case BoundStatement.AlterTable alter ->
           Stream.concat(
-              listNamedTarget(),
+              createLocks(
+                  context, Stream.of(CatalogContents.Name.of(alter.oldTable())), ACCESS_EXCLUSIVE),
               createObjectLocks(context, alter.dependents().objects(), ACCESS_EXCLUSIVE));
       case BoundStatement.DropIndex drop ->
           createLocks(

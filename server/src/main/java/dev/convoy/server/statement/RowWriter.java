@@ -93,10 +93,11 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
         consumeWrittenRows(
             write,
             target,
+            resources,
             batch -> {
               boolean replacesRows =
                   write.deletesRows()
-                      && write.keepsPrimaryKey()
+                      && write.keepsKeys()
                       && write.kind() != BoundStatement.WriteKind.DELETE;
               if (write.deletesRows() && !replacesRows) {
                 deleteRows(target, batch.selectColumns(keyColumns));
@@ -115,7 +116,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
               } else if (write.kind() == BoundStatement.WriteKind.UPDATE) {
                 // A later batch can delete the row that holds a new key.
                 updatedRows.addRows(batch.selectColumns(rowColumns));
-              } else if (write.hasConflictClause() && !write.keepsPrimaryKey()) {
+              } else if (write.hasConflictClause() && !write.keepsKeys()) {
                 // The duplicate of an assigned key is no conflict, so UpsertChecks must not see it.
                 IntPredicate isNew = batch.getVector(0)::isNull;
                 insertSelectedRows(target, batch.selectColumns(rowColumns), isNew);
@@ -205,20 +206,31 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   private long consumeWrittenRows(
-      BoundStatement.Write write, WriteTarget target, Consumer<Batch> consumer) {
+      BoundStatement.Write write,
+      WriteTarget target,
+      QueryResources resources,
+      Consumer<Batch> consumer) {
     if (!write.hasConflictClause()) {
       return consumeRows(write.query(), consumer);
     }
-    UpsertChecks checks = new UpsertChecks(context, write, target);
-    return checks.detectConflicts(
-        () ->
-            consumeRows(
-                write.query(),
-                batch -> {
-                  prepareToWrite();
-                  return checks.removeSkippedRows(batch);
-                },
-                consumer));
+    try (MemoryReservation reservation =
+        write.mayRepeatKeys() ? resources.createReservation() : null) {
+      UpsertChecks checks =
+          new UpsertChecks(
+              context,
+              write,
+              target,
+              reservation == null ? null : new WrittenKeys(write.conflictKeys(), reservation));
+      return checks.detectConflicts(
+          () ->
+              consumeRows(
+                  write.query(),
+                  batch -> {
+                    prepareToWrite();
+                    return checks.removeSkippedRows(batch);
+                  },
+                  consumer));
+    }
   }
 
   private long consumeRows(BoundQuery query, Consumer<Batch> consumer) {

@@ -19,6 +19,7 @@ import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.function.TypeCoercion;
@@ -55,8 +56,10 @@ public record SchemaWriter(StatementContext context) {
       assignOwner(created.tableId(), table.schema());
     }
     setConstraints(created, List.of(), create.constraints());
+    new SequenceWriter(context).applyChanges(created, create.sequences());
     copyComments(created.tableId(), create.comments());
-    makeResidentIfTemporary(created);
+    createIndexes(created, create.uniqueIndexes());
+    makeResidentIfTemporary(created, create.uniqueIndexes());
     BoundQuery rows = create.rows();
     return new StatementResult.Command(
         rows == null
@@ -160,12 +163,15 @@ public record SchemaWriter(StatementContext context) {
     for (TableDescriptor table : truncate.tables()) {
       boolean isResident = context.residentTables().getResidentRows().hasKnownRows(table.tableId());
       context.residentTables().removeTable(table);
-      makeResidentIfTemporary(isResident ? table : context.transaction().truncateTable(table));
+      makeResidentIfTemporary(
+          isResident ? table : context.transaction().truncateTable(table),
+          context.getCatalog().getIndexes(table.tableId()));
     }
+    truncate.restartedSequences().forEach(new SequenceWriter(context)::replaceSequence);
     return new StatementResult.Command("TRUNCATE TABLE");
   }
 
-  public StatementResult alterTable(BoundStatement.AlterTable alter) {
+  public StatementResult alterTable(BoundStatement.AlterTable alter, String commandTag) {
     Transaction transaction = context.transaction();
     RelationDescriptor.Table relation =
         (RelationDescriptor.Table)
@@ -184,6 +190,13 @@ public record SchemaWriter(StatementContext context) {
       recordRemoval(alter.oldTable());
     }
     BoundQuery rows = alter.rows();
+    BoundStatement.UniqueChanges unique = alter.uniqueIndexes();
+    unique.dropped().forEach(transaction::dropIndex);
+    unique
+        .predicatesByIndexId()
+        .forEach(
+            (indexId, sql) ->
+                transaction.changeSchema(new SchemaChange.ReplacePredicate(indexId, sql)));
     // Binding the predicates fails if a stored one is invalid.
     List<IndexDescriptor> remainingIndexes =
         rows == null && !changesColumn(alter, ColumnDescriptor::type)
@@ -196,14 +209,16 @@ public record SchemaWriter(StatementContext context) {
           remainingIndexes.stream().filter(index -> readsWidenedColumn(alter, index)).toList();
       rebuiltIndexes.forEach(transaction::dropIndex);
       transaction.alterTable(alter.newTable());
-      recreateIndexes(alter.newTable(), rebuiltIndexes);
+      createIndexes(alter.newTable(), rebuiltIndexes);
+      new SequenceWriter(context).applyChanges(alter.newTable(), alter.sequences());
       setConstraints(alter.newTable(), relation.constraints(), alter.constraints());
     } else {
       // The snapshot still holds the old table.
       TableDescriptor table =
           transaction.rewriteTable(
               alter.oldTable(), alter.newTable(), List.copyOf(alter.droppedOrdinals()));
-      recreateIndexes(table, remainingIndexes);
+      createIndexes(table, ImmutableLists.concatenate(remainingIndexes, unique.created()));
+      new SequenceWriter(context).applyChanges(table, alter.sequences());
       setConstraints(table, relation.constraints(), alter.constraints());
       var _ =
           new RowWriter(context)
@@ -218,10 +233,10 @@ public record SchemaWriter(StatementContext context) {
                       .toList());
       context.residentTables().removeTable(alter.oldTable());
     }
-    return new StatementResult.Command("ALTER TABLE");
+    return new StatementResult.Command(commandTag);
   }
 
-  private void recreateIndexes(TableDescriptor table, List<IndexDescriptor> indexes) {
+  private void createIndexes(TableDescriptor table, List<IndexDescriptor> indexes) {
     for (IndexDescriptor index : indexes) {
       var _ = context.transaction().createIndex(table, IndexBinder.rebindIndex(index, table));
     }
@@ -293,6 +308,9 @@ public record SchemaWriter(StatementContext context) {
   private List<IndexDescriptor> dropIndexesOfDroppedColumns(BoundStatement.AlterTable alter) {
     List<IndexDescriptor> remainingIndexes = new ArrayList<>();
     for (IndexDescriptor index : context.getCatalog().getIndexes(alter.oldTable().tableId())) {
+      if (alter.uniqueIndexes().dropped().contains(index)) {
+        continue;
+      }
       if (Collections.disjoint(
           IndexBinder.listUsedOrdinals(alter.oldTable(), index), alter.droppedOrdinals())) {
         remainingIndexes.add(index);
@@ -320,8 +338,8 @@ public record SchemaWriter(StatementContext context) {
         || catalog.findView(schema, name).isPresent();
   }
 
-  private void makeResidentIfTemporary(TableDescriptor emptyTable) {
-    if (TemporarySchema.isTemporary(emptyTable.schema())) {
+  private void makeResidentIfTemporary(TableDescriptor emptyTable, List<IndexDescriptor> indexes) {
+    if (indexes.isEmpty() && TemporarySchema.isTemporary(emptyTable.schema())) {
       context.residentTables().clearTable(emptyTable);
     }
   }

@@ -45,7 +45,8 @@ public record StatementContext(
     Settings settings,
     EvaluationContext evaluation,
     ClientChannel client,
-    ResidentTables residentTables) {
+    ResidentTables residentTables,
+    SessionSequences sequences) {
   public Catalog getCatalog() {
     return new SystemCatalog(
         snapshot.getCatalog(), session.getTemporarySchema(), residentTables.getResidentRows());

@@ -1,15 +1,24 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that the snapshot from which INSERT ON CONFLICT has decided its rows still holds. */
-record UpsertChecks(StatementContext context, BoundStatement.Write write, WriteTarget target) {
+record UpsertChecks(
+    StatementContext context,
+    BoundStatement.Write write,
+    WriteTarget target,
+    @Nullable WrittenKeys writtenKeys) {
   /**
    * Each retry has a new snapshot, whose outcome is valid at that instant. Without this limit, a
    * large statement would never pass beside steady updates of the rows that it skips.
@@ -24,7 +33,15 @@ record UpsertChecks(StatementContext context, BoundStatement.Write write, WriteT
       target.checkRows(
           RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
     }
-    return RowWriter.selectRows(batch, isWritten);
+    return RowWriter.selectRows(
+        batch,
+        writtenKeys == null
+            ? isWritten
+            : isWritten.and(
+                writtenKeys.createInserter(
+                    batch.selectColumns(
+                        IntStream.range(write.getAddressColumnCount(), batch.getColumnCount())
+                            .toArray()))));
   }
 
   /**
@@ -37,10 +54,20 @@ record UpsertChecks(StatementContext context, BoundStatement.Write write, WriteT
       context.transaction().flush();
       return rowCount;
     } catch (SqlException failure) {
-      if (failure.getState() == SqlState.UNIQUE_VIOLATION) {
+      if (failure.getState() == SqlState.UNIQUE_VIOLATION && isOfConflictKey(failure)) {
         throw SqlException.createConcurrentUpdate(failure);
       }
       throw failure;
     }
+  }
+
+  private boolean isOfConflictKey(SqlException duplicate) {
+    String indexName =
+        duplicate.getDetail() instanceof ErrorDetail.ViolatedConstraint violated
+                && violated.schema().equals(IndexDescriptor.STORAGE_SCHEMA)
+            ? violated.constraintName()
+            : null;
+    return write.conflictKeys().stream()
+        .anyMatch(key -> Objects.equals(key.indexName(), indexName));
   }
 }

@@ -217,7 +217,7 @@ final class AccessTables {
             .map(
                 object ->
                     context.authorizer().isOwner(object)
-                        || object.kind().getPrivileges().stream()
+                        || context.getAccessCatalog().listValidPrivileges(object).stream()
                             .anyMatch(
                                 privilege -> context.authorizer().hasPrivilege(object, privilege)))
             .orElse(true);
@@ -297,7 +297,7 @@ final class AccessTables {
         new LinkedHashMap<>(
             Map.of(
                 list.ownerName(),
-                Sets.difference(object.kind().getPrivileges(), list.getRevokedPrivileges())));
+                Sets.difference(catalog.listValidPrivileges(object), list.getRevokedPrivileges())));
     if (object.kind() == Securable.Kind.FUTURE_RELATIONS
         && !object.schema().equals(ObjectKind.NO_SCHEMA)) {
       privileges.clear();

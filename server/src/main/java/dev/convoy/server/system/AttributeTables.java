@@ -11,19 +11,26 @@ import static dev.convoy.types.SqlType.TEXT;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.server.system.CatalogRelation.Index;
 import dev.convoy.server.system.CatalogRelation.SystemRelation;
 import dev.convoy.server.system.CatalogRelation.Table;
 import dev.convoy.server.system.CatalogRelation.View;
+import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.types.function.StringFunctions;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
@@ -35,7 +42,12 @@ final class AttributeTables {
   private static final Map<CatalogRelation, List<ColumnDescriptor>> SYSTEM_COLUMNS =
       new ConcurrentHashMap<>();
 
-  record Attribute(CatalogRelation relation, int number, ColumnDescriptor column) {
+  record Attribute(
+      CatalogRelation relation,
+      int number,
+      ColumnDescriptor column,
+      IdentityKind identity,
+      List<RelationDescriptor.Sequence> sequences) {
     Object getTypeProperty(String columnName) {
       return TypeTables.getRow(column.type()).getValue(columnName);
     }
@@ -94,7 +106,16 @@ final class AttributeTables {
         .addConstants("attisdropped atthasmissing", BOOLEAN, false)
         .addConstants("attislocal", BOOLEAN, true)
         .addColumn("attstorage", BYTE_CHAR, attribute -> attribute.getTypeProperty("typstorage"))
-        .addConstants("attidentity attgenerated attcompression", BYTE_CHAR, "")
+        .addColumn(
+            "attidentity",
+            BYTE_CHAR,
+            attribute ->
+                switch (attribute.identity()) {
+                  case NONE -> "";
+                  case BY_DEFAULT -> "d";
+                  case ALWAYS -> "a";
+                })
+        .addConstants("attgenerated attcompression", BYTE_CHAR, "")
         .addConstants("attacl attoptions attfdwoptions", SqlType.createArray(TEXT), null);
   }
 
@@ -108,10 +129,46 @@ final class AttributeTables {
               ? table.relation().columnIds()
               : IntStream.rangeClosed(1, columns.size()).boxed().toList();
       for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
-        attributes.add(new Attribute(relation, numbers.get(ordinal), columns.get(ordinal)));
+        attributes.add(
+            createAttribute(context, relation, numbers.get(ordinal), columns.get(ordinal)));
       }
     }
     return attributes;
+  }
+
+  /**
+   * Shows the default as PostgreSQL does: none for an identity column, and the shortest name of
+   * each sequence.
+   */
+  private static Attribute createAttribute(
+      SystemContext context, CatalogRelation relation, int number, ColumnDescriptor column) {
+    String sql = column.defaultSql();
+    IdentityKind identity = IdentityKind.NONE;
+    List<RelationDescriptor.Sequence> sequences =
+        SequenceReferences.listSequences(context.snapshot().getCatalog(), column);
+    for (RelationDescriptor.Sequence sequence : sequences) {
+      Catalog catalog = context.getCatalog();
+      boolean isVisible =
+          context
+              .getSearchPath()
+              .findSchema(catalog, new QualifiedName(null, sequence.name()))
+              .map(catalog::resolveSchema)
+              .equals(Optional.of(sequence.schema()));
+      String name =
+          (isVisible ? "" : StringFunctions.quoteIdentifier(sequence.schema()) + ".")
+              + StringFunctions.quoteIdentifier(sequence.name());
+      sql =
+          Objects.requireNonNull(sql)
+              .replace(
+                  SequenceReferences.formatCall(sequence), SequenceReferences.formatCall(name));
+      identity = sequence.identity();
+    }
+    return new Attribute(
+        relation,
+        number,
+        column.withDefault(identity == IdentityKind.NONE ? sql : null),
+        identity,
+        sequences);
   }
 
   /** An invalid view has no columns, so that it does not fail the queries about other relations. */
@@ -128,6 +185,9 @@ final class AttributeTables {
           createColumns(
               view.columnNames(),
               context.getStoredViews().findColumnTypes(view.descriptor()).orElse(List.of()));
+      case CatalogRelation.Sequence sequence ->
+          createColumns(
+              sequence.relation().columnNames(), List.of(SqlType.BIGINT, SqlType.BIGINT, BOOLEAN));
       case SystemRelation _ -> {
         List<ColumnDescriptor> columns = SYSTEM_COLUMNS.get(relation);
         if (columns == null) {

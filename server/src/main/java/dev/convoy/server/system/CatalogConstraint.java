@@ -13,7 +13,6 @@ import dev.convoy.types.function.StringFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,10 @@ record CatalogConstraint(
         .addColumn("oid", OID, CatalogConstraint::oid)
         .addColumn("conname", SqlType.NAME, CatalogConstraint::getName)
         .addColumn("connamespace", OID, row -> row.table.schema().oid())
-        .addColumn("contype", BYTE_CHAR, row -> row.index == null ? "c" : "p")
+        .addColumn(
+            "contype",
+            BYTE_CHAR,
+            row -> row.index == null ? "c" : row.index.descriptor() == null ? "p" : "u")
         .addConstants("condeferrable condeferred", BOOLEAN, false)
         .addColumn("convalidated", BOOLEAN, row -> row.check == null || row.check.isValidated())
         .addColumn("conrelid", OID, row -> row.table.oid())
@@ -76,6 +78,14 @@ record CatalogConstraint(
                 index.table(),
                 index,
                 null));
+      } else if (relation instanceof CatalogRelation.Index index
+          && Objects.requireNonNull(index.descriptor()).belongsToConstraint()) {
+        rows.add(
+            new CatalogConstraint(
+                oids.allocateHashed(CommentKeys.getConstraintKey(index.descriptor())),
+                index.table(),
+                index,
+                null));
       }
     }
     return rows;
@@ -86,6 +96,9 @@ record CatalogConstraint(
   }
 
   String getCommentKey() {
+    if (index != null && index.descriptor() != null) {
+      return CommentKeys.getConstraintKey(index.descriptor());
+    }
     return check == null
         ? CommentKeys.getPrimaryConstraintKey(table.relation())
         : CommentKeys.getConstraintKey(check);
@@ -104,11 +117,11 @@ record CatalogConstraint(
   }
 
   private String formatDefinition() {
-    return check != null
-        ? SchemaFormatter.formatCheck(check)
-        : getOrdinals().stream()
-            .map(table.relation().columnNames()::get)
-            .map(StringFunctions::quoteIdentifier)
-            .collect(Collectors.joining(", ", "PRIMARY KEY (", ")"));
+    if (index == null) {
+      return SchemaFormatter.formatCheck(Objects.requireNonNull(check));
+    }
+    return (index.descriptor() == null ? "PRIMARY KEY " : "UNIQUE ")
+        + SchemaFormatter.formatIndexColumns(
+            table.getDescriptor(), index.descriptor(), StringFunctions::quoteIdentifier);
   }
 }

@@ -3,12 +3,14 @@ package dev.convoy.server.system;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.FixedOids;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Securable;
+import dev.convoy.types.ObjectKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +44,7 @@ sealed interface CatalogRelation {
     return schema().findSecurable().map(_ -> Securable.ofRelation(schema().name(), name()));
   }
 
-  /** A table or view of a user. */
+  /** A table, view or sequence of a user. */
   sealed interface UserRelation extends CatalogRelation {
     RelationDescriptor relation();
 
@@ -74,6 +76,14 @@ sealed interface CatalogRelation {
     @Override
     public String kind() {
       return "v";
+    }
+  }
+
+  record Sequence(long oid, CatalogSchema schema, RelationDescriptor.Sequence relation)
+      implements UserRelation {
+    @Override
+    public String kind() {
+      return "S";
     }
   }
 
@@ -155,11 +165,9 @@ sealed interface CatalogRelation {
     OidAllocator oids = new OidAllocator();
     snapshot.getContents().getMap(CatalogMap.FIXED_OIDS).values().forEach(oids::reserveOids);
     Stream.concat(
-            catalog.getTables().stream()
-                .map(table -> catalog.findRelation(table.schema(), table.name())),
-            catalog.getViews().stream()
-                .map(view -> catalog.findRelation(view.schema(), view.name())))
-        .flatMap(Optional::stream)
+            catalog.listMembers(ObjectKind.NO_SCHEMA).stream().map(RelationDescriptor::name),
+            Stream.of(catalog.resolveSchema(QualifiedName.TEMPORARY_SCHEMA)))
+        .flatMap(schema -> catalog.listMembers(schema).stream())
         .sorted(Comparator.comparingLong(RelationDescriptor::relationId))
         .forEachOrdered(
             relation ->
@@ -198,6 +206,8 @@ sealed interface CatalogRelation {
             : fixed.relationOid();
     switch (relation) {
       case RelationDescriptor.Schema _ -> {}
+      case RelationDescriptor.Sequence sequence ->
+          relations.add(new Sequence(oid, schema, sequence));
       case RelationDescriptor.View view -> relations.add(new View(oid, schema, view));
       case RelationDescriptor.Table stored -> {
         List<IndexDescriptor> indexes = catalog.getIndexes(stored.descriptor().tableId());

@@ -6,6 +6,8 @@ import static dev.convoy.server.system.SchemaFormatter.quoteName;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
+import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.parser.syntax.QualifiedName;
@@ -14,10 +16,12 @@ import dev.convoy.plan.catalog.CommentKeys;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Securable;
+import dev.convoy.types.IdentityKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -52,7 +56,10 @@ final class DefinitionLister {
     List<RelationDescriptor> objects =
         views.sortForCreation(
             Securable.listOwnableObjects(catalog).stream()
-                .sorted(Comparator.comparing(object -> object.findQuery().isPresent()))
+                .sorted(
+                    Comparator.comparing(
+                            (RelationDescriptor object) -> object.findQuery().isPresent())
+                        .thenComparing(RelationDescriptor.Table.class::isInstance))
                 .toList());
     objects.forEach(this::addObject);
     if (context.authorizer().isSuperuser()) {
@@ -102,6 +109,21 @@ final class DefinitionLister {
           addDefinition(kind, object, "CREATE SCHEMA " + quoteName(schema.name()));
         }
       }
+      case RelationDescriptor.Sequence sequence -> {
+        if (sequence.identity() == IdentityKind.NONE) {
+          addDefinition(
+              kind,
+              object,
+              "CREATE SEQUENCE %s AS %s %s; %s"
+                  .formatted(
+                      qualifyName(sequence.schema(), sequence.name()),
+                      sequence.options().type(),
+                      SchemaFormatter.formatSequenceOptions(sequence.options()),
+                      formatPosition(sequence)));
+        } else {
+          return;
+        }
+      }
       case RelationDescriptor.View view ->
           addDefinition(
               kind,
@@ -122,16 +144,84 @@ final class DefinitionLister {
                 .map(
                     query ->
                         SchemaFormatter.formatCreateMaterializedView(table, formatQuery(query)))
-                .orElseGet(() -> SchemaFormatter.formatCreateTable(creatable)));
+                .orElseGet(
+                    () -> SchemaFormatter.formatCreateTable(removeIdentities(stored, creatable))));
         for (IndexDescriptor index : catalog.getIndexes(table.tableId())) {
           addDefinition(
               "index",
               table.schema(),
               index.storage().name(),
-              SchemaFormatter.formatCreateIndex(table, index, SchemaFormatter::quoteName));
+              index.belongsToConstraint()
+                  ? "ALTER TABLE %s ADD CONSTRAINT %s UNIQUE %s"
+                      .formatted(
+                          qualifyName(table.schema(), table.name()),
+                          quoteName(index.storage().name()),
+                          SchemaFormatter.formatIndexColumns(
+                              table, index, SchemaFormatter::quoteName))
+                  : SchemaFormatter.formatCreateIndex(table, index, SchemaFormatter::quoteName));
         }
       }
     }
+    catalog
+        .listOwnedSequences(object.relationId())
+        .forEach(sequence -> addOwnership(object, sequence));
+    addComments(object);
+  }
+
+  private TableDescriptor removeIdentities(RelationDescriptor relation, TableDescriptor table) {
+    TableDescriptor changed = table;
+    for (RelationDescriptor.Sequence sequence : catalog.listOwnedSequences(relation.relationId())) {
+      changed =
+          sequence.identity() == IdentityKind.NONE
+              ? changed
+              : SequenceReferences.replaceCalls(changed, sequence, null);
+    }
+    return changed;
+  }
+
+  private void addOwnership(RelationDescriptor table, RelationDescriptor.Sequence sequence) {
+    String tableName = qualifyName(table.schema(), table.name());
+    String sequenceName = qualifyName(sequence.schema(), sequence.name());
+    String columnName =
+        quoteName(table.columnNames().get(table.columnIds().indexOf(sequence.getOwnerColumnId())));
+    if (sequence.identity() == IdentityKind.NONE) {
+      addDefinition(
+          "serial",
+          table,
+          "ALTER SEQUENCE %s OWNED BY %s.%s".formatted(sequenceName, tableName, columnName));
+    } else {
+      addDefinition(
+          "identity",
+          table,
+          "ALTER TABLE %s ALTER %s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s); %s"
+              .formatted(
+                  tableName,
+                  columnName,
+                  sequence.identity().name().replace('_', ' '),
+                  sequenceName,
+                  SchemaFormatter.formatSequenceOptions(sequence.options()),
+                  formatPosition(sequence)));
+      addComments(sequence);
+    }
+  }
+
+  /**
+   * The position is the latest, and so beyond the values in any snapshot. It is hidden from a role
+   * that may not read it.
+   */
+  private String formatPosition(RelationDescriptor.Sequence sequence) {
+    if (!context.authorizer().hasPrivilege(Securable.of(sequence), Privilege.SELECT)) {
+      return "";
+    }
+    SequencePosition position = context.cluster().getSequences().readPosition(sequence);
+    return "SELECT setval(%s, %d, %b)"
+        .formatted(
+            SchemaFormatter.quoteLiteral(qualifyName(sequence.schema(), sequence.name())),
+            position.lastValue(),
+            position.isCalled());
+  }
+
+  private void addComments(RelationDescriptor object) {
     Map<String, String> comments = context.getComments(object);
     mapCommentTargets(object)
         .forEach(
@@ -165,13 +255,14 @@ final class DefinitionLister {
           "CONSTRAINT " + quoteName(keyName) + " ON " + name);
       targets.put(
           CommentKeys.getPrimaryIndexKey(table), "INDEX " + qualifyName(table.schema(), keyName));
-      catalog
-          .getIndexes(table.descriptor().tableId())
-          .forEach(
-              index ->
-                  targets.put(
-                      CommentKeys.getIndexKey(index),
-                      "INDEX " + qualifyName(table.schema(), index.storage().name())));
+      for (IndexDescriptor index : catalog.getIndexes(table.descriptor().tableId())) {
+        targets.put(
+            CommentKeys.getIndexKey(index),
+            "INDEX " + qualifyName(table.schema(), index.storage().name()));
+        targets.put(
+            CommentKeys.getConstraintKey(index),
+            "CONSTRAINT " + quoteName(index.storage().name()) + " ON " + name);
+      }
     }
     return targets;
   }

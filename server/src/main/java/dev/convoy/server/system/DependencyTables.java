@@ -14,10 +14,12 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.system.CatalogRelation.Index;
 import dev.convoy.server.system.CatalogRelation.Table;
 import dev.convoy.server.system.CatalogRelation.UserRelation;
+import dev.convoy.types.IdentityKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The rule of each view, and the dependencies among the user's objects. */
 final class DependencyTables {
@@ -59,6 +61,13 @@ final class DependencyTables {
     CatalogRelation.listAll(context, Index.class).forEach(this::addIndex);
     CatalogConstraint.listAll(context).forEach(this::addConstraint);
     for (AttributeTables.ColumnDefault row : AttributeTables.listDefaults(context)) {
+      for (RelationDescriptor sequence : row.attribute().sequences()) {
+        addColumns(
+            new Address("pg_attrdef", row.oid(), 0),
+            Objects.requireNonNull(relationsById.get(sequence.relationId())),
+            List.of(0),
+            NORMAL);
+      }
       addColumns(
           new Address("pg_attrdef", row.oid(), 0),
           row.attribute().relation(),
@@ -99,6 +108,17 @@ final class DependencyTables {
     Address arrayType = Address.ofDependent("pg_type", relation, OidAllocator.ARRAY_TYPE_OFFSET);
     dependencies.add(
         new Dependency(address, new Address("pg_namespace", relation.schema().oid(), 0), NORMAL));
+    if (relation.relation() instanceof RelationDescriptor.Sequence sequence) {
+      RelationDescriptor.Dependency owner = sequence.ownerColumn();
+      if (owner != null) {
+        addColumns(
+            address,
+            Objects.requireNonNull(relationsById.get(owner.relationId())),
+            owner.columnIds(),
+            sequence.identity() == IdentityKind.NONE ? AUTOMATIC : INTERNAL);
+      }
+      return;
+    }
     dependencies.add(new Dependency(rowType, address, INTERNAL));
     dependencies.add(new Dependency(arrayType, rowType, INTERNAL));
     ViewDescriptor query = relation.relation().findQuery().orElse(null);

@@ -35,7 +35,7 @@ final class RelationTables {
   // These OIDs also appear in views.sql.
   static final int BTREE_OID = 403;
   private static final Map<String, Integer> ACCESS_METHOD_OIDS =
-      Map.of("r", 2, "m", 2, "i", BTREE_OID, "v", 0);
+      Map.of("r", 2, "m", 2, "i", BTREE_OID, "v", 0, "S", 0);
 
   private static final int PAGE_BYTES = 8192;
   private static final String SCHEMA = "pg_catalog";
@@ -48,7 +48,8 @@ final class RelationTables {
         createClassTable(),
         createIndexTable(),
         CommentTable.createTable(),
-        CatalogConstraint.createTable());
+        CatalogConstraint.createTable(),
+        createSequenceTable());
   }
 
   private static VirtualTable<CatalogRelation> createClassTable() {
@@ -77,7 +78,7 @@ final class RelationTables {
             "reltype",
             OID,
             relation ->
-                relation instanceof Index
+                relation.kind().matches("[iS]")
                     ? 0
                     : relation.getDependentOid(OidAllocator.ROW_TYPE_OFFSET))
         .addConstants("reloftype", OID, 0)
@@ -140,7 +141,7 @@ final class RelationTables {
           case Index(_, Table table, IndexDescriptor index) ->
               catalog.getStatistics(
                   index == null ? table.getDescriptor().tableId() : index.getIndexId());
-          case View _, SystemRelation _ -> TableStatistics.UNKNOWN;
+          case View _, SystemRelation _, CatalogRelation.Sequence _ -> TableStatistics.UNKNOWN;
         };
     return statistics.equals(TableStatistics.UNKNOWN) ? Optional.empty() : Optional.of(statistics);
   }
@@ -184,7 +185,10 @@ final class RelationTables {
             "indcollation",
             SqlType.OIDVECTOR,
             index -> mapKeyTypes(index, type -> TypeTables.getRow(type).getValue("typcollation")))
-        .addColumn("indisunique", BOOLEAN, index -> index.descriptor() == null)
+        .addColumn(
+            "indisunique",
+            BOOLEAN,
+            index -> index.descriptor() == null || index.descriptor().isUnique())
         .addColumn("indisprimary", BOOLEAN, index -> index.descriptor() == null)
         .addConstants("indimmediate", BOOLEAN, true)
         .addColumn(
@@ -200,7 +204,25 @@ final class RelationTables {
         .addColumn(
             "indpred",
             TEXT,
-            index -> index.descriptor() == null ? null : index.descriptor().predicateSql());
+            index -> index.descriptor() == null ? null : index.descriptor().getWrittenPredicate());
+  }
+
+  private static VirtualTable<CatalogRelation.Sequence> createSequenceTable() {
+    return new VirtualTable<>(
+            SCHEMA,
+            "pg_sequence",
+            context -> CatalogRelation.listAll(context, CatalogRelation.Sequence.class))
+        .addColumn("seqrelid", OID, CatalogRelation::oid)
+        .addColumn(
+            "seqtypid",
+            OID,
+            row -> TypeTables.getRow(row.relation().options().type()).getValue("oid"))
+        .addColumn("seqstart", SqlType.BIGINT, row -> row.relation().options().startValue())
+        .addColumn("seqincrement", SqlType.BIGINT, row -> row.relation().options().increment())
+        .addColumn("seqmax", SqlType.BIGINT, row -> row.relation().options().maxValue())
+        .addColumn("seqmin", SqlType.BIGINT, row -> row.relation().options().minValue())
+        .addColumn("seqcache", SqlType.BIGINT, row -> row.relation().options().cacheSize())
+        .addColumn("seqcycle", BOOLEAN, row -> row.relation().options().isCyclic());
   }
 
   private static List<Object> mapKeyTypes(Index index, Function<SqlType, Object> mapping) {

@@ -7,6 +7,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -135,24 +136,44 @@ public final class SchemaFormatter {
   /** Returns the definition of {@code index}, or for null that of the primary key's index. */
   static String formatCreateIndex(
       TableDescriptor table, @Nullable IndexDescriptor index, UnaryOperator<String> quoting) {
-    List<String> columns =
-        listColumnNames(table, index == null ? table.primaryKey() : index.tableOrdinals()).stream()
-            .map(quoting)
-            .toList();
-    int keyCount = index == null ? columns.size() : index.keyColumnCount();
-    return "CREATE %sINDEX %s ON %s.%s USING btree (%s)"
+
+    return "CREATE %sINDEX %s ON %s.%s USING btree %s"
             .formatted(
-                index == null ? "UNIQUE " : "",
+                index == null || index.isUnique() ? "UNIQUE " : "",
                 quoting.apply(index == null ? table.getPrimaryKeyName() : index.storage().name()),
                 TemporarySchema.isTemporary(table.schema())
                     ? QualifiedName.TEMPORARY_SCHEMA
                     : StringFunctions.quoteIdentifier(table.schema()),
                 quoting.apply(table.name()),
-                String.join(", ", columns.subList(0, keyCount)))
-        + (keyCount == columns.size()
+                formatIndexColumns(table, index, quoting))
+        + (index == null || index.getWrittenPredicate() == null
             ? ""
-            : " INCLUDE (" + String.join(", ", columns.subList(keyCount, columns.size())) + ")")
-        + (index == null || index.predicateSql() == null ? "" : " WHERE " + index.predicateSql());
+            : " WHERE " + index.getWrittenPredicate());
+  }
+
+  static String formatSequenceOptions(SequenceOptions options) {
+    return "INCREMENT %d MINVALUE %d MAXVALUE %d START %d CACHE %d%s"
+        .formatted(
+            options.increment(),
+            options.minValue(),
+            options.maxValue(),
+            options.startValue(),
+            options.cacheSize(),
+            options.isCyclic() ? " CYCLE" : "");
+  }
+
+  static String formatIndexColumns(
+      TableDescriptor table, @Nullable IndexDescriptor index, UnaryOperator<String> quoting) {
+    List<String> columns =
+        listColumnNames(table, index == null ? table.primaryKey() : index.tableOrdinals()).stream()
+            .map(quoting)
+            .toList();
+    int keyCount = index == null ? columns.size() : index.keyColumnCount();
+    return "("
+        + String.join(", ", columns.subList(0, keyCount))
+        + (keyCount == columns.size() ? "" : ") INCLUDE (")
+        + String.join(", ", columns.subList(keyCount, columns.size()))
+        + ")";
   }
 
   static String formatCheck(TableConstraint.Check check) {

@@ -98,7 +98,8 @@ final class StorageTables {
       case CatalogRelation.Table table -> Optional.of(table.getDescriptor().tableId());
       case CatalogRelation.Index index ->
           Optional.ofNullable(index.descriptor()).map(IndexDescriptor::getIndexId);
-      case CatalogRelation.View _, CatalogRelation.SystemRelation _ -> Optional.empty();
+      case CatalogRelation.View _, CatalogRelation.Sequence _, CatalogRelation.SystemRelation _ ->
+          Optional.empty();
     };
   }
 }

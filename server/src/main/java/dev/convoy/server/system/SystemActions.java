@@ -3,25 +3,20 @@ package dev.convoy.server.system;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.server.activity.RoleIdentity;
+import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.function.NodeActions;
+import org.jspecify.annotations.Nullable;
 
 /** The effects of the system functions that act on sessions, nodes and snapshots. */
 public record SystemActions(Cluster cluster, SessionRegistry sessions)
     implements NodeActions.Handler {
   @Override
   public boolean runAction(String sessionKey, String action, int target) {
-    Role role =
-        sessions
-            .findByKey(sessionKey)
-            .orElseThrow(
-                () ->
-                    SqlException.createUnsupported(
-                        "calling " + action + " for the rows of a stored table"))
-            .getLoginRole();
+    Role role = getSession(sessionKey, action).getLoginRole();
     boolean isSuperuser = AccessCatalog.readLatest(cluster).getSessionRole(role).isSuperuser();
     return switch (action) {
       case "cancel_backend", "terminate_backend" ->
@@ -47,6 +42,23 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
           throw new SqlException(
               SqlState.INVALID_PARAMETER_VALUE, "unknown action \"" + action + "\"");
     };
+  }
+
+  @Override
+  public @Nullable Long callSequenceFunction(
+      String sessionKey, String functionName, String sequenceName, long value, boolean isCalled) {
+    return getSession(sessionKey, functionName)
+        .getSequenceFunctions()
+        .callFunction(functionName, sequenceName, value, isCalled);
+  }
+
+  private SessionActivity getSession(String sessionKey, String action) {
+    return sessions
+        .findByKey(sessionKey)
+        .orElseThrow(
+            () ->
+                SqlException.createUnsupported(
+                    "calling " + action + " for the rows of a stored table"));
   }
 
   private static boolean runAsSuperuser(boolean isSuperuser, String description, Runnable action) {

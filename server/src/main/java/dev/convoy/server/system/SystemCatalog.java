@@ -9,6 +9,7 @@ import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.local.ResidentRows;
+import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.vector.Batch;
 import java.util.Comparator;
 import java.util.List;
@@ -81,7 +82,11 @@ public final class SystemCatalog implements Catalog {
   }
 
   private boolean isVisible(TableDescriptor table) {
-    return !TemporarySchema.isTemporary(table.schema()) || table.schema().equals(temporarySchema);
+    return isVisible(table.schema());
+  }
+
+  private boolean isVisible(String schema) {
+    return !TemporarySchema.isTemporary(schema) || schema.equals(temporarySchema);
   }
 
   @Override
@@ -96,7 +101,24 @@ public final class SystemCatalog implements Catalog {
   public Optional<ViewDescriptor> findView(String schema, String name) {
     return userCatalog
         .findView(schema, name)
-        .or(() -> Optional.ofNullable(VIEWS.get(List.of(schema, name))));
+        .or(() -> Optional.ofNullable(VIEWS.get(List.of(schema, name))))
+        .or(
+            () ->
+                findSequence(schema, name)
+                    .filter(sequence -> isVisible(sequence.schema()))
+                    .map(SystemCatalog::createPositionView));
+  }
+
+  /** A query reads a sequence as a view with one row. */
+  private static ViewDescriptor createPositionView(RelationDescriptor sequence) {
+    return new ViewDescriptor(
+        sequence.schema(),
+        sequence.name(),
+        sequence.columnNames(),
+        "SELECT convoy_call_sequence('last_value', %1$s), 0::bigint, convoy_call_sequence('last_called_value', %1$s) IS NOT NULL"
+            .formatted(
+                SchemaFormatter.quoteLiteral(
+                    ObjectKeys.formatName(sequence.schema(), sequence.name()))));
   }
 
   @Override
@@ -116,7 +138,7 @@ public final class SystemCatalog implements Catalog {
 
   @Override
   public Optional<IndexDescriptor> findIndex(String schema, String name) {
-    return userCatalog.findIndex(schema, name);
+    return userCatalog.findIndex(resolveSchema(schema), name);
   }
 
   @Override
@@ -166,5 +188,15 @@ public final class SystemCatalog implements Catalog {
       return new TableStatistics(rows.getRowCount(), List.of());
     }
     return tableId < 0 ? STATISTICS : userCatalog.getStatistics(tableId);
+  }
+
+  @Override
+  public List<RelationDescriptor.Sequence> listOwnedSequences(long relationId) {
+    return userCatalog.listOwnedSequences(relationId);
+  }
+
+  @Override
+  public List<RelationDescriptor.Table> listTablesWithDefault(RelationDescriptor sequence) {
+    return userCatalog.listTablesWithDefault(sequence);
   }
 }

@@ -90,7 +90,8 @@ final class TypeTables {
     Set<List<Object>> usedNames = new HashSet<>();
     relations.forEach(relation -> usedNames.add(List.of(relation.schema(), relation.name())));
     for (CatalogRelation relation : relations) {
-      if (relation instanceof CatalogRelation.Index) {
+      if (relation instanceof CatalogRelation.Index
+          || relation instanceof CatalogRelation.Sequence) {
         continue;
       }
       long oid = relation.getDependentOid(OidAllocator.ROW_TYPE_OFFSET);

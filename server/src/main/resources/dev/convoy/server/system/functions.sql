@@ -76,7 +76,20 @@ CREATE FUNCTION col_description(oid, integer) RETURN
 
 -- Objects and properties that Convoy does not have.
 CREATE FUNCTION shobj_description(oid, text) RETURN NULL::text;
-CREATE FUNCTION pg_get_serial_sequence(text, text) RETURN NULL::text;
+CREATE FUNCTION convoy_call_sequence(text, text) RETURN convoy_sequence(convoy_session_key(), $1, $2, 0, false);
+CREATE FUNCTION nextval(text) RETURN convoy_sequence(convoy_session_key(), 'nextval', $1, 0, false);
+CREATE FUNCTION currval(text) RETURN convoy_call_sequence('currval', $1);
+CREATE FUNCTION lastval() RETURN convoy_call_sequence('lastval', '');
+CREATE FUNCTION convoy_select_currval(text) RETURN (SELECT currval($1));
+CREATE FUNCTION convoy_select_lastval() RETURN (SELECT lastval());
+CREATE FUNCTION setval(text, bigint, boolean) RETURN convoy_sequence(convoy_session_key(), 'setval', $1, $2, $3);
+CREATE FUNCTION setval(text, bigint) RETURN setval($1, $2, true);
+CREATE FUNCTION pg_sequence_last_value(regclass) RETURN convoy_call_sequence('last_called_value', $1::text);
+CREATE FUNCTION pg_get_serial_sequence(text, text) RETURN
+  (SELECT max(quote_ident(n.nspname) || '.' || quote_ident(s.relname))
+   FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_depend d ON d.refobjid = a.attrelid AND d.refobjsubid = a.attnum
+     JOIN pg_catalog.pg_class s ON s.oid = d.objid JOIN pg_catalog.pg_namespace n ON n.oid = s.relnamespace
+   WHERE a.attrelid = $1::regclass AND a.attname = $2 AND s.relkind = 'S');
 CREATE FUNCTION pg_get_triggerdef(oid, boolean) RETURN NULL::text;
 CREATE FUNCTION pg_get_partkeydef(oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;
@@ -126,6 +139,9 @@ CREATE FUNCTION convoy_has_table_privilege(text, oid, text) RETURN CASE WHEN $1 
 CREATE FUNCTION has_table_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), $2::regclass,
   convoy_check_privileges($3, 'select|insert|update|delete|truncate|references|trigger'));
 CREATE FUNCTION has_table_privilege(text, text) RETURN has_table_privilege(current_user, $1, $2);
+CREATE FUNCTION has_sequence_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), $2::regclass,
+  convoy_check_privileges($3, 'select|update|usage'));
+CREATE FUNCTION has_sequence_privilege(text, text) RETURN has_sequence_privilege(current_user, $1, $2);
 CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN
   has_table_privilege($1, $2, convoy_check_privileges($3, 'select|insert|update|references'));
 CREATE FUNCTION has_any_column_privilege(text, text) RETURN has_any_column_privilege(current_user, $1, $2);

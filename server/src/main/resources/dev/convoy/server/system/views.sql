@@ -72,7 +72,8 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
   CASE WHEN t.typname = 'date' THEN 0 WHEN t.typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
   CASE a.attcollation WHEN 950 THEN 'C'::name END AS collation_name, NULL::name AS domain_name,
   current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema,
-  t.typname AS udt_name, 'NO'::varchar AS is_identity, NULL::varchar AS identity_generation, 'NEVER'::varchar AS is_generated,
+  t.typname AS udt_name, CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar AS is_identity,
+  CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar AS identity_generation, 'NEVER'::varchar AS is_generated,
   NULL::varchar AS generation_expression, CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
@@ -104,7 +105,7 @@ SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
   current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name,
   k.constraint_type, 'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced
 FROM (SELECT conrelid, conname, NULL::int2 AS attnum,
-      CASE contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'CHECK' END::varchar AS constraint_type FROM pg_catalog.pg_constraint
+      CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK' END::varchar AS constraint_type FROM pg_catalog.pg_constraint
     UNION ALL SELECT attrelid, NULL, attnum, 'CHECK' FROM pg_catalog.pg_attribute WHERE attnotnull) k
   JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
 WHERE t.relisaccessible;
@@ -114,7 +115,8 @@ SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
   current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name, a.attname AS column_name,
   a.attnum::integer AS ordinal_position, NULL::integer AS position_in_unique_constraint
 FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class t ON t.oid = k.conrelid
-  JOIN pg_catalog.pg_attribute a ON a.attrelid = k.conindid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
+  JOIN pg_catalog.pg_attribute a ON a.attrelid = k.conindid AND a.attnum <= cardinality(k.conkey)
+  JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
 WHERE t.relisaccessible;
 
 CREATE VIEW information_schema.constraint_column_usage AS
@@ -168,8 +170,20 @@ CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enu
 
 CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
 
-CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqtypid oid, seqstart bigint, seqincrement bigint, seqmax bigint,
-  seqmin bigint, seqcache bigint, seqcycle boolean);
+CREATE VIEW pg_catalog.pg_sequences AS
+SELECT n.nspname AS schemaname, c.relname AS sequencename, pg_get_userbyid(c.relowner) AS sequenceowner, seqtypid::regtype AS data_type,
+  seqstart AS start_value, seqmin AS min_value, seqmax AS max_value, seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size,
+  CASE WHEN has_sequence_privilege(c.oid, 'SELECT, USAGE') THEN pg_sequence_last_value(c.oid) END AS last_value
+FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class c ON c.oid = seqrelid JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace;
+
+CREATE VIEW information_schema.sequences AS
+SELECT current_database() AS sequence_catalog, n.nspname AS sequence_schema, c.relname AS sequence_name, t.typsqlname::varchar AS data_type,
+  8 * t.typlen AS numeric_precision, 2 AS numeric_precision_radix, 0 AS numeric_scale, seqstart::varchar AS start_value,
+  seqmin::varchar AS minimum_value, seqmax::varchar AS maximum_value, seqincrement::varchar AS increment,
+  CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar AS cycle_option
+FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class c ON c.oid = seqrelid JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+  JOIN pg_catalog.pg_type t ON t.oid = seqtypid
+WHERE c.relisaccessible AND c.oid NOT IN (SELECT objid FROM pg_catalog.pg_depend WHERE deptype = 'i');
 
 CREATE TABLE pg_catalog.pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extrelocatable boolean,
   extversion text);

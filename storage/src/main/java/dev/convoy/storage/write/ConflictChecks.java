@@ -113,10 +113,11 @@ final class ConflictChecks {
 
   /**
    * Checks that {@code table} has none of {@code keys}, the primary-key columns of the rows to
-   * insert.
+   * insert. An error takes its names from {@code namedTable}.
    */
   static CommandResult checkPrimaryKeys(
       StoredTable table,
+      TableDescriptor namedTable,
       Batch keys,
       TransactionId transaction,
       Visibility visibility,
@@ -138,7 +139,7 @@ final class ConflictChecks {
         index = index == null ? new KeyIndex(keys) : index;
         int row = index.findFirstMatch(batch);
         if (row != KeyIndex.NOT_FOUND) {
-          return rejectKey(table, batch, row, transaction, onLock);
+          return rejectKey(table, namedTable, batch, row, transaction, onLock);
         }
       }
     }
@@ -164,6 +165,7 @@ final class ConflictChecks {
 
   private static CommandResult rejectKey(
       StoredTable table,
+      TableDescriptor namedTable,
       Batch keysAndRowIds,
       int row,
       TransactionId transaction,
@@ -183,8 +185,7 @@ final class ConflictChecks {
     WriteStamp delete = stamps.delete();
     return delete != null
         ? onLock.apply(delete)
-        : new CommandResult.Failed(
-            createDuplicateKeyError(table.getDescriptor(), keysAndRowIds, row));
+        : new CommandResult.Failed(createDuplicateKeyError(namedTable, keysAndRowIds, row));
   }
 
   /** {@code keys} starts with the primary-key columns of {@code table}. */
@@ -201,14 +202,17 @@ final class ConflictChecks {
               EvaluationContext.DEFAULT));
     }
     String conflict = "(" + names + ")=(" + values + ") already exists";
+    String keyName = table.isIndexStorage() ? table.name() : table.getPrimaryKeyName();
     return SqlException.createDetailed(
         SqlState.UNIQUE_VIOLATION,
         "duplicate key value violates unique constraint \""
-            + table.getPrimaryKeyName()
-            + (table.primaryKeyName() == null ? "" : "\" of relation \"" + table.name())
+            + keyName
+            + (table.primaryKeyName() == null || table.isIndexStorage()
+                ? ""
+                : "\" of relation \"" + table.name())
             + "\": key "
             + conflict,
         new ErrorDetail.ViolatedConstraint(
-            table.schema(), table.name(), table.getPrimaryKeyName(), "Key " + conflict + "."));
+            table.schema(), table.name(), keyName, "Key " + conflict + "."));
   }
 }

@@ -94,6 +94,7 @@ public final class PayloadEncoder {
 
   /** Encodes the rows of an index, whose last column holds their ids. */
   public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows, boolean isBulk) {
+    checkDistinctKeys(storage, rows);
     return writePayload(rows, chooseLayout(storage, rows, isBulk), storage);
   }
 

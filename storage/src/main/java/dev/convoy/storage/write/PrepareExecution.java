@@ -269,6 +269,7 @@ final class PrepareExecution {
             () ->
                 ConflictChecks.checkPrimaryKeys(
                     table,
+                    prepare.table(),
                     selectNewKeys(
                         readColumns.apply(primaryKey),
                         readColumns.apply(List.of(Segment.ROW_ID_ORDINAL)).getVector(0),

@@ -67,6 +67,7 @@ public final class PreparePreview {
             ? CommandResult.ACCEPTED
             : ConflictChecks.checkPrimaryKeys(
                 table,
+                prepare.table(),
                 PrepareExecution.selectNewKeys(
                     keys, rows.getVector(rows.getColumnCount() - 1), prepare.deletedRowIds()),
                 prepare.transaction(),

@@ -3,6 +3,8 @@ package dev.convoy.types.function;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The function {@code convoy_call}, through which system functions act on the node that evaluates
@@ -12,17 +14,23 @@ public final class NodeActions {
   public static final String FUNCTION_NAME = "convoy_call";
 
   /**
+   * Takes a session key, the name of a sequence function, and that function's arguments. Only the
+   * coordinator can evaluate it.
+   */
+  public static final String SEQUENCE_FUNCTION_NAME = "convoy_sequence";
+
+  /**
    * Runs an action for the session that {@code sessionKey} identifies, and returns whether it found
    * its target.
    */
   public interface Handler {
     boolean runAction(String sessionKey, String action, int target);
+
+    @Nullable Long callSequenceFunction(
+        String sessionKey, String functionName, String sequenceName, long value, boolean isCalled);
   }
 
-  private static volatile Handler handler =
-      (_, action, _) -> {
-        throw SqlException.createUnsupported(action + " outside a node");
-      };
+  private static volatile @Nullable Handler handler;
 
   private NodeActions() {}
 
@@ -37,8 +45,28 @@ public final class NodeActions {
             FUNCTION_NAME,
             SqlType.BOOLEAN,
             List.of(SqlType.TEXT, SqlType.TEXT, SqlType.INTEGER),
-            call -> handler.runAction(call.getText(0), call.getText(1), (int) call.getLong(2)))
+            call -> getHandler().runAction(call.getText(0), call.getText(1), (int) call.getLong(2)))
         .markVolatile()
         .markFailing();
+    table
+        .define(
+            SEQUENCE_FUNCTION_NAME,
+            SqlType.BIGINT,
+            List.of(SqlType.TEXT, SqlType.TEXT, SqlType.TEXT, SqlType.BIGINT, SqlType.BOOLEAN),
+            call ->
+                getHandler()
+                    .callSequenceFunction(
+                        call.getText(0),
+                        call.getText(1),
+                        call.getText(2),
+                        call.getLong(3),
+                        Boolean.TRUE.equals(call.getValue(4))))
+        .markVolatile()
+        .markFailing();
+  }
+
+  private static Handler getHandler() {
+    return Optional.ofNullable(handler)
+        .orElseThrow(() -> SqlException.createUnsupported("a system function outside a node"));
   }
 }

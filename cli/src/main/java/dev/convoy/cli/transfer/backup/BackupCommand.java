@@ -10,6 +10,7 @@ import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.SqlState;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -188,6 +189,11 @@ public final class BackupCommand implements Callable<Integer> {
                     ? ""
                     : new TableLabel(object.get(3), object.get(1)).toString();
           };
+      if (kind.matches("sequence|identity") && !object.get(2).endsWith(")")) {
+        throw new SQLException(
+            "permission denied: the backup needs the privilege SELECT on the sequence of " + table,
+            SqlState.INSUFFICIENT_PRIVILEGE.getCode());
+      }
       definitions.add(new BackupManifest.Definition(kind, table, object.get(2)));
       if (kind.equals("table") || kind.equals(BackupManifest.Definition.REFRESH_KIND)) {
         for (String condition : new TableSplitter(client, partRowCount).splitTable(table)) {

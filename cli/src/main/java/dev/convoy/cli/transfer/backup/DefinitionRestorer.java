@@ -10,7 +10,9 @@ import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.format.ObjectKeys;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -56,7 +58,27 @@ final class DefinitionRestorer {
 
   DefinitionRestorer(List<BackupManifest.Definition> definitions, List<String> tableNames) {
     this.definitions = definitions;
-    this.tableNames = tableNames;
+    this.tableNames =
+        ImmutableLists.concatenate(tableNames, listUsedSequences(definitions, tableNames));
+  }
+
+  private static List<String> listUsedSequences(
+      List<BackupManifest.Definition> definitions, List<String> tableNames) {
+    String tableSql =
+        definitions.stream()
+            .filter(definition -> tableNames.contains(definition.table()))
+            .map(BackupManifest.Definition::sql)
+            .collect(Collectors.joining());
+    return definitions.stream()
+        .filter(definition -> definition.kind().equals("sequence"))
+        .map(definition -> TableLabel.parse(definition.table()))
+        .filter(
+            label ->
+                tableSql.contains(
+                    SchemaFormatter.quoteLiteral(
+                        ObjectKeys.formatName(label.schema(), label.name()))))
+        .map(TableLabel::toString)
+        .toList();
   }
 
   /**

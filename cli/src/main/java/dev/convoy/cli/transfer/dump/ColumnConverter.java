@@ -17,7 +17,11 @@ import java.util.regex.Pattern;
  * @param textColumnNames the columns that may lose their type or collation
  */
 record ColumnConverter(
-    Client client, List<String> textColumnNames, DumpedViews views, DumpReport report) {
+    Client client,
+    List<String> textColumnNames,
+    DumpedViews views,
+    DumpedSequences sequences,
+    DumpReport report) {
   /** Types that a cast accepts, but whose dumped values name objects of the source's catalog. */
   private static final Pattern CATALOG_TYPE = compilePattern("\"?reg[a-z]+\"?(\\[])?");
 
@@ -50,7 +54,8 @@ record ColumnConverter(
       Matcher literal = CAST_LITERAL.matcher(defaultSql);
       if (storedType.isEmpty() && literal.matches()) {
         constraints += " DEFAULT " + literal.group(1);
-      } else if (storedType.isPresent() && isValid("(" + defaultSql + ")::" + storedType.get())) {
+      } else if (storedType.isPresent()
+          && isValid("(" + sequences.replaceCalls(defaultSql) + ")::" + storedType.get())) {
         constraints += " DEFAULT " + defaultSql;
       } else if (column.isNullable()) {
         report.addWriteDifference(label + ": DEFAULT " + defaultSql);

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -48,9 +49,15 @@ public final class DumpImporter {
               + "\\s+ADD CONSTRAINT ("
               + NAME
               + ") PRIMARY KEY \\(((?:\"[^\"]*+\"|[^\")]++)*+)\\).*");
-  private static final Pattern ADD_CHECK =
+  private static final Pattern ADD_CONSTRAINT =
       compilePattern(
-          "ALTER TABLE (?:ONLY )?" + QUALIFIED_NAME + "\\s+ADD (CONSTRAINT " + NAME + " CHECK .*)");
+          "ALTER TABLE (?:ONLY )?"
+              + QUALIFIED_NAME
+              + "\\s+ADD (CONSTRAINT "
+              + NAME
+              + " (?:CHECK|UNIQUE) .*)");
+  private static final Pattern CREATE_UNIQUE_INDEX =
+      compilePattern("CREATE UNIQUE INDEX " + NAME + " ON (?:ONLY )?" + QUALIFIED_NAME + " .*");
   private static final Pattern ATTACH_PARTITION =
       compilePattern(
           "ALTER TABLE (?:ONLY )?"
@@ -101,6 +108,7 @@ public final class DumpImporter {
   private final Map<String, String> parentByPartition = new LinkedHashMap<>();
   private final List<DumpedRows.Section> sections = new ArrayList<>();
   private final DumpedViews views = new DumpedViews(namespaces);
+  private final DumpedSequences sequences = new DumpedSequences();
   private final DumpedTypes types = new DumpedTypes();
   private final DumpedDomains domains = new DumpedDomains();
   private final Set<String> foreignTables = new HashSet<>();
@@ -114,7 +122,7 @@ public final class DumpImporter {
 
   public DumpImporter(Path path, Client client, DumpOptions options, List<String> textColumnNames) {
     this.options = options;
-    converter = new ColumnConverter(client, textColumnNames, views, report);
+    converter = new ColumnConverter(client, textColumnNames, views, sequences, report);
     this.path = path;
     this.client = client;
   }
@@ -152,6 +160,7 @@ public final class DumpImporter {
       client.createMissingSchema(schema);
     }
     createTables(keys);
+    runOptionalStatements(sequences.getAlterations());
     parentByPartition.values().forEach(views::addPartitionedTable);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
     loader.runLoads(
@@ -178,9 +187,7 @@ public final class DumpImporter {
     for (Map.Entry<String, String> constraint : constraintsByTable.entries()) {
       addConstraint(constraint.getKey(), constraint.getValue());
     }
-    for (String sql : finalStatements) {
-      client.tryExecute(sql).ifPresent(failure -> printOmission(sql + " (" + failure + ")"));
-    }
+    runOptionalStatements(finalStatements);
     if (tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
       System.out.println(
           "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was.");
@@ -188,24 +195,29 @@ public final class DumpImporter {
     return !report.printWriteDifferences();
   }
 
-  private void addConstraint(String table, String constraintSql) throws SQLException {
-    String description = table + ": " + constraintSql;
-    if (!tables.containsKey(table) || views.namesChangedColumn(table, constraintSql)) {
-      printOmission(description);
-      return;
+  private void runOptionalStatements(List<String> statements) throws SQLException {
+    for (String sql : statements) {
+      client.tryExecute(sql).ifPresent(failure -> printOmission(sql + " (" + failure + ")"));
     }
-    client
-        .tryExecute(
-            "ALTER TABLE "
-                + TableLabel.qualifyName(table)
-                + " ADD "
-                + domains.expandCasts(constraintSql))
-        .ifPresent(failure -> printOmission(description + " (" + failure + ")"));
+  }
+
+  private void addConstraint(String table, String constraintSql) throws SQLException {
+    Consumer<String> reporter =
+        WRITE_DEFINITION.matcher(constraintSql).matches()
+            ? report::addWriteDifference
+            : DumpReport::printOmission;
+    if (parentByPartition.containsKey(table) || views.namesChangedColumn(table, constraintSql)) {
+      reporter.accept(constraintSql);
+    } else {
+      client
+          .tryExecute(domains.expandCasts(constraintSql))
+          .ifPresent(failure -> reporter.accept(constraintSql + " (" + failure + ")"));
+    }
   }
 
   private void createTables(KeyOptions keys) throws SQLException {
     Set<String> usedNames = new HashSet<>(namespaces.keySet());
-    List<String> statements = new ArrayList<>();
+    List<String> statements = new ArrayList<>(sequences.getCreations());
     // These run last, so that a generated name cannot take the dumped name of another key.
     List<String> unnamedKeyStatements = new ArrayList<>();
     for (Map.Entry<String, List<TableColumn>> table : tables.entrySet()) {
@@ -290,10 +302,10 @@ public final class DumpImporter {
               .results()
               .map(name -> unquoteName(name.group()))
               .toList());
-    } else if (matcher.usePattern(ADD_CHECK).matches()) {
+    } else if (matcher.usePattern(ADD_CONSTRAINT).matches()
+        || matcher.usePattern(CREATE_UNIQUE_INDEX).matches()) {
       session.checkLiterals(sql);
-      constraintsByTable.put(
-          getLabel(matcher.group(1), unquoteName(matcher.group(2))), matcher.group(3));
+      constraintsByTable.put(getLabel(matcher.group(1), unquoteName(matcher.group(2))), sql);
     } else if (matcher.usePattern(ATTACH_PARTITION).matches()) {
       parentByPartition.put(
           registerRelation(matcher.group(3), unquoteName(matcher.group(4))),
@@ -327,7 +339,9 @@ public final class DumpImporter {
       finalStatements.add(sql);
     } else if (matcher.usePattern(ALTER_OWNER).matches()) {
       hasOwners = true;
-    } else if (!session.applyStatement(sql) && !domains.collectStatement(sql)) {
+    } else if (!sequences.collectStatement(sql)
+        && !session.applyStatement(sql)
+        && !domains.collectStatement(sql)) {
       omitStatement(sql);
     }
   }
@@ -399,7 +413,12 @@ public final class DumpImporter {
     }
     definitions.put(
         label, new DumpedTable(table.schema(), label, table.columns(), table.constraints()));
-    constraintsByTable.putAll(label, table.constraints());
+    table
+        .constraints()
+        .forEach(
+            constraint ->
+                constraintsByTable.put(
+                    label, "ALTER TABLE " + TableLabel.qualifyName(label) + " ADD " + constraint));
   }
 
   private void convertTable(DumpedTable table) throws SQLException {

@@ -215,7 +215,8 @@ record DumpedRows(
                 columnList, names -> new DumpValueChecker(existingColumns, names, valueOptions))
             .checkInsertRows(rows);
       }
-      String prefix = "INSERT INTO " + quotedTarget + " " + columnList + " VALUES ";
+      String prefix =
+          "INSERT INTO " + quotedTarget + " " + columnList + " OVERRIDING SYSTEM VALUE VALUES ";
       String suffix = rows.endsWith(CONFLICT_CLAUSE) ? CONFLICT_CLAUSE : "";
       if (staging != null) {
         staging.suppliedColumns().checkInsert(prefix + rows);

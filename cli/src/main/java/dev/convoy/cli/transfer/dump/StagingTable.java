@@ -82,7 +82,7 @@ record StagingTable(String targetName, SuppliedColumns suppliedColumns) {
     client.execute("BEGIN");
     return Sql.executeStatement(
         client.connection(),
-        "INSERT INTO %s (%s) SELECT %s FROM %s staged%s"
+        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s staged%s"
             .formatted(qualifyName(targetName), columns, columns, getQuotedName(), filter));
   }
 }

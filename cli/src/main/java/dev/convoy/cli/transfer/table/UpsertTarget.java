@@ -53,7 +53,7 @@ public record UpsertTarget(String table, List<String> columnNames) {
     client.execute("BEGIN");
     return Sql.executeStatement(
         client.connection(),
-        "INSERT INTO %s (%s) %s ON CONFLICT (%s) DO UPDATE SET %s"
+        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s ON CONFLICT (%s) DO UPDATE SET %s"
             .formatted(
                 target,
                 formatNames(

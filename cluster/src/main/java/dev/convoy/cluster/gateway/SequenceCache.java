@@ -1,0 +1,116 @@
+package dev.convoy.cluster.gateway;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.convoy.cluster.Sequences;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SequencePosition;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceOptions;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that this node has taken from each sequence. Blocks grow with the rate of calls, so a
+ * rarely used sequence has no gaps, and a load makes no round trip per row.
+ */
+final class SequenceCache implements Sequences {
+  private static final long MAX_BLOCK_SIZE = 1 << 16;
+  private static final long BLOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * So many consecutive fast calls still take single values, which keeps short inserts in order
+   * across nodes.
+   */
+  private static final long SINGLE_VALUE_COUNT = 8;
+
+  private static final int MAX_SEQUENCE_COUNT = 10_000;
+
+  private final MetadataClient metadata;
+  private final Supplier<CatalogContents> latestSchema;
+  private final LoadingCache<Long, Block> blocksByRelationId =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_SEQUENCE_COUNT)
+          .build(CacheLoader.from(() -> new Block()));
+
+  SequenceCache(MetadataClient metadata, Supplier<CatalogContents> latestSchema) {
+    this.metadata = metadata;
+    this.latestSchema = latestSchema;
+  }
+
+  @Override
+  public long allocateValue(RelationDescriptor.Sequence sequence) {
+    return blocksByRelationId.getUnchecked(sequence.relationId()).takeValue(sequence);
+  }
+
+  @Override
+  public SequencePosition readPosition(RelationDescriptor.Sequence sequence) {
+    return allocateBlock(sequence, 0).position();
+  }
+
+  @Override
+  public void setPosition(RelationDescriptor.Sequence sequence, SequencePosition position) {
+    try {
+      Futures.await(
+          metadata.execute(
+              new MetadataCommand.SetSequencePosition(
+                  sequence, position, ThreadLocalRandom.current().nextLong())));
+    } finally {
+      blocksByRelationId.invalidate(sequence.relationId());
+    }
+  }
+
+  private MetadataReply.AllocatedValues allocateBlock(
+      RelationDescriptor.Sequence sequence, long maxCount) {
+    return Futures.await(
+        metadata.execute(
+            new MetadataCommand.AllocateValues(sequence, maxCount),
+            MetadataReply.AllocatedValues.class,
+            MetadataClient.TIMEOUT));
+  }
+
+  private final class Block {
+    private @Nullable SequenceOptions options;
+    private @Nullable Long resetNonce;
+    private long lastValue;
+    private long remainingCount;
+    private long allocationNanos;
+
+    /**
+     * The values taken since a block last outlived {@link #BLOCK_NANOS}, and a share of the earlier
+     * ones.
+     */
+    private long recentCount;
+
+    synchronized long takeValue(RelationDescriptor.Sequence sequence) {
+      Long latestNonce =
+          latestSchema.get().getMap(CatalogMap.SEQUENCE_RESETS).get(sequence.relationId());
+      if (remainingCount == 0
+          || !sequence.options().equals(options)
+          || !Objects.equals(latestNonce, resetNonce)) {
+        recentCount /= 1 + Math.max(0, System.nanoTime() - allocationNanos) / BLOCK_NANOS;
+        long blockSize =
+            Math.max(
+                sequence.options().cacheSize(), recentCount < SINGLE_VALUE_COUNT ? 1 : recentCount);
+        MetadataReply.AllocatedValues values =
+            allocateBlock(sequence, Math.min(MAX_BLOCK_SIZE, blockSize));
+        options = sequence.options();
+        resetNonce = latestNonce;
+        lastValue = values.position().lastValue();
+        remainingCount = values.valueCount();
+        recentCount = Math.min(MAX_BLOCK_SIZE, recentCount + remainingCount);
+        allocationNanos = System.nanoTime();
+      }
+      return lastValue - --remainingCount * sequence.options().increment();
+    }
+  }
+}

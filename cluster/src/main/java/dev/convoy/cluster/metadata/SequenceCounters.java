@@ -1,0 +1,163 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SequencePosition;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceOptions;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.Tag;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The part of {@link MetadataState} that hands out the values of sequences. It is outside the
+ * catalog, whose changes invalidate plans.
+ */
+final class SequenceCounters {
+  /** More values than the lost end of a log can have allocated: 30 hours at 10 million a second. */
+  private static final long VALUES_PER_ERA = 1L << 40;
+
+  /**
+   * A node's cached values are of no use to the others, so a block takes at most this part of the
+   * rest.
+   */
+  private static final long MIN_BLOCK_COUNT = 1024;
+
+  private static final int MAX_NONCE_COUNT = 16;
+
+  private final NavigableMap<Key, Counter> counters =
+      new TreeMap<>(Comparator.comparingLong(Key::relationId).thenComparingLong(Key::restartId));
+
+  @Tag("SequenceKey")
+  record Key(long relationId, long restartId) {
+    static Key of(RelationDescriptor.Sequence sequence) {
+      return new Key(sequence.relationId(), sequence.options().restartId());
+    }
+  }
+
+  /**
+   * The state of a sequence since one restart.
+   *
+   * @param isUncertain whether lost entries may have allocated the values after {@code position}
+   * @param nonces those of the last {@link MetadataCommand.SetSequencePosition} entries
+   */
+  @Tag("SequenceCounter")
+  record Counter(Key key, SequencePosition position, boolean isUncertain, List<Long> nonces) {}
+
+  MetadataReply allocateValues(RelationDescriptor.Sequence sequence, long maxCount) {
+    Counter counter = getCounter(sequence);
+    if (maxCount == 0) {
+      return new MetadataReply.AllocatedValues(counter.position(), 0);
+    }
+    if (counter.isUncertain()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the position of sequence \"%s\" is unknown after a loss of data; call setval with a value beyond all that are in use"
+              .formatted(sequence.name()));
+    }
+    SequenceOptions options = sequence.options();
+    long firstValue = getNextValue(sequence, counter.position());
+    long furtherCount =
+        Math.min(maxCount - 1, options.countValuesAfter(firstValue) / MIN_BLOCK_COUNT);
+    SequencePosition position =
+        new SequencePosition(firstValue + furtherCount * options.increment(), true);
+    putCounter(new Counter(counter.key(), position, false, counter.nonces()));
+    return new MetadataReply.AllocatedValues(position, furtherCount + 1);
+  }
+
+  private static long getNextValue(
+      RelationDescriptor.Sequence sequence, SequencePosition position) {
+    SequenceOptions options = sequence.options();
+    if (!position.isCalled()) {
+      return position.lastValue();
+    }
+    if (options.countValuesAfter(position.lastValue()) > 0) {
+      return position.lastValue() + options.increment();
+    }
+    if (options.isCyclic()) {
+      return options.increment() > 0 ? options.minValue() : options.maxValue();
+    }
+    throw new SqlException(
+        SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+        "nextval: reached %s value of sequence \"%s\" (%d)"
+            .formatted(
+                options.increment() > 0 ? "maximum" : "minimum",
+                sequence.name(),
+                options.getLimit()));
+  }
+
+  /** Returns false for a repeated command. */
+  boolean setPosition(MetadataCommand.SetSequencePosition command) {
+    Counter counter = getCounter(command.sequence());
+    if (counter.nonces().contains(command.nonce())) {
+      return false;
+    }
+    putCounter(
+        new Counter(
+            counter.key(),
+            command.position(),
+            false,
+            Stream.concat(Stream.of(command.nonce()), counter.nonces().stream())
+                .limit(MAX_NONCE_COUNT)
+                .toList()));
+    return true;
+  }
+
+  /**
+   * Skips the values that lost entries of earlier eras may have allocated. A sequence with too few
+   * values stops instead, if {@code isLossAccepted}.
+   */
+  void skipEras(CatalogContents contents, long eraCount, boolean isLossAccepted) {
+    long skippedCount = eraCount * VALUES_PER_ERA;
+    for (RelationDescriptor relation : contents.getMap(CatalogMap.RELATIONS).values()) {
+      if (relation instanceof RelationDescriptor.Sequence sequence
+          && !sequence.options().isCyclic()) {
+        Counter counter = getCounter(sequence);
+        long lastValue = counter.position().lastValue();
+        boolean canSkip = sequence.options().countValuesAfter(lastValue) / 2 > skippedCount;
+        putCounter(
+            new Counter(
+                counter.key(),
+                canSkip
+                    ? new SequencePosition(
+                        lastValue + skippedCount * sequence.options().increment(), true)
+                    : counter.position(),
+                counter.isUncertain() || (isLossAccepted && !canSkip),
+                counter.nonces()));
+      }
+    }
+  }
+
+  void removeCounters(long relationId) {
+    counters
+        .subMap(
+            new Key(relationId, Long.MIN_VALUE), true, new Key(relationId, Long.MAX_VALUE), true)
+        .clear();
+  }
+
+  private Counter getCounter(RelationDescriptor.Sequence sequence) {
+    Key key = Key.of(sequence);
+    return counters.getOrDefault(
+        key,
+        new Counter(
+            key, new SequencePosition(sequence.options().restartValue(), false), false, List.of()));
+  }
+
+  private void putCounter(Counter counter) {
+    counters.put(counter.key(), counter);
+  }
+
+  List<Counter> capture() {
+    return List.copyOf(counters.values());
+  }
+
+  void restore(List<Counter> image) {
+    counters.clear();
+    image.forEach(this::putCounter);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.convoy.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.SequencePosition;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceOptions;
+import dev.convoy.types.IdentityKind;
+import dev.convoy.types.SqlType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class SequenceCountersTest {
+  private static final RelationDescriptor.Sequence LARGE = createSequence(1, Long.MAX_VALUE);
+  private static final RelationDescriptor.Sequence SMALL = createSequence(2, Integer.MAX_VALUE);
+
+  private final SequenceCounters counters = new SequenceCounters();
+
+  private static RelationDescriptor.Sequence createSequence(long relationId, long maxValue) {
+    return new RelationDescriptor.Sequence(
+        relationId,
+        "public",
+        "ids_" + relationId,
+        new SequenceOptions(SqlType.BIGINT, 1, 1, maxValue, 1, 1, false, 0, 1),
+        null,
+        IdentityKind.NONE);
+  }
+
+  private long allocateLastValue(RelationDescriptor.Sequence sequence, long count) {
+    return ((MetadataReply.AllocatedValues) counters.allocateValues(sequence, count))
+        .position()
+        .lastValue();
+  }
+
+  @Test
+  void ignoresARepeatedSetval() {
+    var command = new MetadataCommand.SetSequencePosition(SMALL, new SequencePosition(50, true), 7);
+    assertThat(counters.setPosition(command)).isTrue();
+    assertThat(allocateLastValue(SMALL, 10)).isEqualTo(60);
+    assertThat(counters.setPosition(command)).isFalse();
+    assertThat(allocateLastValue(SMALL, 1)).isEqualTo(61);
+  }
+
+  @Test
+  void repeatsNoValueOfLostEntries() {
+    List<SequenceCounters.Counter> survivingState = counters.capture();
+    long lostValue = allocateLastValue(LARGE, 60_000);
+    counters.restore(survivingState);
+    counters.skipEras(
+        CatalogContents.EMPTY.applyChanges(
+            List.of(new SchemaChange.CreateObject(LARGE), new SchemaChange.CreateObject(SMALL))),
+        1,
+        true);
+    assertThat(allocateLastValue(LARGE, 1)).isGreaterThan(lostValue);
+    assertThatThrownBy(() -> allocateLastValue(SMALL, 1)).hasMessageContaining("call setval");
+    assertThat(
+            counters.setPosition(
+                new MetadataCommand.SetSequencePosition(
+                    SMALL, new SequencePosition(900, false), 7)))
+        .isTrue();
+    assertThat(allocateLastValue(SMALL, 1)).isEqualTo(900);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.convoy.plan.catalog;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.Tag;
+import java.math.BigInteger;
+
+/**
+ * Determines the values of a sequence.
+ *
+ * @param cacheSize the least number of values that a node takes at a time
+ * @param restartId a random number that names the counter. RESTART chooses another, so its rollback
+ *     returns to the old counter.
+ * @param restartValue the first value of that counter
+ */
+@Tag("SequenceOptions")
+public record SequenceOptions(
+    SqlType type,
+    long increment,
+    long minValue,
+    long maxValue,
+    long startValue,
+    long cacheSize,
+    boolean isCyclic,
+    long restartId,
+    long restartValue) {
+  public long getLimit() {
+    return increment > 0 ? maxValue : minValue;
+  }
+
+  public boolean containsValue(long value) {
+    return value >= minValue && value <= maxValue;
+  }
+
+  /**
+   * Returns how many values follow {@code value} up to the limit, and at most {@link
+   * Long#MAX_VALUE}.
+   */
+  public long countValuesAfter(long value) {
+    return BigInteger.valueOf(getLimit())
+        .subtract(BigInteger.valueOf(value))
+        .divide(BigInteger.valueOf(increment))
+        .min(BigInteger.valueOf(Long.MAX_VALUE))
+        .max(BigInteger.ZERO)
+        .longValue();
+  }
+
+  public void checkValue(String parameterName, long value) {
+    if (!containsValue(value)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)"
+              .formatted(parameterName, value, minValue, maxValue));
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.cluster.Sequences;
+import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.schema.SequencePosition;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationDescriptor.Sequence;
+import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.SequenceOptions;
+import dev.convoy.server.activity.SequenceFunctions;
+import dev.convoy.server.security.Authorizer;
+import dev.convoy.server.security.Securable;
+import dev.convoy.types.ErrorDetail;
+import dev.convoy.types.IdentityKind;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.format.ObjectKeys;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs sequence functions with the catalog and privileges of the session's latest statement, and
+ * remembers their values.
+ */
+public final class SessionSequences implements SequenceFunctions {
+  private final Map<Long, Long> valuesByRelationId = new HashMap<>();
+
+  /** The sequences for which the statement may call nextval, by the argument. */
+  private final Map<String, Sequence> usableSequences = new HashMap<>();
+
+  private @Nullable StatementContext statementContext;
+  private long lastRelationId = -1;
+
+  public synchronized void startStatement(StatementContext context) {
+    statementContext = context;
+    usableSequences.clear();
+  }
+
+  /** Releases the catalog of the last statement. */
+  public synchronized void endTransaction() {
+    statementContext = null;
+  }
+
+  public synchronized void discardValues() {
+    valuesByRelationId.clear();
+  }
+
+  /** The snapshot of a statement lacks the sequences that it creates. */
+  synchronized void addSequence(Sequence sequence) {
+    usableSequences.put(ObjectKeys.formatName(sequence.schema(), sequence.name()), sequence);
+  }
+
+  @Override
+  public synchronized @Nullable Long callFunction(
+      String functionName, String sequenceName, long value, boolean isCalled) {
+    return switch (functionName) {
+      case "nextval" -> allocateValue(sequenceName);
+      case "currval" ->
+          getCurrentValue(
+              getSequence(sequenceName, Privilege.USAGE, Privilege.SELECT).relationId(),
+              "currval of sequence " + sequenceName);
+      case "lastval" -> getCurrentValue(lastRelationId, functionName);
+      case "setval" -> setValue(sequenceName, new SequencePosition(value, isCalled));
+      case "last_value" -> readPosition(sequenceName).lastValue();
+      case "last_called_value" ->
+          Optional.of(readPosition(sequenceName))
+              .filter(SequencePosition::isCalled)
+              .map(SequencePosition::lastValue)
+              .orElse(null);
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "unknown sequence function \"" + functionName + "\"");
+    };
+  }
+
+  private StatementContext getContext() {
+    if (statementContext == null) {
+      throw SqlException.createUnsupported("a sequence function outside a query or write");
+    }
+    return statementContext;
+  }
+
+  private Sequences getCounters() {
+    return getContext().node().cluster().getSequences();
+  }
+
+  private long allocateValue(String name) {
+    Sequence sequence = usableSequences.get(name);
+    if (sequence == null) {
+      getContext().settings().checkNotReadOnly();
+      sequence = getSequence(name, Privilege.USAGE, Privilege.UPDATE);
+      usableSequences.put(name, sequence);
+    }
+    long value = getCounters().allocateValue(sequence);
+    lastRelationId = sequence.relationId();
+    valuesByRelationId.put(lastRelationId, value);
+    return value;
+  }
+
+  private long getCurrentValue(long relationId, String description) {
+    Long value = valuesByRelationId.get(relationId);
+    if (value == null || getContext().getCatalog().findRelation(relationId).isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          description + " is not yet defined in this session");
+    }
+    return value;
+  }
+
+  private long setValue(String name, SequencePosition position) {
+    getContext().settings().checkNotReadOnly();
+    Sequence sequence = getSequence(name, Privilege.UPDATE, Privilege.UPDATE);
+    SequenceOptions options = sequence.options();
+    if (!options.containsValue(position.lastValue())) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
+              .formatted(
+                  position.lastValue(), sequence.name(), options.minValue(), options.maxValue()));
+    }
+    getCounters().setPosition(sequence, position);
+    if (position.isCalled()) {
+      valuesByRelationId.put(sequence.relationId(), position.lastValue());
+    }
+    return position.lastValue();
+  }
+
+  private SequencePosition readPosition(String name) {
+    return getCounters().readPosition(getSequence(name, Privilege.SELECT, Privilege.USAGE));
+  }
+
+  /** Raises 42501 unless the role has one of the two privileges. */
+  private Sequence getSequence(String text, Privilege privilege, Privilege alternative) {
+    Catalog catalog = getContext().getCatalog();
+    QualifiedName name = QualifiedName.parse(text);
+    String schema =
+        getContext()
+            .getSearchPath()
+            .findSchema(catalog, name)
+            .orElseThrow(
+                () ->
+                    ErrorDetail.UndefinedName.createError(
+                        ErrorDetail.ObjectKind.RELATION, name.toString()));
+    Sequence sequence =
+        catalog
+            .findSequence(schema, name.name())
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a sequence"));
+    Authorizer authorizer = getContext().authorizer();
+    if (SchemaNames.isUserSchema(sequence.schema())
+        && !authorizer.hasPrivilege(Securable.of(sequence), alternative)
+        && !(privilege == Privilege.USAGE && mayWriteIdentity(sequence))) {
+      authorizer.checkPrivilege(Securable.of(sequence), privilege);
+    }
+    return sequence;
+  }
+
+  private boolean mayWriteIdentity(Sequence sequence) {
+    return sequence.identity() != IdentityKind.NONE
+        && getContext()
+            .getCatalog()
+            .findRelation(Objects.requireNonNull(sequence.ownerColumn()).relationId())
+            .map(Securable::of)
+            .filter(
+                table ->
+                    Stream.of(Privilege.INSERT, Privilege.UPDATE)
+                        .anyMatch(
+                            privilege -> getContext().authorizer().hasPrivilege(table, privilege)))
+            .isPresent();
+  }
+}
