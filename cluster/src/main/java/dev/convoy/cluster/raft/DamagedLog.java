@@ -40,8 +40,8 @@ final class DamagedLog {
     @Nullable LogEntry findEntry(long index, LogPosition anchor);
   }
 
-  private DamagedLog(Path directory) throws IOException {
-    stored = new StoredLog(directory);
+  private DamagedLog(Path directory, boolean hasPeers) throws IOException {
+    stored = new StoredLog(directory, hasPeers);
     lastIndex = stored.getLastIndex();
     recordPosition(stored.getMarkedPosition());
     for (StoredLog.Location record : stored.getRecords()) {
@@ -56,11 +56,11 @@ final class DamagedLog {
   }
 
   /** There are several if a log was damaged again before its repair had ended. */
-  static List<DamagedLog> openAll(Path replicaDirectory) throws IOException {
+  static List<DamagedLog> openAll(Path replicaDirectory, boolean hasPeers) throws IOException {
     List<DamagedLog> logs = new ArrayList<>();
     for (Path directory : DurableFiles.listDirectory(replicaDirectory)) {
       if (directory.getFileName().toString().startsWith(PREFIX)) {
-        logs.add(new DamagedLog(directory));
+        logs.add(new DamagedLog(directory, hasPeers));
       }
     }
     return logs;

@@ -72,7 +72,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     log = openLog(directory.resolve(LOG_DIRECTORY), getSnapshotIndex());
     try {
       alignLogWith(snapshotConfiguration);
-      damagedLogs.addAll(DamagedLog.openAll(directory));
+      damagedLogs.addAll(DamagedLog.openAll(directory, hasPeers));
       restoreLog(DamagedLog.EntrySource.NONE);
     } catch (IOException e) {
       log.close();
@@ -85,8 +85,9 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     votes.setSyncListener(listener);
   }
 
-  private static RaftLog openLog(Path directory, long snapshotIndex) throws IOException {
-    StoredLog stored = new StoredLog(directory);
+  private RaftLog openLog(Path directory, long snapshotIndex) throws IOException {
+    // A single replica has no other source, so it retries a failed read.
+    StoredLog stored = new StoredLog(directory, hasPeers);
     if (!stored.isDamaged() && stored.getFirstIndex() <= snapshotIndex + 1) {
       return new RaftLog(stored);
     }

@@ -9,10 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The intact records in a log directory, including those after a corrupt one. Changes no file. */
 final class StoredLog {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredLog.class);
+
   private final Path directory;
+  private final boolean skipsUnreadablePages;
   private final List<Long> fileIndexes;
   private final LogPosition markedPosition;
   private final List<Location> records = new ArrayList<>();
@@ -22,12 +27,19 @@ final class StoredLog {
   private long syncedIndex;
 
   private boolean hasTornTail;
+  private boolean hasReadError;
 
   /** Where an intact record is. {@code fileIndex} is the first index of its file. */
   record Location(
       LogPosition position, long batchIndex, long fileIndex, int offset, int endOffset) {}
 
   StoredLog(Path directory) throws IOException {
+    this(directory, false);
+  }
+
+  /** With {@code skipsUnreadablePages}, a read error in a log file is damage, and is not thrown. */
+  StoredLog(Path directory, boolean skipsUnreadablePages) throws IOException {
+    this.skipsUnreadablePages = skipsUnreadablePages;
     this.directory = directory;
     fileIndexes = Files.exists(directory) ? LogFile.listFirstIndexes(directory) : List.of();
     markedPosition = SyncMarker.readPosition(directory);
@@ -39,8 +51,37 @@ final class StoredLog {
     }
   }
 
+  private byte[] readFile(Path path) throws IOException {
+    try {
+      return Files.readAllBytes(path);
+    } catch (IOException e) {
+      if (!skipsUnreadablePages) {
+        throw e;
+      }
+      LOG.warn("Cannot read {}: {}", path, e.toString());
+      hasReadError = true;
+      return readPages(path);
+    }
+  }
+
+  /** Returns zeros for unreadable bytes. Throws if {@code path} cannot be opened. */
+  private static byte[] readPages(Path path) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      byte[] content = new byte[Math.toIntExact(file.length())];
+      for (int offset = 0; offset < content.length; offset += LogFormat.PAGE_BYTES) {
+        try {
+          file.seek(offset);
+          file.readFully(content, offset, Math.min(LogFormat.PAGE_BYTES, content.length - offset));
+        } catch (IOException _) {
+          // The records in this page fail their checksums.
+        }
+      }
+      return content;
+    }
+  }
+
   private void scanFile(long fileIndex, long nextFileIndex) throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(LogFile.getPath(directory, fileIndex)));
+    ByteBuffer content = ByteBuffer.wrap(readFile(LogFile.getPath(directory, fileIndex)));
     long minIndex = fileIndex;
     syncedIndex = Math.max(syncedIndex, fileIndex - 1);
     int nextOffset = 0;
@@ -118,9 +159,9 @@ final class StoredLog {
     return endIndex;
   }
 
-  /** Returns whether a synced entry is corrupt or missing. */
+  /** Returns whether a synced entry is corrupt or missing, or a file is unreadable. */
   boolean isDamaged() {
-    return findIntactEnd(getFirstIndex() - 1) < syncedIndex;
+    return hasReadError || findIntactEnd(getFirstIndex() - 1) < syncedIndex;
   }
 
   /** Returns whether the last file has other bytes than consecutive records and zeros. */

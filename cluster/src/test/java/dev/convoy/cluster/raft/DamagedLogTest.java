@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.testsupport.LogRecords;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +60,21 @@ final class DamagedLogTest {
       assertThat(describeLog(disk)).isEqualTo(expectedLog);
       assertThat(disk.hasDamagedLog()).isEqualTo(!expectedLog.equals(localLog.replace("x", "")));
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void repairsAFileWithAReadError() throws IOException {
+    createDisk("local", "1 1 2").getLog().close();
+    Path file = LogFile.getPath(directory.resolve("local/log"), 1);
+    Files.delete(file);
+    // A read at offset 0 fails with EIO.
+    Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+    ReplicaDisk local = openDisk("local");
+    assertThat(local.hasDamagedLog()).isTrue();
+    repairFrom(createDisk("peer", "1 1 2"), local);
+    assertThat(local.hasDamagedLog()).isFalse();
+    assertThat(describeLog(openDisk("local"))).isEqualTo("1 1 2");
   }
 
   @Test
