@@ -22,7 +22,7 @@ final class KeyedSql {
           new RandomIndex(
               "history_index_even",
               "history_stream",
-              List.of("group_id", "row_key"),
+              List.of("group_id", "row_key", "event_time"),
               " WHERE revision % 2 = 0"),
           // Only a key change affects these entries.
           new RandomIndex(

@@ -116,8 +116,15 @@ record KeyedWrite(Connection connection, int writeId, List<Long> rowKeys) {
             List.of(rows.getLong(1), rows.getInt(2), rows.getInt(3), rows.getString(4) + suffix));
       }
     }
+    // The first row goes by its unique time, which makes a range delete.
+    String firstTime =
+        Sql.queryText(
+                connection,
+                "SELECT event_time FROM history_stream WHERE row_key = " + rowKeys.getFirst())
+            .replace(";", "");
     return Math.min(
-        executeForEachKey("DELETE FROM history_stream WHERE row_key = ?", List::of),
+        executeUpdate("DELETE FROM history_stream WHERE event_time = '" + firstTime + "'")
+            + executeForEachKey("DELETE FROM history_stream WHERE row_key = ?", List::of),
         executeBatch("INSERT INTO history_stream VALUES (?, ?, ?, ?)", newRows));
   }
 
