@@ -48,9 +48,18 @@ final class ShardLogsTest {
   }
 
   @Test
+  void confirmsLogsOfDifferentLengths() {
+    ShardLogs longer = createLogs(900, 2, 7, 900);
+    assertThat(longer.isConfirmedBy(List.of(OWN, longer), false, _ -> true)).isTrue();
+    assertThat(longer.isConfirmedBy(List.of(OWN, ShardLogs.NONE), false, _ -> true)).isTrue();
+    assertThat(OWN.isConfirmedBy(List.of(OWN, longer), false, _ -> true)).isTrue();
+  }
+
+  @Test
   void needsOneVerifiedPeerOrAllReplies() {
     assertThat(OWN.isConfirmedBy(List.of(VERIFIED), true, _ -> true)).isTrue();
     assertThat(OWN.isConfirmedBy(List.of(OWN, ShardLogs.NONE), true, _ -> true)).isFalse();
+    assertThat(OWN.isConfirmedBy(List.of(ShardLogs.NONE), true, _ -> true)).isFalse();
     assertThat(OWN.isConfirmedBy(List.of(ShardLogs.NONE), false, _ -> true)).isTrue();
   }
 

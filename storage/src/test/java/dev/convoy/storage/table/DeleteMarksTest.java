@@ -68,7 +68,7 @@ class DeleteMarksTest {
     marks.forEachPosition(filter, positions);
     assertThat(positions.build().sorted().toArray()).isEqualTo(expected);
     assertThat(marks.countMarks(filter)).isEqualTo(expected.length);
-    for (int row = start; row < start + 100; row++) {
+    for (int row = start; row < start + 2048; row++) {
       assertThat(marks.hasMark(row, filter)).isEqualTo(Arrays.binarySearch(expected, row) >= 0);
       WriteStamp found = marks.findStamp(row);
       assertThat(found != null).isEqualTo(DeleteMarks.isPresent(model[row]));
