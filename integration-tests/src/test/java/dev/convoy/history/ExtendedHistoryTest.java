@@ -25,6 +25,7 @@ class ExtendedHistoryTest {
     kinds.remove(FaultKind.POWER_LOSS);
     History history = checkHistory(directory, Suite.EXTENDED, kinds);
     assertThat(history.schemaChangeCount).hasPositiveValue();
+    assertThat(history.refreshCount).hasPositiveValue();
     assertThat(
             history.writes.stream()
                 .filter(write -> write.outcome() == History.Outcome.COMMITTED)

@@ -21,7 +21,11 @@ final class ExtendedSql {
         "CREATE TABLE history_rewritten" + columnsWithoutKey,
         "CREATE TABLE history_upserts (register_id integer PRIMARY KEY, write_ids text"
             + WorkloadSql.TIME_COLUMN
-            + ")");
+            + ")",
+        "CREATE MATERIALIZED VIEW history_traces (write_id, trace_count, write_ids) AS "
+            + createRead(
+                Suite.EXTENDED.getFirstWriteId(),
+                Suite.EXTENDED.getFirstWriteId() + WorkloadSql.MAX_WRITE_COUNT - 1));
   }
 
   static int getFirstUpsertKey(int writeId) {

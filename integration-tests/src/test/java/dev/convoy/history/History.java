@@ -64,6 +64,7 @@ final class History {
   final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
 
   final AtomicInteger schemaChangeCount = new AtomicInteger();
+  final AtomicInteger refreshCount = new AtomicInteger();
   final AtomicInteger indexComparisonCount = new AtomicInteger();
 
   /** The compared answers whose plan read an index. */

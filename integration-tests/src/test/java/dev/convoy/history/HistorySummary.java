@@ -35,6 +35,8 @@ final class HistorySummary {
             + " reads, "
             + history.schemaChangeCount
             + " schema changes, "
+            + history.refreshCount
+            + " refreshes, "
             + history.indexComparisonCount
             + " index comparisons, "
             + history.indexPlanCount

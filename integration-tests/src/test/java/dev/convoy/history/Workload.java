@@ -72,7 +72,9 @@ final class Workload implements AutoCloseable {
       if (!oldTables.isEmpty()) {
         Sql.executeStatement(
             connection,
-            "DROP TABLE " + oldTables.substring(0, oldTables.length() - 1).replace(';', ','));
+            "DROP TABLE "
+                + oldTables.substring(0, oldTables.length() - 1).replace(';', ',')
+                + " CASCADE");
       }
       List<String> statements = new ArrayList<>(WorkloadSql.createSetup());
       permanentIndexes.forEach(index -> statements.addAll(index.formatCreate()));
@@ -90,7 +92,12 @@ final class Workload implements AutoCloseable {
         Sql.executeStatement(connection, sql);
       }
     }
+    long setupTime = System.nanoTime();
     suite.listIncluded().forEach(this::startClients);
+    if (writeCounts.containsKey(Suite.EXTENDED)) {
+      SplittableRandom clientRandom = random.split();
+      clients.add(executor.submit(() -> runViewClient(setupTime, clientRandom)));
+    }
   }
 
   private void startClients(Suite suite) {
@@ -124,6 +131,33 @@ final class Workload implements AutoCloseable {
           history.schemaChangeCount.incrementAndGet();
         }
         Thread.sleep(SCHEMA_CHANGE_INTERVAL);
+      }
+    }
+    return true;
+  }
+
+  /** Repeatedly refreshes a materialized view through one node, and reads it through another. */
+  private boolean runViewClient(long setupTime, SplittableRandom clientRandom)
+      throws InterruptedException {
+    try (WorkloadClient refresher =
+            new WorkloadClient(cluster, Suite.EXTENDED, 1, history, clientRandom);
+        WorkloadClient reader =
+            new WorkloadClient(
+                cluster, Suite.EXTENDED, cluster.getHostCount(), history, clientRandom)) {
+      long refreshStartTime = setupTime;
+      while (isRunning) {
+        long startTime = System.nanoTime();
+        String refresh =
+            "REFRESH MATERIALIZED VIEW %s history_traces"
+                .formatted(clientRandom.nextBoolean() ? "CONCURRENTLY" : "");
+        if (refresher.ensureConnected() && refresher.executeAll("REFRESH", List.of(refresh))) {
+          refreshStartTime = startTime;
+          history.refreshCount.incrementAndGet();
+        }
+        if (reader.ensureConnected()) {
+          reader.readView(getLastReadId(Suite.EXTENDED), refreshStartTime);
+        }
+        Thread.sleep(COMPARISON_INTERVAL);
       }
     }
     return true;

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -353,20 +354,47 @@ final class WorkloadClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Reads the materialized view, which must hold one snapshot that is not older than {@code
+   * refreshStartTime}, the start of its last confirmed refresh.
+   */
+  void readView(int lastId, long refreshStartTime) {
+    long startTime = System.nanoTime();
+    String query = "SELECT * FROM history_traces WHERE write_id <= " + lastId;
+    try {
+      history.reads.add(
+          queryTraces(
+              query,
+              suite.getFirstWriteId(),
+              lastId,
+              refreshStartTime,
+              () -> History.UNKNOWN_VERSION));
+    } catch (SQLException failure) {
+      recordFailure(startTime, "read of the materialized view", failure);
+    }
+  }
+
   private History.Read readTraces(int firstId, int lastId, long startTime) throws SQLException {
+    boolean streamsRows = lastId - firstId + 1 < 1000 && random.nextInt(4) == 0;
+    String query =
+        switch (suite) {
+          case BASIC -> WorkloadSql.createRead(firstId, lastId, streamsRows);
+          case EXTENDED -> ExtendedSql.createRead(firstId, lastId);
+          case CONSTRAINED -> ConstrainedWrite.createRead(firstId, lastId);
+          case KEYED -> KeyedSql.createRead(firstId, lastId);
+        };
+    return queryTraces(
+        query, firstId, lastId, startTime, () -> readCounters(false).snapshotVersion());
+  }
+
+  private History.Read queryTraces(
+      String query, int firstId, int lastId, long startTime, LongSupplier snapshotVersion)
+      throws SQLException {
     int[] traceCounts = new int[lastId - firstId + 1];
     List<List<Integer>> appendOrders = new ArrayList<>();
     int invariantCount = 0;
-    boolean streamsRows = traceCounts.length < 1000 && random.nextInt(4) == 0;
     try (Statement statement = requireNonNull(connection).createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                switch (suite) {
-                  case BASIC -> WorkloadSql.createRead(firstId, lastId, streamsRows);
-                  case EXTENDED -> ExtendedSql.createRead(firstId, lastId);
-                  case CONSTRAINED -> ConstrainedWrite.createRead(firstId, lastId);
-                  case KEYED -> KeyedSql.createRead(firstId, lastId);
-                })) {
+        ResultSet rows = statement.executeQuery(query)) {
       while (rows.next()) {
         switch (rows.getInt(1)) {
           case WorkloadSql.APPEND_ROW ->
@@ -404,7 +432,7 @@ final class WorkloadClient implements AutoCloseable {
         .forEach(id -> traceCounts[id - firstId]++);
     return new History.Read(
         span,
-        readCounters(false).snapshotVersion(),
+        snapshotVersion.getAsLong(),
         firstId,
         Arrays.stream(traceCounts).boxed().toList(),
         appendOrders);
