@@ -104,6 +104,7 @@
 - [The ends of the calendar](sql/ends_of_the_calendar.md)
 - [Grouping keys are matched as bound expressions](sql/grouping_keys_as_bound_expressions.md)
 - [Identifiers are cut in the statement's text](sql/identifier_length.md)
+- [json, jsonb, time and bytea](sql/json_time_and_bytea_types.md)
 - [Parser and binder](sql/parser_and_binder.md)
 - [Recursive queries](sql/recursive_queries.md)
 - [Regular expressions](sql/regular_expressions.md)

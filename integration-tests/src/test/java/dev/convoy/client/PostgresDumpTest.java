@@ -70,9 +70,9 @@ class PostgresDumpTest {
     postgres.execute(
         """
         CREATE TYPE status AS ENUM ('booked', 'picked_up', 'delivered');
-        CREATE DOMAIN cutoff AS time;
+        CREATE DOMAIN cutoff AS timetz;
         CREATE COLLATION custom FROM "C";
-        CREATE TABLE dumped_loads (id integer, status status DEFAULT 'booked', cutoff cutoff, payload jsonb, raw json,
+        CREATE TABLE dumped_loads (id integer, status status DEFAULT 'booked', cutoff cutoff, payload tsvector, raw xml,
           city text COLLATE custom, twice integer GENERATED ALWAYS AS (id * 2) STORED);
         ALTER TABLE dumped_loads ENABLE ROW LEVEL SECURITY""");
     CommandResult refusal = importSchema("--format=plain");

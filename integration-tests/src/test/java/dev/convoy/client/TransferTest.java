@@ -237,13 +237,24 @@ class TransferTest {
                     "id,seen\n1,2026-01-01 10:00+02\n2,2026-01-01 9:00\n".getBytes(UTF_8))
                 .output())
         .contains("with and without an offset", "--text seen");
+  }
+
+  @Test
+  void importsParquetTimeJsonAndBinaryColumns() throws Exception {
     Path file = directory.resolve("import_new.parquet");
     try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:")) {
-      new SqlClient(duckdb).execute("COPY (SELECT TIME '09:00' AS cutoff) TO '" + file + "'");
+      new SqlClient(duckdb)
+          .execute(
+              "COPY (SELECT TIME '09:00' AS cutoff, '[1]'::json AS body, '\\xFF'::blob AS seal) TO '"
+                  + file
+                  + "'");
     }
-    assertThat(runCommand(cluster, "import", file.toString()).output()).contains("--text cutoff");
-    runCommand(cluster, "import", "--text=cutoff", file.toString()).getCheckedOutput();
-    assertThat(client.queryRows("TABLE import_new")).containsExactly("09:00:00");
+
+    runCommand(cluster, "import", file.toString()).getCheckedOutput();
+    assertThat(
+            client.queryRows(
+                "SELECT cutoff + INTERVAL '16 hours', body ->> 0, get_byte(seal, 0) FROM import_new"))
+        .containsExactly("01:00:00|1|255");
   }
 
   @Test
@@ -253,7 +264,6 @@ class TransferTest {
                 cluster,
                 "import",
                 "src/test/resources/clients/dump.sql",
-                "--text=import_orders.details",
                 "--replicate=Import Notes")
             .getCheckedOutput(3);
     assertThat(output)
@@ -262,11 +272,12 @@ class TransferTest {
             "All rows are loaded.",
             "left out: sales.import_orders.updated_at: the precision",
             "left out: CREATE INDEX",
-            "FOREIGN KEY",
-            "import_orders.details: the type jsonb; the column is text");
+            "FOREIGN KEY");
     client.execute("SET search_path = public, sales");
     assertThat(client.queryValue("SELECT pg_typeof(updated_at)::text FROM import_orders LIMIT 1"))
         .isEqualTo("timestamp with time zone");
+    assertThat(client.queryValue("SELECT pg_typeof(details)::text FROM import_orders LIMIT 1"))
+        .isEqualTo("jsonb");
     assertThat(client.queryRows("SELECT * FROM import_totals")).containsExactly("2|12.50");
     assertThat(client.queryValue("SELECT \"Text\" FROM \"Import Notes\"")).isEqualTo("a;\nb");
     client.assertFails("23514", "UPDATE import_orders SET total = -1");

@@ -329,8 +329,17 @@ final class QueryBuilder {
           buildQuery(context.subquery().query()), context.LATERAL() != null, alias);
     }
     if (context.functionCall() != null) {
+      var columns = context.recordColumns();
       return new FromItem.TableFunction(
-          terms.visitFunctionCall(context.functionCall()), context.ORDINALITY() != null, alias);
+          terms.visitFunctionCall(context.functionCall()),
+          context.ORDINALITY() != null,
+          columns == null || alias == null
+              ? alias
+              : new FromItem.Alias(
+                  alias.name(), columns.identifier().stream().map(Lexemes::getName).toList()),
+          columns == null
+              ? List.of()
+              : columns.typeName().stream().map(Lexemes::getTypeName).toList());
     }
     if (context.qualifiedName() != null) {
       FromItem.Table table =

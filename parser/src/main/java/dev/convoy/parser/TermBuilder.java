@@ -424,14 +424,16 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
 
   @Override
   public Term visitKeywordFunction(PostgresParser.KeywordFunctionContext context) {
-    if (context.CURRENT_TIME() != null || context.LOCALTIME() != null) {
-      throw SqlException.createUnsupported("type time");
+    if (context.CURRENT_TIME() != null) {
+      throw SqlException.createUnsupported("type timetz");
     }
     if (context.NUMBER() != null) {
       return new Term.TypeCast(
           new Term.FunctionCall(context.getStart().getText().toLowerCase(Locale.ROOT), List.of()),
           new TypeName(
-              context.LOCALTIMESTAMP() != null ? "timestamp" : "timestamptz",
+              context.LOCALTIME() != null
+                  ? "time"
+                  : context.LOCALTIMESTAMP() != null ? "timestamp" : "timestamptz",
               List.of(Lexemes.parseInteger(context.NUMBER().getText())),
               false));
     }

@@ -63,7 +63,7 @@ final class UnsupportedClauses {
           new Rule("INTERVAL .*SECOND @\\( \\d", "an interval with a precision"),
           new Rule(" (\\w+) \\( \\d+ (?:, \\d+ )?\\) @'", "a $1 literal with a precision"),
           new Rule(" PG_CATALOG \\. \\w+ @'", "a literal with a qualified type name"),
-          new Rule(" (CURRENT_TIME|LOCALTIME) @\\( \\d", "$1 with a precision"),
+          new Rule(" (CURRENT_TIME) @\\( \\d", "$1 with a precision"),
           new Rule("GENERATED ALWAYS AS @\\( ", "a generated column"),
           new Rule("CONFLICT \\( [^()]*\\) @WHERE ", "ON CONFLICT with an index predicate"),
           new Rule(

@@ -28,6 +28,8 @@ public final class BoxedValues {
           Arrays.compareUnsigned(value.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
       case PaddedText value -> compare(value.text(), ((PaddedText) right).text());
       case Interval value -> compareIntervals(value, (Interval) right);
+      case Jsonb value -> value.compareTo((Jsonb) right);
+      case ByteString value -> value.compareTo((ByteString) right);
       case UUID value -> compareUuids(value, (UUID) right);
       case List<?> value ->
           Arrays.compare(value.toArray(), ((List<?>) right).toArray(), BoxedValues::compare);
@@ -39,8 +41,17 @@ public final class BoxedValues {
    * Raises 0A000 for {@code operation} if {@link #compare} does not give the order of {@code type}.
    */
   public static void checkOrder(SqlType type, String operation) {
+    checkComparable(type);
     if (type.containsOidVector()) {
       throw SqlException.createUnsupported(operation + " of type " + type);
+    }
+  }
+
+  /** Raises 42883 if SQL defines neither equality nor an order for {@code type}. */
+  public static void checkComparable(SqlType type) {
+    if (type.getScalarType().kind() == TypeKind.JSON) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "could not identify a comparison operator for type " + type);
     }
   }
 
@@ -68,6 +79,8 @@ public final class BoxedValues {
     return switch (value) {
       case null -> Integer.BYTES;
       case String text -> OBJECT_BYTES + text.length();
+      case Jsonb jsonb -> OBJECT_BYTES + jsonb.getByteCount();
+      case ByteString bytes -> OBJECT_BYTES + bytes.getBytes().length;
       case PaddedText padded -> OBJECT_BYTES + estimateBytes(padded.text());
       case BigDecimal decimal -> OBJECT_BYTES + countDigitBytes(decimal);
       case List<?> elements -> {
@@ -91,6 +104,8 @@ public final class BoxedValues {
     return Long.BYTES
         + switch (value) {
           case String text -> text.length();
+          case Jsonb jsonb -> jsonb.getByteCount();
+          case ByteString bytes -> bytes.getBytes().length;
           case BigDecimal decimal -> Math.max(0, countDigitBytes(decimal) - Long.BYTES);
           case PaddedText _, List<?> _ -> estimateBytes(value);
           case null, default -> 0;

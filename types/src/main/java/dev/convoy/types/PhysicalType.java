@@ -7,5 +7,6 @@ public enum PhysicalType {
   TEXT,
   NUMERIC,
   INTERVAL,
-  OBJECT
+  OBJECT,
+  BINARY
 }

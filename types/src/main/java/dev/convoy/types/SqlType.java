@@ -32,6 +32,10 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
   public static final SqlType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
   public static final SqlType INTERVAL = of(TypeKind.INTERVAL);
   public static final SqlType UUID = of(TypeKind.UUID);
+  public static final SqlType JSON = of(TypeKind.JSON);
+  public static final SqlType JSONB = of(TypeKind.JSONB);
+  public static final SqlType TIME = of(TypeKind.TIME);
+  public static final SqlType BYTEA = of(TypeKind.BYTEA);
   public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
   /** A char without a length. Each value is a {@link PaddedText} and keeps its own padding. */
@@ -100,7 +104,8 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
 
   public PhysicalType getPhysicalType() {
     return switch (kind) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> PhysicalType.LONG;
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, TIME, DATE, TIMESTAMP, TIMESTAMPTZ ->
+          PhysicalType.LONG;
       case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           PhysicalType.LONG;
       case NUMERIC ->
@@ -108,7 +113,8 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
               ? PhysicalType.LONG
               : PhysicalType.NUMERIC;
       case REAL, DOUBLE -> PhysicalType.DOUBLE;
-      case TEXT, VARCHAR, NAME, BYTE_CHAR, UNKNOWN -> PhysicalType.TEXT;
+      case TEXT, VARCHAR, NAME, BYTE_CHAR, JSON, UNKNOWN -> PhysicalType.TEXT;
+      case JSONB, BYTEA -> PhysicalType.BINARY;
       case CHAR -> scale == 0 ? PhysicalType.TEXT : PhysicalType.OBJECT;
       case INTERVAL -> PhysicalType.INTERVAL;
       case UUID, RECORD, ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> PhysicalType.OBJECT;
@@ -126,6 +132,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
               || (isOid() && other.isOid())
               || (kind == other.kind && scale == other.scale);
       case DOUBLE, TEXT, NUMERIC, INTERVAL -> true;
+      case BINARY -> kind == other.kind;
       case OBJECT ->
           kind == other.kind
               && (elementType == null
@@ -138,7 +145,8 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
     return switch (kind) {
       case NUMERIC -> precision > 0;
       case CHAR -> scale == 0;
-      case REAL, DOUBLE, INTERVAL, RECORD -> false;
+      case REAL, DOUBLE, JSONB, INTERVAL, RECORD -> false;
+      case JSON, TIME, BYTEA -> true;
       case NAME, BYTE_CHAR, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           true;
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
@@ -166,6 +174,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case VARCHAR -> precision < 0 ? "character varying" : "character varying(" + precision + ")";
       case CHAR -> precision < 0 ? "bpchar" : "character(" + precision + ")";
       case DOUBLE -> "double precision";
+      case TIME -> "time without time zone";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
       case ARRAY, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> elementType + "[]";
@@ -180,6 +189,9 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
           DATE,
           INTERVAL,
           UUID,
+          JSON,
+          JSONB,
+          BYTEA,
           UNKNOWN,
           NAME,
           RECORD,

@@ -39,7 +39,13 @@ public enum TypeKind {
   /** An array whose first subscript is 0 in some rows and 1 in others, and is not recorded. */
   MIXED_BASE_ARRAY,
   /** A row that is only printed. */
-  RECORD;
+  RECORD,
+  /** Validated JSON text. */
+  JSON,
+  JSONB,
+  /** Microseconds since midnight, up to 24:00:00. */
+  TIME,
+  BYTEA;
 
   /** Returns whether a value is an OID whose text is the name of its object. */
   public boolean isOidAlias() {

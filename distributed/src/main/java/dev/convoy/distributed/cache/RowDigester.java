@@ -4,9 +4,9 @@ import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.TextVector;
 import java.util.Arrays;
 
 /**
@@ -63,7 +63,7 @@ final class RowDigester {
         lows[row] = Digest.mixLow(lows[row], seed.high());
       } else if (vector instanceof LongVector longs) {
         appendLong(row, longs.getValues()[row]);
-      } else if (vector instanceof TextVector text) {
+      } else if (vector instanceof BytesVector text) {
         appendBytes(row, text.getBytes(), text.getOffsets()[row], text.getOffsets()[row + 1]);
       } else {
         encoded.clear();

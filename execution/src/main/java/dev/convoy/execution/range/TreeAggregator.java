@@ -12,9 +12,9 @@ import dev.convoy.types.aggregate.Accumulator;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.ObjectVector;
-import dev.convoy.types.vector.TextVector;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,7 @@ public final class TreeAggregator implements RangeAggregator {
 
   private void appendResult(FlatVector output) {
     result.appendResults(0, 1, output);
-    if (output instanceof TextVector || output instanceof ObjectVector) {
+    if (output instanceof BytesVector || output instanceof ObjectVector) {
       Cancellation.checkCancellation();
       // The vector, and its larger copy while it grows.
       outputMemory.reserveAtLeast(3 * output.getRetainedBytes());

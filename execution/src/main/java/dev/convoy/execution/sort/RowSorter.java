@@ -6,6 +6,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BinaryVector;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
@@ -308,7 +309,7 @@ public final class RowSorter {
           keys[i] = intervals.getSpan(rows[i]);
         }
       }
-      case ObjectVector _ -> {
+      case ObjectVector _, BinaryVector _ -> {
         return false;
       }
     }

@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -32,16 +33,17 @@ import java.util.stream.Stream;
  * Binds scalar, aggregate and set-returning calls, and passes window calls to {@link WindowBinder}.
  */
 final class CallBinder {
-  static final Set<String> ORDER_SENSITIVE_AGGREGATES = Set.of("array_agg", "string_agg");
 
   private final Scope scope;
   private final BindingContext context;
   private final ExpressionBinder expressions;
+  private final JsonCalls jsonCalls;
 
   CallBinder(Scope scope, ExpressionBinder expressions) {
     this.scope = scope;
     this.context = scope.context();
     this.expressions = expressions;
+    this.jsonCalls = new JsonCalls(scope, expressions);
   }
 
   Expression bindCall(Term.FunctionCall call) {
@@ -70,10 +72,16 @@ final class CallBinder {
           : new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
+    if (name.equals("row_to_json")) {
+      return jsonCalls.bindRowToJson(call);
+    }
+    if (JsonCalls.returnsRows(name)) {
+      throw SqlException.createUnsupported(name + " outside FROM");
+    }
     List<Expression> arguments =
         SequenceCalls.isSequenceCall(call)
             ? new SequenceCalls(context).bindArguments(expressions, call.arguments())
-            : expressions.bindTerms(call.arguments());
+            : jsonCalls.bindArguments(call);
     Expression result =
         SetFunctions.containsFunction(name)
             ? bindSetCall(name, arguments)
@@ -233,7 +241,11 @@ final class CallBinder {
                 && CompositeValues.resolveWholeRow(scope, call.arguments().getFirst())
                     instanceof Term.Star star
             ? List.of(new CompositeValues(scope, expressions).bindRowPresence(star))
-            : expressions.bindTerms(call.arguments());
+            : jsonCalls.bindArguments(call);
+    if ((call.isDistinct() || name.equals("min") || name.equals("max"))
+        && !jsonCalls.hasRowArgument(call)) {
+      arguments.forEach(argument -> BoxedValues.checkComparable(argument.type()));
+    }
     // The direct arguments of an ordered-set aggregate do not decide its level.
     int aggregatedReferenceIndex =
         call.isWithinGroup() ? context.referencedBlocks.size() : firstReferenceIndex;
@@ -263,10 +275,12 @@ final class CallBinder {
           SqlState.GROUPING_ERROR,
           "outer-level aggregate cannot contain a lower-level variable in its direct arguments");
     }
+    List<Expression> converted = jsonCalls.convertAggregated(name, arguments);
     AggregateSignature signature =
-        AggregateRegistry.resolve(name, getTypes(arguments), getTypes(orderValues));
+        AggregateRegistry.resolve(
+            jsonCalls.getAggregateName(call), getTypes(converted), getTypes(orderValues));
     List<Expression> typedArguments =
-        coerceArguments(context, arguments, signature.argumentTypes());
+        coerceArguments(context, converted, signature.argumentTypes());
     List<Ordering> typedOrder = new ArrayList<>();
     for (int index = 0; index < order.size(); index++) {
       Expression value = orderValues.get(index);
@@ -278,7 +292,7 @@ final class CallBinder {
                       ? typedArguments.get(arguments.indexOf(value))
                       : context.coerce(value, signature.orderTypes().get(index))));
     }
-    if (!call.isDistinct() && ORDER_SENSITIVE_AGGREGATES.contains(name)) {
+    if (!call.isDistinct() && AggregateRegistry.isOrderSensitive(name)) {
       Ordering.fromKeys(owner.inputOrder).stream()
           .filter(key -> !orderValues.contains(key.value()))
           .forEach(typedOrder::add);

@@ -72,6 +72,8 @@ final class CompositeValues {
         }
         yield context.coerce(createRecord(fields), getRowType(star));
       }
+      case Term.FunctionCall call when !JsonCalls.splitMembers(call).isEmpty() ->
+          createRecord(expressions.bindTerms(List.copyOf(JsonCalls.splitMembers(call).values())));
       case Term.Subquery(Query query) when !scope.block().grouping.isAggregated() ->
           expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
 
@@ -167,6 +169,8 @@ final class CompositeValues {
                   List.of(
                       new Term.NumberLiteral("1"),
                       new Term.FunctionCall("cardinality", call.arguments()))));
+      case Term.FunctionCall call when JsonCalls.splitMembers(call).containsKey(field) ->
+          expressions.bindTerm(requireNonNull(JsonCalls.splitMembers(call).get(field)));
       default -> throw SqlException.createUnsupported("field selection from a composite value");
     };
   }

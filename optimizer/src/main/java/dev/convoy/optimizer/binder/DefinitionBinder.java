@@ -171,6 +171,7 @@ final class DefinitionBinder {
               + ")");
     }
     List<Integer> primaryKey = getKeyOrdinals("the primary key", names, primaryKeyNames);
+    primaryKey.forEach(ordinal -> IndexBinder.checkKeyType(columns.get(ordinal).type()));
     boolean isReplicated = false;
     List<Integer> shardKey = List.of();
     List<Integer> sortKey = List.of();

@@ -135,10 +135,8 @@ final class ExpressionBinder {
         }
         yield context.factory.createCall("array", bindTerms(elements));
       }
-      case Term.Subscript(Term.Subscript _, _) ->
-          throw SqlException.createUnsupported("a multidimensional array");
-      case Term.Subscript(Term array, Term index) ->
-          bindSubscript(bindTerm(array), bindTerm(index));
+
+      case Term.Subscript(Term array, Term index) -> bindSubscript(array, index);
       case Term.CaseWhen caseWhen -> bindCase(caseWhen);
       case Term.TypeCast(Term operand, TypeName type) -> bindCast(operand, type);
       case Term.FunctionCall call ->
@@ -153,7 +151,19 @@ final class ExpressionBinder {
     return new Constant(SqlType.REGTYPE, (long) PostgresTypes.getOid(type));
   }
 
-  private Expression bindSubscript(Expression array, Expression subscript) {
+  private Expression bindSubscript(Term container, Term subscriptTerm) {
+    Expression array = bindTerm(container);
+    Expression subscript = bindTerm(subscriptTerm);
+    if (array.type().equals(SqlType.JSONB)) {
+      Expression key =
+          subscript.type().isInteger()
+              ? context.coerce(subscript, SqlType.TEXT, CoercionContext.EXPLICIT)
+              : context.coerceArgument("a jsonb subscript", subscript, SqlType.TEXT);
+      return context.factory.createCall("jsonb_extract_path", List.of(array, key));
+    }
+    if (container instanceof Term.Subscript) {
+      throw SqlException.createUnsupported("a multidimensional array");
+    }
     Expression index = ZeroBasedArrays.convertSubscript(context, array, subscript);
     return context.factory.createCall("array_element", List.of(array, index));
   }

@@ -23,6 +23,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CoercionContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -302,22 +303,33 @@ final class FromBinder {
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {
     Term.FunctionCall call = function.call();
+    Map<String, Term> jsonColumns = JsonCalls.splitColumns(function);
     boolean isParallelUnnest = call.name().equals("unnest") && call.arguments().size() > 1;
     List<Term> calls =
         isParallelUnnest
             ? call.arguments().stream()
                 .<Term>map(array -> new Term.FunctionCall("unnest", List.of(array)))
                 .toList()
-            : List.of(call);
+            : jsonColumns.isEmpty() ? List.of(call) : List.copyOf(jsonColumns.values());
     List<Expression> values =
         new ArrayList<>(functionScope.enterClause(Clause.FROM).bindTerms(calls));
+    for (int index = 0; index < function.columnTypes().size(); index++) {
+      values.set(
+          index,
+          context.coerce(
+              values.get(index),
+              TypeResolver.resolveType(function.columnTypes().get(index)),
+              CoercionContext.ASSIGNMENT));
+    }
     List<String> names =
         new ArrayList<>(
-            Collections.nCopies(
-                values.size(),
-                function.alias() == null || isParallelUnnest
-                    ? call.name()
-                    : function.alias().name()));
+            !jsonColumns.isEmpty()
+                ? jsonColumns.keySet()
+                : Collections.nCopies(
+                    values.size(),
+                    function.alias() == null || isParallelUnnest
+                        ? call.name()
+                        : function.alias().name()));
     SetCalls setCalls = functionScope.block().setCalls;
     Column ordinality =
         function.withOrdinality() ? context.ids.createColumn("ordinality", SqlType.BIGINT) : null;

@@ -195,6 +195,14 @@ public final class IndexBinder {
     return keepsKeyType ? rebound.withSpreadKeys(index.spreadKeys()) : rebound;
   }
 
+  /** Raises 42704 if {@code type} has no equality, so that it cannot be a key. */
+  static void checkKeyType(SqlType type) {
+    if (type.getScalarType().equals(SqlType.JSON)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "data type " + type + " has no default operator class");
+    }
+  }
+
   BoundStatement bindCreateIndex(Statement.CreateIndex create) {
     TableDescriptor table = context.getStoredTable(create.table());
     List<String> keyNames = new ArrayList<>();
@@ -214,6 +222,9 @@ public final class IndexBinder {
       return skipCreation(
           "no index was created: there is no access method \"" + create.method() + "\"");
     }
+    table.columns().stream()
+        .filter(column -> keyNames.contains(column.name()))
+        .forEach(column -> checkKeyType(column.type()));
     if (!SchemaNames.isUserSchema(table.schema())) {
       return skipCreation("no index was created: \"" + table.name() + "\" is a temporary table");
     }
@@ -429,7 +440,9 @@ public final class IndexBinder {
     // Of the casts from text, only those to a date or timestamp accept words such as 'today'.
     boolean mayReadClock =
         Repeatability.variesByStatement(node)
-            && (node instanceof Call || TEMPORAL_KINDS.contains(getScalarKind(node)));
+            && (node instanceof Call
+                || TEMPORAL_KINDS.contains(getScalarKind(node))
+                || getScalarKind(node) == TypeKind.TIME);
     return mayReadClock
         || Stream.concat(Stream.of(node), node.getOperands().stream())
             .anyMatch(value -> getScalarKind(value) == TypeKind.TIMESTAMPTZ);

@@ -22,6 +22,10 @@ record RangeFrameBounds(
 
   /** {@code isLowerBound} says that the frame's keys are at least the bound. */
   Expression createBound(boolean isLowerBound) {
+    if (key.type().equals(SqlType.TIME)) {
+      // A frame does not wrap around at midnight.
+      return createSum(context.coerce(key, SqlType.INTERVAL), offset);
+    }
     if (key.type().isInteger()) {
       return key.type().kind() != TypeKind.BIGINT && isOffsetAtMost(Integer.MAX_VALUE)
           ? createSum(key, offset)

@@ -14,6 +14,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -94,6 +95,7 @@ final class SelectBinder {
       block.clause = Clause.GROUP_BY;
       List<Set<Column>> sets =
           GroupingSets.expandItems(select.groupBy(), term -> items.bindGroupingKey(term, builder));
+      sets.forEach(set -> set.forEach(key -> BoxedValues.checkComparable(key.type())));
       block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
       if (sets.size() > 1) {
         block.grouping.keys.rejectRespelledKeys();
@@ -107,6 +109,13 @@ final class SelectBinder {
     List<Integer> distinctOnIndexes =
         select.distinctOn().stream().map(term -> items.bindSortKey("DISTINCT ON", term)).toList();
     List<Expression> values = new ArrayList<>(items.getAllValues());
+    for (int index = 0; index < values.size(); index++) {
+      if (orderIndexes.contains(index)
+          || distinctOnIndexes.contains(index)
+          || (select.isDistinct() && distinctOnIndexes.isEmpty())) {
+        BoxedValues.checkComparable(values.get(index).type());
+      }
+    }
     Expression count = bindRowCount("LIMIT", query.limit());
     Expression offset = bindRowCount("OFFSET", query.offset());
 

@@ -13,6 +13,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -69,6 +70,9 @@ final class SetOperationBinder {
       BindingContext context, Query.SetOperation operation, List<Relation> operands) {
     List<String> names = operands.getFirst().names();
     List<SqlType> types = getCommonTypes(context, operation, operands);
+    if (operation.operator() != Query.SetOperator.UNION || !operation.isAll()) {
+      types.forEach(BoxedValues::checkComparable);
+    }
     List<PlanNode> plans = coerceOperands(context, coerceToPrefixTypes(context, operands), types);
     if (operation.operator() != Query.SetOperator.UNION) {
       return new Relation(

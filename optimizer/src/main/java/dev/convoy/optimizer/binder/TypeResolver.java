@@ -19,11 +19,7 @@ final class TypeResolver {
 
   private static final Set<String> UNSUPPORTED_TYPES =
       Set.of(
-          "json",
-          "jsonb",
           "jsonpath",
-          "bytea",
-          "time",
           "timetz",
           "money",
           "bit",
@@ -115,7 +111,7 @@ final class TypeResolver {
         checkRange("length for type " + type, precision, MAX_TEXT_LENGTH);
         yield new SqlType(type.kind(), precision, 0, null);
       }
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
         if (precision < MICROSECOND_PRECISION) {
           throw SqlException.createUnsupported("precision " + precision + " for type " + type);
         }

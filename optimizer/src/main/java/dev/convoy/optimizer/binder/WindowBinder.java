@@ -8,6 +8,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.Interval;
@@ -77,11 +78,13 @@ final class WindowBinder {
               + call.name());
     }
     block.clause = Clause.WINDOW;
-    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    JsonCalls jsonCalls = new JsonCalls(scope, expressions);
+    List<Expression> arguments =
+        jsonCalls.convertAggregated(call.name(), jsonCalls.bindArguments(call));
     if (isWindowFunction(call.name()) && arguments.stream().anyMatch(Expressions::hasSideEffect)) {
       throw SideEffects.createFailure("in the window function " + call.name());
     }
-    Signature signature = resolveSignature(call.name(), arguments);
+    Signature signature = resolveSignature(jsonCalls.getAggregateName(call), arguments);
     Expression filter = expressions.bindCondition("FILTER", call.filter());
     if (context.parameters.isOrderedInference()) {
       var _ = CallBinder.coerceArguments(context, arguments, signature.argumentTypes());
@@ -210,6 +213,7 @@ final class WindowBinder {
       String name, List<Expression> arguments, Expression filter, WindowDefinition definition) {
     List<Expression> partitionKeys =
         definition.partitionBy().stream().map(expressions::bindWindowKey).toList();
+    partitionKeys.forEach(key -> BoxedValues.checkComparable(key.type()));
     List<Ordering> order = expressions.bindOrderings(definition.orderBy());
     WindowDefinition.Frame syntax = definition.frame();
     if (syntax == null) {
@@ -293,7 +297,7 @@ final class WindowBinder {
           case SMALLINT, INTEGER, BIGINT -> SqlType.BIGINT;
           case NUMERIC -> SqlType.NUMERIC;
           case REAL, DOUBLE -> SqlType.DOUBLE;
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlType.INTERVAL;
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlType.INTERVAL;
           default -> null;
         };
     if (offsetType == null

@@ -8,6 +8,7 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.WindowFrame;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,8 +126,7 @@ final class WindowCalls {
     }
     WindowFrame frame = call.frame();
     boolean readsFrameInOrder =
-        FRAME_ROW_NAMES.contains(call.name())
-            || CallBinder.ORDER_SENSITIVE_AGGREGATES.contains(call.name());
+        FRAME_ROW_NAMES.contains(call.name()) || AggregateRegistry.isOrderSensitive(call.name());
     boolean ignoresPeers =
         frame.unit() == WindowFrame.Unit.ROWS
             && frame.exclusion() != WindowFrame.Exclusion.GROUP

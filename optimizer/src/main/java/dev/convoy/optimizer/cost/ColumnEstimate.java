@@ -126,7 +126,8 @@ public record ColumnEstimate(
    * dictionaries.
    */
   private static double estimateByteCount(SqlType type, ColumnStatistics statistics) {
-    if (type.getPhysicalType() == PhysicalType.TEXT) {
+    if (type.getPhysicalType() == PhysicalType.TEXT
+        || type.getPhysicalType() == PhysicalType.BINARY) {
       return statistics.distinctCount() <= MAX_DICTIONARY_SIZE
           ? 2
           : statistics.averageByteCount() + 1;
@@ -145,7 +146,7 @@ public record ColumnEstimate(
       case LONG -> type.kind() == TypeKind.BOOLEAN ? 1 : 3;
       case NUMERIC -> 4;
       case DOUBLE -> 8;
-      case TEXT, INTERVAL, OBJECT -> 20;
+      case TEXT, INTERVAL, OBJECT, BINARY -> 20;
     };
   }
 

@@ -244,13 +244,14 @@ joinType: INNER | (LEFT | RIGHT | FULL) OUTER?;
 
 tablePrimary
     : LATERAL? subquery alias?
-    | LATERAL? functionCall (WITH ORDINALITY)? alias?
+    | LATERAL? functionCall (WITH ORDINALITY)? (alias recordColumns?)?
     | ONLY? qualifiedName alias? tableSample?
     | OPEN tableReference CLOSE_PAREN alias?
     ;
 
 tableSample: TABLESAMPLE identifier open percentage=expression CLOSE_PAREN (REPEATABLE open expression CLOSE_PAREN)?;
 alias: AS? identifier identifierList?;
+recordColumns: OPEN identifier typeName (COMMA identifier typeName)* CLOSE_PAREN;
 
 // Expressions. Alternatives are in descending order of precedence.
 
@@ -311,7 +312,7 @@ primary
       ((FROM from=expression)? (FOR length=expression)? | FOR length=expression FROM from=expression) CLOSE_PAREN # substring
     | TRIM open (BOTH | LEADING | TRAILING)? characters=expressions? (FROM source=expressions)? CLOSE_PAREN # trim
     | ( CURRENT_DATE | CURRENT_TIME | CURRENT_TIMESTAMP | LOCALTIME | LOCALTIMESTAMP | CURRENT_USER | CURRENT_ROLE
-      | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA (OPEN CLOSE_PAREN)? | (CURRENT_TIMESTAMP | LOCALTIMESTAMP) OPEN NUMBER CLOSE_PAREN ) # keywordFunction
+      | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA (OPEN CLOSE_PAREN)? | (CURRENT_TIMESTAMP | LOCALTIME | LOCALTIMESTAMP) OPEN NUMBER CLOSE_PAREN ) # keywordFunction
     | functionCall (WITHIN GROUP OPEN orderBy CLOSE_PAREN)? (FILTER OPEN WHERE expression CLOSE_PAREN)?
       (OVER (identifier | windowDefinition))? # call
     | identifier (DOT label)* (DOT STAR)? # name
@@ -463,7 +464,7 @@ GREATER_OR_EQUAL: '>=';
 
 OTHER_OPERATOR
     : '||' | '!'? '~' '~'? '*'? | '&' | '|' | '#' | '<<' | '>>' | '@>' | '<@' | '&&' | '@' | '|/' | '||/' | '^@'
-    | '->' | '->>' | '#>' | '#>>' | '?' | '@@'
+    | '->' | '->>' | '#>' | '#>>' | '#-' | '?' | '?|' | '?&' | '@?' | '@@'
     ;
 
 NUMBER: (DIGIT+ ('.' DIGIT*)? | '.' DIGIT+) ('E' [+-]? DIGIT+)?;

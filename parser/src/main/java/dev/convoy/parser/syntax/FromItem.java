@@ -20,8 +20,15 @@ public sealed interface FromItem {
   /** A parenthesized query. */
   record Derived(Query query, boolean isLateral, @Nullable Alias alias) implements FromItem {}
 
-  /** A function call, which is always lateral. */
-  record TableFunction(Term.FunctionCall call, boolean withOrdinality, @Nullable Alias alias)
+  /**
+   * A function call, which is always lateral. {@code columnTypes} is empty without a column
+   * definition list.
+   */
+  record TableFunction(
+      Term.FunctionCall call,
+      boolean withOrdinality,
+      @Nullable Alias alias,
+      List<TypeName> columnTypes)
       implements FromItem {}
 
   /** A join. A cross join is an inner join with no condition and no USING columns. */

@@ -99,7 +99,9 @@ final class PredicateFlags {
   private static boolean hasPrimitiveType(Expression expression) {
     PhysicalType type = expression.type().getPhysicalType();
     return expression instanceof Constant
-        || (type != PhysicalType.TEXT && type != PhysicalType.OBJECT);
+        || (type != PhysicalType.TEXT
+            && type != PhysicalType.OBJECT
+            && type != PhysicalType.BINARY);
   }
 
   private static Writer compile(

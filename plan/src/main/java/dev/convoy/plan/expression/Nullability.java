@@ -1,5 +1,6 @@
 package dev.convoy.plan.expression;
 
+import dev.convoy.types.TypeKind;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ public final class Nullability {
       case Call call ->
           (TOTAL_FUNCTIONS.contains(call.function().name()) || Placeholders.isPlaceholder(call))
               && areNonNull(call.arguments(), nonNullColumns);
+      // The time of an infinite timestamp is NULL.
+      case Cast cast when cast.type().kind() == TypeKind.TIME -> false;
       case Cast _, And _, Or _, Not _ -> areNonNull(expression.getOperands(), nonNullColumns);
       case InList list ->
           isNonNull(list.operand(), nonNullColumns) && areNonNull(list.values(), nonNullColumns);

@@ -78,8 +78,10 @@ public final class Determinism {
     return switch (call.name()) {
       case "min", "max", "mode", "percentile_cont", "percentile_disc" -> false;
       case "any_value" -> true;
-      case "array_agg", "string_agg" -> call.order().isEmpty();
-      default -> call.output().type().getPhysicalType() == PhysicalType.DOUBLE;
+      default ->
+          AggregateRegistry.isOrderSensitive(call.name())
+              ? call.order().isEmpty()
+              : call.output().type().getPhysicalType() == PhysicalType.DOUBLE;
     };
   }
 

@@ -52,7 +52,7 @@ public final class PreparedPlans {
   private static final int MAX_KEY_BYTES = 16 << 10;
   private static final int STATEMENT_BYTES = 4096;
   private static final List<String> CLOCK_FUNCTIONS =
-      List.of("now", "current_timestamp", "current_date", "localtimestamp");
+      List.of("now", "current_timestamp", "current_date", "localtimestamp", "localtime");
 
   private final Cache<Key, Analysis> analyses;
   private final Cache<Key, Optional<CachedPlan>> plans;

@@ -39,6 +39,9 @@ public final class UnimplementedNames {
     if (undefined.kind() == ErrorDetail.ObjectKind.OPERATOR && undefined.name().equals("@@")) {
       return SqlException.createUnsupported("the text search operator @@");
     }
+    if (undefined.kind() == ErrorDetail.ObjectKind.OPERATOR && undefined.name().equals("@?")) {
+      return SqlException.createUnsupported("the jsonpath operator @?");
+    }
     String kind = undefined.kind().toString();
     if (!kind.matches(KINDS)) {
       return failure;

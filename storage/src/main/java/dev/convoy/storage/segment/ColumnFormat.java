@@ -19,7 +19,9 @@ public enum ColumnFormat {
   /** Boxed values. */
   BOXED,
   /** The code is the high half of the value. The low halves follow the codes. */
-  UUID;
+  UUID,
+  /** Lengths and bytes, without block ranges. */
+  BINARY;
 
   /** Returns whether blocks store a code for each row, which a filter can test. */
   public boolean storesCodes() {

@@ -10,6 +10,7 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.DoubleVector;
@@ -455,7 +456,7 @@ public final class ColumnReader {
           getNullCount(block) == 0
               && count * RANDOM_READ_COST < blockRowCount
               && decodedValuesBlock != block;
-      if (readsSingleRows && values instanceof TextVector text) {
+      if (readsSingleRows && values instanceof BytesVector text) {
         blockCodes.reset(blockRowCount);
         decodedBlock = -1;
         UncodedBlocks.appendTexts(

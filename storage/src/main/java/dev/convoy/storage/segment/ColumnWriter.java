@@ -4,6 +4,8 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BinaryVector;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
@@ -127,7 +129,7 @@ final class ColumnWriter {
   }
 
   private boolean isRandomKeyType(FlatVector vector, double codeRange) {
-    if (vector instanceof TextVector text) {
+    if (vector instanceof BytesVector text) {
       return text.getOffsets()[hashes.length] <= (long) MAX_MEAN_KEY_BYTES * hashes.length;
     }
     return vector.getType().isInteger()
@@ -146,6 +148,7 @@ final class ColumnWriter {
         yield new Encoding(ColumnFormat.DOUBLE, codes, Chunk.NONE);
       }
       case TextVector text -> chooseTextEncoding(text, codes);
+      case BinaryVector _ -> new Encoding(ColumnFormat.BINARY, codes, Chunk.NONE);
       case NumericVector numerics -> {
         Arrays.setAll(
             codes,
@@ -185,7 +188,7 @@ final class ColumnWriter {
     return new Encoding(ColumnFormat.TEXT, codes, Chunk.NONE);
   }
 
-  private static int getLength(TextVector text, int row) {
+  private static int getLength(BytesVector text, int row) {
     return text.isNull(row) ? 0 : text.getOffsets()[row + 1] - text.getOffsets()[row];
   }
 
@@ -243,7 +246,7 @@ final class ColumnWriter {
           codec.write(blockCodes, count, output);
         }
       }
-      case TEXT -> writeText((TextVector) vector, start, count);
+      case TEXT, BINARY -> writeText((BytesVector) vector, start, count);
       case NUMERIC -> writeNumerics((NumericVector) vector, start, count);
       case UUID -> {
         codec.write(blockCodes, count, output);
@@ -263,7 +266,7 @@ final class ColumnWriter {
     }
   }
 
-  private void writeText(TextVector text, int start, int count) {
+  private void writeText(BytesVector text, int start, int count) {
     int[] rows = layout.rows();
     for (int i = 0; i < count; i++) {
       blockCodes[i] = getLength(text, rows[start + i]);

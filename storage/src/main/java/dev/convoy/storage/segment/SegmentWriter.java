@@ -6,11 +6,11 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
-import dev.convoy.types.vector.TextVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class SegmentWriter {
   public static long estimateDecodedBytes(FlatVector vector, int start, int end) {
     long rowCount = (long) end - start;
     return switch (vector) {
-      case TextVector text -> 4 * rowCount + text.getOffsets()[end] - text.getOffsets()[start];
+      case BytesVector text -> 4 * rowCount + text.getOffsets()[end] - text.getOffsets()[start];
       case ObjectVector arrays when arrays.getType().kind() == TypeKind.ARRAY ->
           BatchSizes.measureRows(arrays, start, end);
       case ObjectVector _, IntervalVector _ -> 48 * rowCount;

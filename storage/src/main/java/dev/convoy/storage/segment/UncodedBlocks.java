@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
-import dev.convoy.types.vector.TextVector;
 import java.math.BigDecimal;
 import java.util.UUID;
 import java.util.function.IntToLongFunction;
@@ -30,7 +30,7 @@ final class UncodedBlocks {
       long[] scratch) {
     int rowCount = values.getRowCount();
     switch (values) {
-      case TextVector text -> decodeText(codec, input, text, scratch);
+      case BytesVector text -> decodeText(codec, input, text, scratch);
       case NumericVector numerics -> decodeNumerics(codec, input, numerics, scratch);
       case ObjectVector uuids when format == ColumnFormat.UUID ->
           decodeUuids(codec, input, uuids, scratch);
@@ -70,7 +70,7 @@ final class UncodedBlocks {
       int[] rows,
       int start,
       int count,
-      TextVector text) {
+      BytesVector text) {
     long[] lengths = scratch.getValues();
     codec.read(input, lengths, scratch.getRowCount());
     long offset = input.getPosition();
@@ -93,7 +93,7 @@ final class UncodedBlocks {
   }
 
   private static void decodeText(
-      LongBlockCodec codec, ByteReader input, TextVector text, long[] lengths) {
+      LongBlockCodec codec, ByteReader input, BytesVector text, long[] lengths) {
     int rowCount = text.getRowCount();
     codec.read(input, lengths, rowCount);
     int[] offsets = text.getOffsets();

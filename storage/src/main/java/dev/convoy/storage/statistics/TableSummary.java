@@ -13,9 +13,9 @@ import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.TextVector;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -147,7 +147,7 @@ public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sa
               summaries.stream().mapToLong(ColumnSummary::maximum).max().orElseThrow()));
     }
     double averageByteCount =
-        sample instanceof TextVector text
+        sample instanceof BytesVector text
             ? (double) text.getOffsets()[sampleSize] / Math.max(1, rows.length)
             : Long.BYTES;
     boolean isClustered =

@@ -63,6 +63,7 @@ public final class AggregateRegistry {
 
   public static boolean isAggregate(String name) {
     return OTHER_NAMES.contains(name)
+        || JsonAggregates.containsAggregate(name)
         || VARIANCE_NAMES.contains(name)
         || REGRESSION_NAMES.contains(name)
         || isOrderedSet(name);
@@ -75,7 +76,14 @@ public final class AggregateRegistry {
 
   /** Returns whether the state grows with the row count, so that merging it takes linear time. */
   public static boolean isHolistic(String name) {
-    return isOrderedSet(name) || name.equals("string_agg") || name.equals("array_agg");
+    return isOrderedSet(name) || isOrderSensitive(name);
+  }
+
+  /** Returns whether the result depends on the order of the input rows. */
+  public static boolean isOrderSensitive(String name) {
+    return name.equals("string_agg")
+        || name.equals("array_agg")
+        || JsonAggregates.containsAggregate(name);
   }
 
   /**
@@ -116,6 +124,11 @@ public final class AggregateRegistry {
           ? new AggregateSignature(name, types, orderTypes, SqlType.BIGINT)
           : null;
     }
+    if (JsonAggregates.containsAggregate(name)) {
+      return JsonAggregates.resolveCall(
+          name, types.stream().map(AggregateRegistry::resolveUnknown).toList(), orderTypes);
+    }
+    SqlType stringType = types.contains(SqlType.BYTEA) ? SqlType.BYTEA : SqlType.TEXT;
     if (types.size() == 2
         && REGRESSION_NAMES.contains(name)
         && types.stream().allMatch(AggregateRegistry::isCoercibleToDouble)) {
@@ -128,10 +141,8 @@ public final class AggregateRegistry {
     if (types.size() == 2
         && name.equals("string_agg")
         && types.stream()
-            .allMatch(
-                type -> TypeCoercion.canCoerce(type, SqlType.TEXT, CoercionContext.IMPLICIT))) {
-      return new AggregateSignature(
-          name, List.of(SqlType.TEXT, SqlType.TEXT), orderTypes, SqlType.TEXT);
+            .allMatch(type -> TypeCoercion.canCoerce(type, stringType, CoercionContext.IMPLICIT))) {
+      return new AggregateSignature(name, List.of(stringType, stringType), orderTypes, stringType);
     }
     if (types.size() != 1) {
       return null;
@@ -145,6 +156,9 @@ public final class AggregateRegistry {
           };
     }
     SqlType resultType = getUnaryResultType(name, type);
+    if (resultType == null && type.equals(SqlType.TIME)) {
+      return resolvePlain(name, List.of(SqlType.INTERVAL), orderTypes);
+    }
     if (resultType == null && type.isOid()) {
       return resolvePlain(name, List.of(SqlType.BIGINT), orderTypes);
     }

@@ -8,11 +8,11 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.ValueMemory;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +24,10 @@ final class GroupFinishers {
   private GroupFinishers() {}
 
   static GroupFinisher createHolistic(String name) {
+    if (JsonAggregates.containsAggregate(name)) {
+      return (arguments, rows, output) ->
+          JsonAggregates.appendResult(name, arguments, rows, output);
+    }
     return switch (name) {
       case "string_agg" -> GroupFinishers::appendConcatenation;
       case "array_agg" -> GroupFinishers::appendArray;
@@ -85,9 +89,9 @@ final class GroupFinishers {
   }
 
   private static void appendConcatenation(Batch arguments, int[] rows, FlatVector output) {
-    TextVector values = (TextVector) arguments.getVector(0);
-    TextVector delimiters = (TextVector) arguments.getVector(1);
-    TextVector result = (TextVector) output;
+    BytesVector values = (BytesVector) arguments.getVector(0);
+    BytesVector delimiters = (BytesVector) arguments.getVector(1);
+    BytesVector result = (BytesVector) output;
     boolean isFirst = true;
     for (int row : rows) {
       pollCancellation(row);

@@ -1,5 +1,6 @@
 package dev.convoy.types.format;
 
+import dev.convoy.types.ByteString;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -35,6 +36,7 @@ public final class BinaryFormat {
 
   private static final int MAX_NUMERIC_SCALE = 0x3FFF;
   private static final int MAX_DIMENSION_COUNT = 6;
+  private static final int JSONB_VERSION = 1;
   private static final int GROUP_DIGITS = 4;
   private static final int GROUP_BASE = 10_000;
 
@@ -79,7 +81,8 @@ public final class BinaryFormat {
           (vector, row, output) -> writeShort((int) TextFormat.getLong(vector, row), output);
       case INTEGER, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           (vector, row, output) -> writeInt((int) TextFormat.getLong(vector, row), output);
-      case BIGINT -> (vector, row, output) -> writeLong(TextFormat.getLong(vector, row), output);
+      case BIGINT, TIME ->
+          (vector, row, output) -> writeLong(TextFormat.getLong(vector, row), output);
       case NUMERIC ->
           (vector, row, output) ->
               writeDecimal((BigDecimal) TextFormat.getObject(vector, row), output);
@@ -90,7 +93,12 @@ public final class BinaryFormat {
       case DOUBLE ->
           (vector, row, output) ->
               writeLong(Double.doubleToLongBits(((DoubleVector) vector).getValues()[row]), output);
-      case TEXT, VARCHAR, CHAR, NAME, UNKNOWN -> Strings.createWriter(type);
+      case TEXT, VARCHAR, CHAR, NAME, JSON, BYTEA, UNKNOWN -> Strings.createWriter(type);
+      case JSONB ->
+          (vector, row, output) -> {
+            output.writeByte(JSONB_VERSION);
+            Strings.write(TextFormat.getObject(vector, row).toString(), output);
+          };
       case DATE ->
           (vector, row, output) ->
               writeInt(
@@ -140,6 +148,21 @@ public final class BinaryFormat {
       case NUMERIC -> Decimals.constrain(readDecimal(input), type);
       case REAL -> (double) input.getFloat();
       case DOUBLE -> input.getDouble();
+      case JSON -> JsonText.validate((String) readValue(SqlType.TEXT, input));
+      case JSONB -> {
+        int version = input.get();
+        checkField(version == JSONB_VERSION, "version number", version, "jsonb");
+        yield JsonText.parse(
+            Strings.decode(readBytes(input, input.remaining()), 0, input.limit() - 1));
+      }
+      case BYTEA -> new ByteString(readBytes(input, input.remaining()));
+      case TIME -> {
+        long time = input.getLong();
+        if (time < 0 || time > Timestamps.MICROSECONDS_PER_DAY) {
+          throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "time out of range");
+        }
+        yield time;
+      }
       case NAME -> readValue(SqlType.TEXT, input);
       case TEXT, VARCHAR, CHAR, UNKNOWN ->
           Strings.constrain(

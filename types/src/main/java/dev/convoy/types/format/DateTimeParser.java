@@ -38,6 +38,8 @@ final class DateTimeParser {
               + "|(?<compactClock>\\d{4}(?:\\d\\d)?(?:\\.\\d++|(?!\\d|-\\d+:))))(?:\\s*+(?<meridiem>[ap]m)(?![-a-z]))?)?"
               + "(?:\\s*+(?<zone>[+-]\\d[\\d:]*+|z(?:[+-]\\d[\\d:]*+)?|w-su|(?!(?:am|pm|bc|ad)(?![a-z]))[a-z]{2}[\\w/+-]*+(?:(?<=\\d):\\d++)*+)(?![a-z]))?"
               + "(?:\\s*+(?<era>bc|ad))?");
+  private static final Pattern CLOCK_START =
+      Pattern.compile("t?(?:\\d++:|\\d{4}(?:\\d\\d)?(?!\\d|[-/.]\\w++[-/.]))");
   private static final int MAX_LENGTH = 128;
 
   private DateTimeParser() {}
@@ -191,7 +193,12 @@ final class DateTimeParser {
   private static long parseFields(
       SqlType type, String text, String input, EvaluationContext context) {
     Matcher fields = DATE_TIME.matcher(input);
-    if (input.length() > MAX_LENGTH || !fields.matches() || !hasDistinctFields(fields, input)) {
+    if (input.length() > MAX_LENGTH
+        || !fields.matches()
+        || !hasDistinctFields(fields, input)
+        || (type.kind() == TypeKind.TIME
+            && fields.group("clock") == null
+            && fields.group("compactClock") == null)) {
       throw TextFormat.createSyntaxError(type, text);
     }
     String zoneName = fields.group("zone");
@@ -199,6 +206,9 @@ final class DateTimeParser {
       long date = parseDate(fields);
       long time = parseTime(fields);
       ZoneId zone = zoneName == null ? context.getZone() : TimeZones.resolveLiteralZone(zoneName);
+      if (type.kind() == TypeKind.TIME) {
+        return time;
+      }
       if (context.allowsOutOfRangeTimes()) {
         return type.kind() == TypeKind.DATE
             ? Math.toIntExact(date)
@@ -224,6 +234,22 @@ final class DateTimeParser {
           ? e
           : TextFormat.createSyntaxError(type, text);
     }
+  }
+
+  /** Parses a time of day. A date before it and a zone after it are checked, and ignored. */
+  static long parseTimeOfDay(String text, EvaluationContext context) {
+    String input = text.strip().toLowerCase(Locale.ROOT);
+    if (input.equals("allballs")) {
+      return 0;
+    }
+    if (input.equals("now")) {
+      return Timestamps.getTime(parse(SqlType.TIMESTAMP, input, context));
+    }
+    return parseFields(
+        SqlType.TIME,
+        text,
+        CLOCK_START.matcher(input).lookingAt() ? "2000-01-01 " + input : input,
+        context);
   }
 
   /** Returns false if PostgreSQL would join two of the fields, or divide one in another way. */

@@ -10,6 +10,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.TextVector;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -151,7 +152,7 @@ public final class Strings {
           write(pad(TextFormat.getObject(vector, row).toString(), type), output);
     }
     return (vector, row, output) -> {
-      TextVector text = (TextVector) vector;
+      BytesVector text = (BytesVector) vector;
       int[] offsets = text.getOffsets();
       output.writeBytes(text.getBytes(), offsets[row], offsets[row + 1] - offsets[row]);
     };

@@ -50,6 +50,10 @@ public final class TextFormat {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, context);
       case INTERVAL -> IntervalParser.parse(text);
       case UUID -> parseUuid(text);
+      case JSON -> JsonText.validate(text);
+      case JSONB -> JsonText.parse(text);
+      case TIME -> DateTimeParser.parseTimeOfDay(text, context);
+      case BYTEA -> ByteaText.parse(text);
       case RECORD -> throw RecordFormat.createInputError();
       case VECTOR -> ArrayText.parseVector(type.getScalarType(), text, context);
       case ARRAY, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
@@ -102,7 +106,7 @@ public final class TextFormat {
                       ? (bytes[offset] == 't' ? 1 : 0)
                       : NumberText.NOT_PARSED,
               general);
-      case REAL, INTERVAL, UUID, NAME, BYTE_CHAR, RECORD -> general;
+      case REAL, INTERVAL, UUID, NAME, JSON, JSONB, TIME, BYTEA, BYTE_CHAR, RECORD -> general;
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> general;
       case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE -> general;
     };
@@ -123,7 +127,10 @@ public final class TextFormat {
                   NumberText.formatFloat(type, ((DoubleVector) vector).getValues()[row]), output);
       case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           createWriter(SqlType.BIGINT, context);
-      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN -> Strings.createWriter(type);
+      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, JSON, UNKNOWN -> Strings.createWriter(type);
+      case TIME ->
+          (vector, row, output) ->
+              IntervalText.write(new Interval(0, 0, getLong(vector, row)), output);
       case DATE -> (vector, row, output) -> DateTimeWriter.writeDate(getLong(vector, row), output);
       case TIMESTAMP, TIMESTAMPTZ -> {
         ZoneId zone = type.kind() == TypeKind.TIMESTAMPTZ ? context.getZone() : null;
@@ -132,7 +139,7 @@ public final class TextFormat {
       }
       case INTERVAL ->
           (vector, row, output) -> IntervalText.write((Interval) getObject(vector, row), output);
-      case UUID ->
+      case UUID, JSONB, BYTEA ->
           (vector, row, output) -> Strings.write(getObject(vector, row).toString(), output);
       case RECORD ->
           (vector, row, output) ->
@@ -147,7 +154,7 @@ public final class TextFormat {
   static SqlException createSyntaxError(SqlType type, String text) {
     SqlState state =
         switch (type.kind()) {
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME_FORMAT;
+          case DATE, TIMESTAMP, TIME, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME_FORMAT;
           default -> SqlState.INVALID_TEXT_REPRESENTATION;
         };
     if (state == SqlState.INVALID_DATETIME_FORMAT

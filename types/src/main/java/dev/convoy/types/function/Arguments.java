@@ -2,8 +2,10 @@ package dev.convoy.types.function;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.ByteString;
 import dev.convoy.types.GrowingReservation;
 import dev.convoy.types.Interval;
+import dev.convoy.types.Jsonb;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.TextFormat;
@@ -77,6 +79,14 @@ final class Arguments {
   /** Returns the output form of an argument of any type; empty for NULL. */
   String formatValue(int index) {
     return values[index] == null ? "" : TextFormat.format(getType(index), values[index], context);
+  }
+
+  byte[] getBytes(int index) {
+    return ((ByteString) requireNonNull(values[index])).getBytes();
+  }
+
+  Jsonb getJsonb(int index) {
+    return (Jsonb) requireNonNull(values[index]);
   }
 
   Interval getInterval(int index) {

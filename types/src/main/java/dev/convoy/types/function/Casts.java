@@ -2,9 +2,12 @@ package dev.convoy.types.function;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.Interval;
+import dev.convoy.types.Jsonb;
 import dev.convoy.types.PaddedText;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.Strings;
@@ -88,6 +91,9 @@ public final class Casts {
     if (source.getPhysicalType() == PhysicalType.TEXT || source.kind() == TypeKind.CHAR) {
       return true;
     }
+    if (source.kind() == TypeKind.JSONB) {
+      return target.kind() != TypeKind.JSON;
+    }
     SqlType number = TypeCoercion.toNumeric(source);
     // Rounding may carry into one more digit.
     int integerDigitCount =
@@ -117,7 +123,12 @@ public final class Casts {
     return new FunctionKernel(
         arguments,
         true,
-        call -> convertValue(requireNonNull(call.getValue(0)), source, target, mode, call),
+        call ->
+            target.kind() == TypeKind.TIME
+                    && call.getValue(0) instanceof Long timestamp
+                    && Timestamps.isInfinite(timestamp)
+                ? null
+                : convertValue(requireNonNull(call.getValue(0)), source, target, mode, call),
         createFastPath(source, target, arguments));
   }
 
@@ -164,6 +175,9 @@ public final class Casts {
       }
       return TextFormat.parse(target, value.toString(), call.getContext());
     }
+    if (value instanceof Jsonb jsonb && target.kind() != TypeKind.JSONB) {
+      return convertJsonb(jsonb, target, mode, call);
+    }
     return switch (target.kind()) {
       case BOOLEAN -> value instanceof Long number ? (Object) (number != 0) : value;
       case SMALLINT, INTEGER, BIGINT -> convertToInteger(value, target);
@@ -187,8 +201,34 @@ public final class Casts {
                                   mode,
                                   call))
                   .toList();
-      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN, INTERVAL, UUID, RECORD -> value;
+      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN, UUID, RECORD, JSON, JSONB, BYTEA -> value;
+      case INTERVAL -> value instanceof Long time ? new Interval(0, 0, time) : value;
+      case TIME ->
+          Timestamps.getTime(
+              value instanceof Interval interval
+                  ? interval.microseconds()
+                  : source.kind() == TypeKind.TIMESTAMPTZ
+                      ? Timestamps.toLocal((Long) value, call.getZone())
+                      : (Long) value);
     };
+  }
+
+  private static Object convertJsonb(Jsonb value, SqlType target, CastMode mode, Arguments call) {
+    if (target.kind() == TypeKind.JSON) {
+      return value.toString();
+    }
+    boolean isBoolean = target.kind() == TypeKind.BOOLEAN;
+    if (value.getKind() != (isBoolean ? Jsonb.Kind.BOOLEAN : Jsonb.Kind.NUMBER)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "cannot cast jsonb "
+              + value.getKind().getTypeName()
+              + " to type "
+              + SqlType.of(target.kind()));
+    }
+    return isBoolean
+        ? (Object) Boolean.parseBoolean(value.getText())
+        : convertValue(new BigDecimal(value.getText()), SqlType.NUMERIC, target, mode, call);
   }
 
   private static long convertToOid(long value, SqlType source) {
@@ -320,7 +360,7 @@ public final class Casts {
                   : NumericPaths.createWidening(target.scale());
       case DOUBLE ->
           target.kind() == TypeKind.DOUBLE ? NumericPaths.createDoubleConversion() : null;
-      case TEXT, INTERVAL, OBJECT -> null;
+      case TEXT, INTERVAL, OBJECT, BINARY -> null;
     };
   }
 

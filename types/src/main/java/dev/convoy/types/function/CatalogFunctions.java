@@ -47,18 +47,6 @@ final class CatalogFunctions {
                         })
                     .acceptNulls()
                     .markFailing());
-    // Resolves, because SQLAlchemy calls it for objects that Convoy does not have.
-    table.defineTemplate(
-        "json_build_object",
-        types ->
-            new Overload(
-                    SqlType.TEXT,
-                    StringFunctions.typeUnknownsAsText(types),
-                    _ -> {
-                      throw SqlException.createUnsupported("the JSON function json_build_object");
-                    })
-                .acceptNulls()
-                .markFailing());
   }
 
   static void registerSetFunctions(FunctionTable table) {

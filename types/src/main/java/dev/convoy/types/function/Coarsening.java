@@ -29,7 +29,7 @@ public final class Coarsening {
     return switch (type.getPhysicalType()) {
       case LONG -> type.kind() != TypeKind.BOOLEAN;
       case DOUBLE, NUMERIC, INTERVAL -> true;
-      case TEXT, OBJECT -> false;
+      case TEXT, OBJECT, BINARY -> false;
     };
   }
 

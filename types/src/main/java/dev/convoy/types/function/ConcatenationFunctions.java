@@ -39,6 +39,9 @@ final class ConcatenationFunctions {
           List<SqlType> operands = typeUnknownsAsText(types);
           boolean isValid =
               operands.size() == 2
+                  // These types have their own operator, which also takes an untyped operand.
+                  && !(types.contains(SqlType.UNKNOWN)
+                      && (types.contains(SqlType.JSONB) || types.contains(SqlType.BYTEA)))
                   && operands.stream().anyMatch(TypeCoercion::isString)
                   && operands.stream().allMatch(type -> type.elementType() == null);
           return isValid

@@ -179,6 +179,8 @@ final class DateTimeFunctions {
         TIMESTAMPTZ,
         List.of(),
         call -> call.getContext().statementStartMicroseconds());
+    table.define(
+        "localtime", SqlType.TIME, List.of(), call -> Timestamps.getTime(getLocalNow(call)));
     table.define("localtimestamp", TIMESTAMP, List.of(), DateTimeFunctions::getLocalNow);
     table.define("current_date", DATE, List.of(), call -> Timestamps.toDate(getLocalNow(call)));
     table

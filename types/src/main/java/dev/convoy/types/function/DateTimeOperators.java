@@ -274,7 +274,7 @@ final class DateTimeOperators {
   }
 
   /** The endpoints of a period may come in either order; NULL is an unknown end. */
-  private static @Nullable Boolean testOverlap(
+  static @Nullable Boolean testOverlap(
       @Nullable Long start,
       @Nullable Long end,
       @Nullable Long otherStart,

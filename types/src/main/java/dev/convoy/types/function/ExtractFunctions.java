@@ -25,6 +25,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -37,6 +38,13 @@ final class ExtractFunctions {
   private ExtractFunctions() {}
 
   static void register(FunctionTable table) {
+    table
+        .define(
+            "extract", NUMERIC, List.of(TEXT, SqlType.TIME), call -> extractNumeric(call, false))
+        .markFailing();
+    table
+        .define("date_part", DOUBLE, List.of(TEXT, SqlType.TIME), ExtractFunctions::extractDouble)
+        .markFailing();
     for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       boolean isDate = type.equals(DATE);
       Predicate<Arguments> hasEpochField =
@@ -143,6 +151,19 @@ final class ExtractFunctions {
     TimeField field = FieldArguments.getField(call);
     if (call.getValue(1) instanceof Interval interval) {
       return extractFromInterval(call, field, interval);
+    }
+    if (call.getType(1).equals(SqlType.TIME)) {
+      if (!Set.of(
+              TimeField.MICROSECOND,
+              TimeField.MILLISECOND,
+              TimeField.SECOND,
+              TimeField.MINUTE,
+              TimeField.HOUR,
+              TimeField.EPOCH)
+          .contains(field)) {
+        throw FieldArguments.createUnsupportedUnit(call);
+      }
+      return extractFromInterval(call, field, new Interval(0, 0, call.getLong(1)));
     }
     if (call.getType(1).equals(DATE) && !Timestamps.isInfiniteDate(call.getLong(1))) {
       // A date may be later than all timestamps.

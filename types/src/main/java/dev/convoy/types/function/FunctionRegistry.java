@@ -25,6 +25,12 @@ public final class FunctionRegistry {
     CatalogFunctions.register(TABLE);
     ObjectNameFunctions.register(TABLE);
     NodeActions.register(TABLE);
+    JsonAccessors.register(TABLE);
+    JsonBuilders.register(TABLE);
+    JsonbPredicates.register(TABLE);
+    JsonbUpdates.register(TABLE);
+    TimeOfDayFunctions.register(TABLE);
+    ByteaFunctions.register(TABLE);
   }
 
   private FunctionRegistry() {}

@@ -36,17 +36,12 @@ final class FunctionTable {
           "atan2d",
           "atand",
           "atanh",
-          "convert_from",
-          "convert_to",
           "cosd",
           "cotd",
           "currval",
           "daterange",
-          "decode",
-          "encode",
           "int4range",
           "int8range",
-          "make_time",
           "nextval",
           "normalize",
           "numrange",
@@ -55,10 +50,6 @@ final class FunctionTable {
           "regexp_instr",
           "setseed",
           "setval",
-          "sha224",
-          "sha256",
-          "sha384",
-          "sha512",
           "sind",
           "tand",
           "timeofday",
@@ -80,6 +71,10 @@ final class FunctionTable {
     Overload overload = new Overload(resultType, parameterTypes, body);
     addToIndex(overloads, names, overload);
     return overload;
+  }
+
+  void defineOverload(String names, Overload overload) {
+    addToIndex(overloads, names, overload);
   }
 
   /** Adds a template, which takes precedence over the fixed overloads. */

@@ -12,6 +12,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Interval;
+import dev.convoy.types.Jsonb;
 import dev.convoy.types.PaddedText;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
@@ -331,6 +332,9 @@ final class GenericFunctions {
       case BigDecimal decimal -> decimal.scale();
       case Double number -> Double.doubleToLongBits(number);
       case PaddedText padded -> padded.spaceCount();
+      case Jsonb jsonb ->
+          VectorHasher.hashBytes(
+              jsonb.getBuffer(), jsonb.getOffset(), jsonb.getOffset() + jsonb.getByteCount());
       case Interval interval -> ((long) interval.months() << 32) + interval.days();
       case List<?> elements -> {
         long hash = 0;

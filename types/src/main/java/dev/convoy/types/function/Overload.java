@@ -31,6 +31,7 @@ final class Overload {
   private int requiredCount;
   private boolean isStrict = true;
   private boolean isVolatile;
+  private @Nullable String canonicalName;
   private Predicate<Arguments> canFail = constants -> false;
   private Function<Arguments, SqlType> narrowType = Arguments::getResultType;
   private FastPathFactory fastPathFactory = constants -> null;
@@ -45,6 +46,15 @@ final class Overload {
   /** Makes the parameters after the first {@code count} optional. */
   Overload requireOnly(int count) {
     requiredCount = count;
+    return this;
+  }
+
+  /**
+   * Gives signatures this {@code name}, so that the optimizer applies no algebraic rule of an
+   * operator symbol.
+   */
+  Overload withCanonicalName(String name) {
+    canonicalName = name;
     return this;
   }
 
@@ -120,7 +130,7 @@ final class Overload {
             constants,
             EvaluationContext.DEFAULT);
     return new FunctionSignature(
-        name,
+        canonicalName == null ? name : canonicalName,
         boundTypes,
         narrowType.apply(arguments),
         canFail.test(arguments),

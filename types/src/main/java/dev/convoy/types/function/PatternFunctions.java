@@ -288,7 +288,7 @@ final class PatternFunctions {
   }
 
   /** Rewrites {@code pattern} so that its escape character is the backslash. */
-  private static String normalizeEscapes(String pattern, String escape) {
+  static String normalizeEscapes(String pattern, String escape) {
     if (Strings.getLength(escape) > 1) {
       throw new SqlException(
           SqlState.INVALID_ESCAPE_SEQUENCE,

@@ -74,6 +74,7 @@ public final class SetFunctions {
           .markFailing();
     }
     CatalogFunctions.registerSetFunctions(TABLE);
+    JsonAccessors.registerSetFunctions(TABLE);
     TABLE
         .define(
             "string_to_table",

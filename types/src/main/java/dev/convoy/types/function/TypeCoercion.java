@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -19,6 +20,10 @@ public final class TypeCoercion {
     DATETIME,
     INTERVAL,
     UUID,
+    JSON,
+    JSONB,
+    TIME,
+    BYTEA,
     ARRAY,
     OID,
     RECORD,
@@ -51,6 +56,10 @@ public final class TypeCoercion {
       return category == Category.STRING
           || source.kind().compareTo(target.kind()) < 0
           || context != CoercionContext.IMPLICIT;
+    }
+    CoercionContext required = findCrossCategoryCast(source, target);
+    if (required != null) {
+      return context.compareTo(required) >= 0;
     }
     if (isString(target)) {
       return context != CoercionContext.IMPLICIT;
@@ -88,6 +97,26 @@ public final class TypeCoercion {
           : CoercionContext.ASSIGNMENT;
     }
     return target.kind() == TypeKind.BYTE_CHAR ? CoercionContext.EXPLICIT : null;
+  }
+
+  /**
+   * Returns the context that a cast of JSON or of a time needs, or null if there is no such cast.
+   */
+  private static @Nullable CoercionContext findCrossCategoryCast(SqlType source, SqlType target) {
+    Category category = getCategory(target);
+    return switch (source.kind()) {
+      case JSON -> category == Category.JSONB ? CoercionContext.ASSIGNMENT : null;
+      case JSONB ->
+          switch (category) {
+            case JSON -> CoercionContext.ASSIGNMENT;
+            case NUMBER, BOOLEAN -> CoercionContext.EXPLICIT;
+            default -> null;
+          };
+      case TIME -> category == Category.INTERVAL ? CoercionContext.IMPLICIT : null;
+      case TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+          category == Category.TIME ? CoercionContext.ASSIGNMENT : null;
+      default -> null;
+    };
   }
 
   /** Returns whether {@code type} is name or "char", which truncate their input. */
@@ -135,6 +164,7 @@ public final class TypeCoercion {
   /** Returns the type in which two values are compared, to which both convert. Raises 42883. */
   public static SqlType getComparisonType(SqlType left, SqlType right) {
     SqlType type = findComparisonType(left, right);
+    BoxedValues.checkComparable(type);
     if (type.kind() == TypeKind.MIXED_BASE_ARRAY
         || (type.kind() == TypeKind.ZERO_BASED_ARRAY
             && List.of(left, right).contains(SqlType.UNKNOWN))) {
@@ -158,6 +188,9 @@ public final class TypeCoercion {
               && !isCatalogText(left)
               && !isCatalogText(right);
       return isPadded ? SqlType.TRIMMED_CHAR : SqlType.TEXT;
+    }
+    if (List.of(left, right).containsAll(List.of(SqlType.TIME, SqlType.INTERVAL))) {
+      return SqlType.INTERVAL;
     }
     SqlType merged = mergeTypes(left, right);
     if (merged == null) {
@@ -295,6 +328,10 @@ public final class TypeCoercion {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> Category.DATETIME;
       case INTERVAL -> Category.INTERVAL;
       case UUID -> Category.UUID;
+      case JSON -> Category.JSON;
+      case JSONB -> Category.JSONB;
+      case TIME -> Category.TIME;
+      case BYTEA -> Category.BYTEA;
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> Category.ARRAY;
       case UNKNOWN -> Category.UNKNOWN;
     };

@@ -6,6 +6,7 @@ import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.DoubleVector;
@@ -14,7 +15,6 @@ import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
-import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -166,7 +166,7 @@ public final class BatchCodec {
           output.writeLong(Double.doubleToRawLongBits(doubles.getValues()[row]));
         }
       }
-      case TextVector text -> {
+      case BytesVector text -> {
         int[] offsets = text.getOffsets();
         long[] lengths = new long[rowCount];
         for (int row = 0; row < rowCount; row++) {
@@ -209,7 +209,7 @@ public final class BatchCodec {
           doubles.getValues()[row] = Double.longBitsToDouble(input.readLong());
         }
       }
-      case TextVector text -> {
+      case BytesVector text -> {
         long[] lengths = new long[rowCount];
         LongPacking.read(input, lengths, rowCount);
         int[] offsets = text.getOffsets();

@@ -1,6 +1,8 @@
 package dev.convoy.types.io;
 
+import dev.convoy.types.ByteString;
 import dev.convoy.types.Interval;
+import dev.convoy.types.Jsonb;
 import dev.convoy.types.PaddedText;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -10,6 +12,7 @@ import dev.convoy.types.vector.TextVector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,8 @@ public final class BoxedValueCodec {
   private static final int UNIQUE_ID = 7;
   private static final int LIST = 8;
   private static final int PADDED_TEXT = 9;
+  private static final int JSONB = 10;
+  private static final int BYTE_STRING = 11;
 
   private BoxedValueCodec() {}
 
@@ -63,6 +68,16 @@ public final class BoxedValueCodec {
         output.writeVarLong(interval.months());
         output.writeVarLong(interval.days());
         output.writeVarLong(interval.microseconds());
+      }
+      case Jsonb jsonb -> {
+        output.writeByte(JSONB);
+        output.writeByteArray(
+            Arrays.copyOfRange(
+                jsonb.getBuffer(), jsonb.getOffset(), jsonb.getOffset() + jsonb.getByteCount()));
+      }
+      case ByteString bytes -> {
+        output.writeByte(BYTE_STRING);
+        output.writeByteArray(bytes.getBytes());
       }
       case UUID uuid -> {
         output.writeByte(UNIQUE_ID);
@@ -105,6 +120,8 @@ public final class BoxedValueCodec {
       case STRING -> input.readString();
       case PADDED_TEXT -> new PaddedText(input.readString(), input.readVarInt());
       case INTERVAL -> new Interval(input.readVarInt(), input.readVarInt(), input.readVarLong());
+      case JSONB -> new Jsonb(input.readByteArray());
+      case BYTE_STRING -> new ByteString(input.readByteArray());
       case UNIQUE_ID -> new UUID(input.readLong(), input.readLong());
       case LIST -> {
         List<@Nullable Object> elements = new ArrayList<>();

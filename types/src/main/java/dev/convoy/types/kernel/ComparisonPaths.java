@@ -32,7 +32,7 @@ public final class ComparisonPaths {
               : createGeneral(orderMask);
       case DOUBLE -> createForDoubles(orderMask);
       case INTERVAL -> createForIntervals(orderMask);
-      case NUMERIC, OBJECT -> createGeneral(orderMask);
+      case NUMERIC, OBJECT, BINARY -> createGeneral(orderMask);
     };
   }
 

@@ -126,7 +126,7 @@ public final class Batch {
     if (vector instanceof ConstantVector constant) {
       byteCount = BatchSizes.measureRows(constant.getSingleRow(), 0, 1);
     } else if (vector instanceof DictionaryVector encoded
-        && encoded.getDictionary() instanceof TextVector entries) {
+        && encoded.getDictionary() instanceof BytesVector entries) {
       byteCount = entries.getOffsets()[entries.getRowCount()] / Math.max(1, entries.getRowCount());
     }
     return byteCount < MIN_WIDE_VALUE_BYTES ? Integer.BYTES : byteCount;

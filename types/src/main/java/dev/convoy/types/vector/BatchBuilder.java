@@ -62,7 +62,7 @@ public final class BatchBuilder {
   public void reserveRows(int totalCount) {
     for (FlatVector vector : vectors) {
       vector.reserveRows(totalCount);
-      if (vector instanceof TextVector text && rowCount > 0) {
+      if (vector instanceof BytesVector text && rowCount > 0) {
         long byteCount = (long) text.getOffsets()[rowCount] * totalCount / rowCount;
         text.reserveBytes(Math.toIntExact(byteCount + byteCount / 16));
       }

@@ -26,7 +26,7 @@ public final class BatchSizes {
 
   public static long measureRows(Vector vector, int start, int end) {
     long byteCount = (long) Long.BYTES * (end - start);
-    if (vector instanceof TextVector text) {
+    if (vector instanceof BytesVector text) {
       return byteCount + text.getOffsets()[end] - text.getOffsets()[start];
     }
     if (vector instanceof NumericVector numerics) {
@@ -39,7 +39,7 @@ public final class BatchSizes {
       return byteCount;
     }
     if (vector instanceof DictionaryVector encoded
-        && encoded.getDictionary() instanceof TextVector entries) {
+        && encoded.getDictionary() instanceof BytesVector entries) {
       int[] offsets = entries.getOffsets();
       int[] indexes = encoded.getIndexes();
       for (int row = start; row < end; row++) {
@@ -71,7 +71,7 @@ public final class BatchSizes {
         && encoded.getDictionary().getRowCount() < rowCount) {
       return measureWidestValue(encoded.getDictionary(), encoded.getDictionary().getRowCount());
     }
-    if (vector instanceof TextVector text) {
+    if (vector instanceof BytesVector text) {
       int[] offsets = text.getOffsets();
       int maxLength = 0;
       for (int row = 0; row < rowCount; row++) {
@@ -98,6 +98,7 @@ public final class BatchSizes {
 
   public static boolean hasVariableWidth(SqlType type) {
     return type.getPhysicalType() == PhysicalType.TEXT
+        || type.getPhysicalType() == PhysicalType.BINARY
         || type.elementType() != null
         || type.kind() == TypeKind.RECORD
         || type.kind() == TypeKind.CHAR;

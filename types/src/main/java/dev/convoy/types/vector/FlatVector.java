@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A growable, reusable vector with one slot per row. Its arrays may be longer than the row count.
  */
 public abstract sealed class FlatVector implements Vector
-    permits LongVector, DoubleVector, TextVector, NumericVector, IntervalVector, ObjectVector {
+    permits LongVector, DoubleVector, BytesVector, NumericVector, IntervalVector, ObjectVector {
   private static final boolean[] NO_NULLS = new boolean[0];
   private static final int MAX_DOUBLED_CAPACITY = 1 << 18;
 
@@ -32,6 +32,7 @@ public abstract sealed class FlatVector implements Vector
       case TEXT -> new TextVector(type);
       case NUMERIC -> new NumericVector(type);
       case INTERVAL -> new IntervalVector(type);
+      case BINARY -> new BinaryVector(type);
       case OBJECT -> new ObjectVector(type);
     };
   }

@@ -1,8 +1,11 @@
 package dev.convoy.types.vector;
 
+import dev.convoy.types.ByteString;
 import dev.convoy.types.Interval;
+import dev.convoy.types.Jsonb;
 import dev.convoy.types.PaddedText;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.numeric.Decimals;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -113,6 +116,11 @@ public final class VectorHasher {
           numerics.getScales()[row] == NumericVector.WIDE
               ? hashDecimal(numerics.getDecimal(row))
               : hashScaled(numerics.getUnscaled()[row], numerics.getScales()[row]);
+      case BinaryVector binary ->
+          binary.getType().kind() == TypeKind.JSONB
+              ? hashJsonb(binary.borrowJsonb(row))
+              : hashBytes(
+                  binary.getBytes(), binary.getOffsets()[row], binary.getOffsets()[row + 1]);
       case IntervalVector intervals -> hashLong(intervals.getSpan(row));
       case ObjectVector objects -> hashObject(objects.getValues()[row]);
     };
@@ -171,6 +179,24 @@ public final class VectorHasher {
     return hashLong(canonical.unscaledValue().longValue() + canonical.scale() * MULTIPLIER);
   }
 
+  private static long hashJsonb(Jsonb value) {
+    Jsonb.Kind kind = value.getKind();
+    if (kind == Jsonb.Kind.NUMBER) {
+      return hashDecimal(new BigDecimal(value.getText()));
+    }
+    if (kind.isScalar()) {
+      return hashBytes(
+          value.getBuffer(), value.getOffset(), value.getOffset() + value.getByteCount());
+    }
+    long hash = kind.ordinal();
+    for (int index = 0; index < value.getChildCount(); index++) {
+      hash =
+          kind == Jsonb.Kind.OBJECT ? combineHashes(hash, hashObject(value.getKey(index))) : hash;
+      hash = combineHashes(hash, hashJsonb(value.getChild(index)));
+    }
+    return hashLong(hash);
+  }
+
   private static long hashObject(@Nullable Object value) {
     return switch (value) {
       case null -> NULL_HASH;
@@ -184,6 +210,8 @@ public final class VectorHasher {
           hashLong(
               interval.getSpanDays() * Interval.MICROSECONDS_PER_DAY
                   + interval.getSpanMicroseconds());
+      case Jsonb jsonb -> hashJsonb(jsonb);
+      case ByteString bytes -> hashBytes(bytes.getBytes(), 0, bytes.getBytes().length);
       case UUID uuid ->
           combineHashes(
               hashLong(uuid.getMostSignificantBits()), hashLong(uuid.getLeastSignificantBits()));

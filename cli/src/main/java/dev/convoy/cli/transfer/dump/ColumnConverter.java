@@ -26,14 +26,14 @@ record ColumnConverter(
   private static final Pattern CATALOG_TYPE = compilePattern("\"?reg[a-z]+\"?(\\[])?");
 
   /** Types that store their text, and have no equality and no order. */
-  private static final Pattern TEXT_EQUIVALENT = compilePattern("\"?(json|xml)\"?");
+  private static final Pattern TEXT_EQUIVALENT = compilePattern("\"?xml\"?");
 
   private static final Pattern BYTE_ORDER_COLLATION =
       compilePattern("(\"?pg_catalog\"?\\.)?\"?(C|POSIX|default|ucs_basic)\"?");
 
   /** Captures a type without the modifiers, which only round its input. */
   private static final Pattern ROUNDING_TYPE =
-      compilePattern("(?:(timestamp|numeric)\\([-\\d,]+\\)|(interval)[ (][^\\[]*)(.*)");
+      compilePattern("(?:(timestamp|time|numeric)\\([-\\d,]+\\)|(interval)[ (][^\\[]*)(.*)");
 
   private static final Pattern CAST_LITERAL =
       compilePattern(

@@ -25,6 +25,7 @@ import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -191,8 +192,9 @@ public record ParquetFile(Path path, ValueOptions valueOptions) implements Table
 
   private static Conversion getConversion(ColumnSchema column) {
     return switch (column.logicalType()) {
-      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
+      case LogicalType.StringType _, LogicalType.EnumType _ ->
           new Conversion("text", ParquetFile::getText);
+      case LogicalType.JsonType _ -> new Conversion("json", ParquetFile::getText);
       case LogicalType.DateType _ -> createTemporalConversion(column, "date", RowReader::getDate);
       case LogicalType.TimeType _ ->
           new Conversion(
@@ -228,7 +230,9 @@ public record ParquetFile(Path path, ValueOptions valueOptions) implements Table
       case INT96 -> createTemporalConversion(column, "timestamptz", ParquetFile::getUtcTimestamp);
       case FLOAT -> new Conversion("real", RowReader::getFloat);
       case DOUBLE -> new Conversion("double precision", RowReader::getDouble);
-      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> throw createUnsupportedType(column, "binary");
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+          new Conversion(
+              "bytea", (rows, index) -> "\\x" + HexFormat.of().formatHex(rows.getBinary(index)));
     };
   }
 

@@ -171,11 +171,6 @@ public final class TypeInference {
   }
 
   TableColumn createColumn(String name) {
-    if (declaredTypes.contains("time")) {
-      throw new IllegalArgumentException(
-          "column %1$s has the unsupported type time; create the table with an interval column first, or use --text %1$s"
-              .formatted(name));
-    }
     Set<String> types = new LinkedHashSet<>(declaredTypes);
     if (typedCount + untypedCount > 0) {
       checkValues(name);

@@ -1,0 +1,194 @@
+package dev.convoy.types.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.CharMatcher;
+import dev.convoy.types.JsonOutput;
+import dev.convoy.types.Jsonb;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.ValueMemory;
+import dev.convoy.types.numeric.Decimals;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Reads JSON text. */
+public final class JsonText {
+  private static final int MAX_DEPTH = 1000;
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_DEPTH)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  /**
+   * A member of an object, or an element of an array with a null {@code key}, in its original
+   * spelling.
+   */
+  public record Child(@Nullable String key, String json) {}
+
+  /** Reads the value that starts at the parser's current token, up to its last token. */
+  private interface ValueReader<T> {
+    T readValue(JsonParser parser) throws IOException;
+  }
+
+  private JsonText() {}
+
+  /** Returns {@code json}. Raises 22P02 unless it is one JSON value. */
+  public static String validate(String json) {
+    return readDocument(
+        json,
+        parser -> {
+          parser.skipChildren();
+          return json;
+        });
+  }
+
+  public static Jsonb parse(String json) {
+    // The worst case is an array of digits, with a view and an array for each two characters.
+    ValueMemory.checkAllocation(
+        3L * json.length()
+            + 56L * (json.length() < 1 << 16 ? 0 : CharMatcher.is(',').countIn(json)));
+    return readDocument(json, JsonText::readJsonb);
+  }
+
+  /** Returns the kind of the valid {@code json}. */
+  public static Jsonb.Kind getKind(String json) {
+    return switch (json.stripLeading().charAt(0)) {
+      case '{' -> Jsonb.Kind.OBJECT;
+      case '[' -> Jsonb.Kind.ARRAY;
+      case '"' -> Jsonb.Kind.STRING;
+      case 't', 'f' -> Jsonb.Kind.BOOLEAN;
+      case 'n' -> Jsonb.Kind.NULL;
+      default -> Jsonb.Kind.NUMBER;
+    };
+  }
+
+  /**
+   * Returns the members or elements of {@code json}, including duplicate keys; none for a scalar.
+   */
+  public static List<Child> listChildren(String json) {
+    return readDocument(
+        json,
+        parser -> {
+          List<Child> children = new ArrayList<>();
+          boolean isContainer = parser.currentToken().isStructStart();
+          while (isContainer && !parser.nextToken().isStructEnd()) {
+            String key = parser.hasToken(JsonToken.FIELD_NAME) ? readKey(parser) : null;
+            int start = (int) parser.currentTokenLocation().getCharOffset();
+            parser.skipChildren().finishToken();
+            children.add(
+                new Child(
+                    key, json.substring(start, (int) parser.currentLocation().getCharOffset())));
+          }
+          return children;
+        });
+  }
+
+  /** Returns {@code json} without white space and without the members whose value is null. */
+  public static String stripNulls(String json) {
+    return readDocument(json, JsonText::readWithoutNulls);
+  }
+
+  private static String readWithoutNulls(JsonParser parser) throws IOException {
+    if (!parser.currentToken().isStructStart()) {
+      return parser.hasToken(JsonToken.VALUE_STRING)
+          ? JsonOutput.quoteString(readString(parser))
+          : parser.getText();
+    }
+    boolean isObject = parser.hasToken(JsonToken.START_OBJECT);
+    StringJoiner output = new StringJoiner(",", isObject ? "{" : "[", isObject ? "}" : "]");
+    while (!parser.nextToken().isStructEnd()) {
+      String prefix = isObject ? JsonOutput.quoteString(readKey(parser)) + ":" : "";
+      if (!isObject || !parser.hasToken(JsonToken.VALUE_NULL)) {
+        output.add(prefix + readWithoutNulls(parser));
+      }
+    }
+    return output.toString();
+  }
+
+  private static <T> T readDocument(String json, ValueReader<T> reader) {
+    try (JsonParser parser = FACTORY.createParser(json.toCharArray())) {
+      if (parser.nextToken() == null) {
+        throw new JsonParseException(parser, "the input has no value");
+      }
+      T value = reader.readValue(parser);
+      if (parser.nextToken() != null) {
+        throw new JsonParseException(parser, "the input has several values");
+      }
+      return value;
+    } catch (StreamConstraintsException e) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "JSON nesting depth exceeds the maximum of " + MAX_DEPTH,
+          e);
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json", e);
+    }
+  }
+
+  private static Jsonb readJsonb(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        Map<String, Jsonb> members = new HashMap<>();
+        while (parser.nextToken() != JsonToken.END_OBJECT) {
+          members.put(readKey(parser), readJsonb(parser));
+        }
+        yield Jsonb.createObject(members);
+      }
+      case START_ARRAY -> {
+        List<Jsonb> elements = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elements.add(readJsonb(parser));
+        }
+        yield Jsonb.createArray(elements);
+      }
+      case VALUE_STRING -> Jsonb.createScalar(Jsonb.Kind.STRING, readString(parser));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+        String digits = Decimals.parseText(parser.getText()).toPlainString();
+        yield Jsonb.createScalar(Jsonb.Kind.NUMBER, digits);
+      }
+      case VALUE_TRUE, VALUE_FALSE -> Jsonb.createScalar(Jsonb.Kind.BOOLEAN, parser.getText());
+      default -> Jsonb.NULL;
+    };
+  }
+
+  /** Returns the current key, and advances to its value. */
+  private static String readKey(JsonParser parser) throws IOException {
+    String key = readString(parser);
+    parser.nextToken();
+    return key;
+  }
+
+  private static String readString(JsonParser parser) throws IOException {
+    String text = parser.getText();
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint == 0) {
+        throw new SqlException(
+            SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
+      }
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new JsonParseException(parser, "unpaired surrogate");
+      }
+      index += Character.charCount(codePoint);
+    }
+    return text;
+  }
+}
