@@ -9,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schema changes below views. Each test runs in a transaction that is rolled back. */
 class ViewMeaningTest {
@@ -69,6 +71,53 @@ class ViewMeaningTest {
     assertThat(client.queryValue("TABLE meaning_count")).isEqualTo("1");
     client.execute("ALTER TABLE meaning_lanes DROP price");
     assertThat(client.queryValue("TABLE meaning_view")).isEqualTo("t|t|t|t|t|t|1|10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "meaning_lanes l JOIN meaning_rates USING (id)",
+        "meaning_rates NATURAL JOIN meaning_lanes l",
+        "meaning_lanes l FULL JOIN meaning_rates USING (id) AS merged",
+        "meaning_lanes l NATURAL FULL JOIN (SELECT 2.5 AS id, price FROM meaning_rates) r",
+        "meaning_lanes l NATURAL JOIN (SELECT 7 AS toll)",
+        "meaning_lanes l JOIN (TABLE meaning_rates) r USING (id)",
+        "meaning_lanes l JOIN (SELECT * FROM meaning_rates) r USING (id)",
+        "meaning_lanes l JOIN (VALUES (1, 2)) r (id) USING (id)",
+        "meaning_lanes l JOIN totals USING (id)",
+        "meaning_lanes l JOIN generate_series(1, 2) id USING (id)",
+        "meaning_lanes l NATURAL JOIN unnest(ARRAY[1, 2]) WITH ORDINALITY n (id)",
+        "meaning_lanes l JOIN meaning_rates USING (id) RIGHT JOIN meaning_lanes r USING (id)",
+        "meaning_lanes l JOIN meaning_rates USING (id), generate_series(1, 1) n",
+        "meaning_lanes l, (meaning_rates a CROSS JOIN meaning_rates b) j",
+        "(meaning_lanes l JOIN meaning_rates USING (id)) j (id, b) JOIN meaning_lanes l USING (id)",
+        "meaning_rates l, (meaning_rates r (a, b) LEFT JOIN meaning_lanes i ON i IS NOT NULL) j"
+      })
+  void printsAWholeRowBesideAStarOverAJoin(String fromClause) throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_view AS
+        WITH totals AS (SELECT id, sum(price) FROM meaning_rates GROUP BY id)
+        SELECT s::text FROM (SELECT *, l IS NOT NULL FROM %s) s ORDER BY 1"""
+            .formatted(fromClause));
+    for (String change : List.of("ADD price integer", "RENAME id TO code", "ADD id integer")) {
+      client.execute("ALTER TABLE meaning_lanes " + change);
+      String definition = client.queryValue("SELECT pg_get_viewdef('meaning_view')");
+      assertThat(client.queryRows(definition))
+          .as(definition)
+          .isEqualTo(client.queryRows("TABLE meaning_view"));
+    }
+  }
+
+  @Test
+  void qualifiesATableThatIsRenamedToTheNameOfAWithQuery() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_view AS
+        WITH meaning_totals AS (SELECT 7 AS id) SELECT id FROM meaning_lanes;
+        ALTER TABLE meaning_lanes RENAME TO meaning_totals""");
+    assertThat(client.queryValue(client.queryValue("SELECT pg_get_viewdef('meaning_view')")))
+        .isEqualTo("1");
   }
 
   @Test

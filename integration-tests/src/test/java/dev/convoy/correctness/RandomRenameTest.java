@@ -36,6 +36,8 @@ final class RandomRenameTest {
       SELECT (SELECT sum(d.a) FROM q p, (SELECT p.a) d) FROM p
       SELECT d.a, l.b FROM (SELECT a, id FROM p) d, LATERAL (SELECT b FROM q WHERE q.id = d.id) l
       SELECT j.a, b FROM (p JOIN q USING (id)) j
+      SELECT *, p IS NOT NULL AS present FROM p NATURAL FULL JOIN q
+      SELECT *, length(x::text) FROM p x JOIN q USING (id)
       SELECT x.b, x.a FROM p AS x (b)
       WITH r AS (SELECT id, a FROM p), p AS (SELECT id + 1 AS id FROM q) SELECT * FROM r JOIN p USING (id)
       SELECT a FROM p UNION SELECT b FROM q ORDER BY a LIMIT 4

@@ -7,7 +7,9 @@ import static dev.convoy.parser.QueryScopes.getExpression;
 import static dev.convoy.parser.QueryScopes.getOwner;
 import static dev.convoy.parser.QueryScopes.getParts;
 import static dev.convoy.parser.QueryScopes.getQualifier;
+import static dev.convoy.parser.QueryScopes.isQualifierVisible;
 import static dev.convoy.parser.QueryScopes.listItems;
+import static dev.convoy.parser.QueryScopes.listSelectItems;
 import static dev.convoy.parser.QueryScopes.listVisibleItems;
 import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 
@@ -124,13 +126,16 @@ final class FromItemRenamer {
   String rewriteItem() {
     Strategy strategy = chooseStrategy();
     String alias = chooseAlias();
+    query.aliases.put(item, alias);
     String prefix = quoteIdentifier(alias) + ".";
     if (strategy == Strategy.ALIAS_COLUMNS) {
       for (int ordinal = 0; ordinal < newNames.size(); ordinal++) {
         int oldOrdinal = change.oldOrdinals().get(ordinal);
         newNames.set(
             ordinal,
-            oldOrdinal < 0 && !oldNames.contains(newNames.get(ordinal))
+            oldOrdinal < 0
+                    && !oldNames.contains(newNames.get(ordinal))
+                    && QueryScopes.listAliasedJoins(item).isEmpty()
                 ? newNames.get(ordinal)
                 : oldOrdinal < 0
                     ? query.createUnusedName(newNames.get(ordinal))
@@ -253,7 +258,9 @@ final class FromItemRenamer {
       return Strategy.RENAME_REFERENCES;
     }
     if (hasJoinAlias() || !canExpandStar()) {
-      return Strategy.SUBQUERY;
+      return readsAddedColumns() && query.tryAddWholeRowItem(item)
+          ? Strategy.ALIAS_COLUMNS
+          : Strategy.SUBQUERY;
     }
     if (isUsedAsWholeRow()) {
       return Strategy.ALIAS_COLUMNS;
@@ -266,8 +273,20 @@ final class FromItemRenamer {
         : Strategy.SUBQUERY;
   }
 
+  private boolean readsAddedColumns() {
+    return change.oldOrdinals().contains(-1)
+        && (hasBareRowReference()
+            || qualifiedNames.stream().anyMatch(name -> name.STAR() != null && !isExpanded(name)));
+  }
+
+  private boolean hasBareRowReference() {
+    return !oldNames.contains(qualifier)
+        && listBareNames(qualifier::equals).stream()
+            .anyMatch(name -> isQualifierVisible(item, name));
+  }
+
   private boolean isUsedAsWholeRow() {
-    return (!oldNames.contains(qualifier) && !listBareNames(qualifier::equals).isEmpty())
+    return hasBareRowReference()
         || qualifiedNames.stream()
             .anyMatch(
                 name ->
@@ -350,6 +369,7 @@ final class FromItemRenamer {
         .filter(
             other ->
                 getQualifier(other).equals(qualifier)
+                    && isQualifierVisible(other, name)
                     && (schema == null
                         || (other.alias() == null
                             && query.changes.containsKey(other)
@@ -378,11 +398,5 @@ final class FromItemRenamer {
         .flatMap(selectItem -> findNodes(selectItem, TerminalNode.class).stream())
         .map(token -> Lexemes.getTokenName(token.getSymbol()))
         .anyMatch(word -> word.equals("*") || word.equals(Lexemes.getName(name)));
-  }
-
-  private static List<SelectItemContext> listSelectItems(@Nullable SelectContext select) {
-    return select == null || select.selectItems() == null
-        ? List.of()
-        : select.selectItems().selectItem();
   }
 }

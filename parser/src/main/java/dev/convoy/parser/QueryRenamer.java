@@ -15,6 +15,7 @@ import dev.convoy.parser.grammar.PostgresParser.TablePrimaryContext;
 import dev.convoy.parser.grammar.PostgresParser.TypedLiteralContext;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.types.format.Strings;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.Interval;
 
 /**
@@ -39,6 +41,13 @@ public final class QueryRenamer {
   final ParserRuleContext tree;
   final List<NameContext> names;
   final Map<TablePrimaryContext, RelationChange> changes = new LinkedHashMap<>();
+  final Map<QualifiedNameContext, List<String>> oldColumnNames = new HashMap<>();
+
+  /** The aliases that FROM items and USING clauses have in the rewritten text. */
+  final Map<ParserRuleContext, String> aliases = new HashMap<>();
+
+  /** The items whose added columns a {@link JoinStarExpander} must omit from {@code *}. */
+  final List<TablePrimaryContext> wholeRowItems = new ArrayList<>();
 
   /** Every word of the text, and every name that the rewrite has added. */
   private final Set<String> usedNames = new HashSet<>();
@@ -61,6 +70,11 @@ public final class QueryRenamer {
     for (QualifiedNameContext name : RelationReferences.listRelationNames(renamer.tree)) {
       changeFinder
           .apply(Lexemes.getQualifiedName(name))
+          .map(
+              change ->
+                  RelationReferences.findCommonTable(name, change.newName().name()).isPresent()
+                      ? change.withQualifiedName()
+                      : change)
           .ifPresent(change -> renamer.addRelation(name, change));
     }
     renamer.changes.values().forEach(change -> renamer.usedNames.addAll(change.columnNames()));
@@ -77,6 +91,7 @@ public final class QueryRenamer {
   }
 
   private void addRelation(QualifiedNameContext name, RelationChange change) {
+    oldColumnNames.put(name, change.oldColumnNames());
     if (name.getParent() instanceof TablePrimaryContext item) {
       changes.put(item, change);
     } else if (change.changesColumns()) {
@@ -86,9 +101,39 @@ public final class QueryRenamer {
     }
   }
 
+  /** Adds {@code item} to {@link #wholeRowItems}, unless its added columns would change a join. */
+  boolean tryAddWholeRowItem(TablePrimaryContext item) {
+    if (QueryScopes.listAliasedJoins(item).stream().anyMatch(this::isUsedByPosition)) {
+      return false;
+    }
+    SelectContext select = QueryScopes.getOwner(item);
+    wholeRowItems.add(item);
+    if (QueryScopes.listSelectItems(select).stream().anyMatch(star -> star.STAR() != null)
+        && !new JoinStarExpander(this, Map.of()).canExpandStar(select)) {
+      wholeRowItems.removeLast();
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isUsedByPosition(TablePrimaryContext join) {
+    String alias = QueryScopes.getQualifier(join);
+    return join.alias().identifierList() != null
+        || names.stream()
+            .map(QueryScopes::getParts)
+            .anyMatch(Set.of(List.of(alias), List.of(alias, ""))::contains);
+  }
+
   private void expandStars(Map<TablePrimaryContext, String> starLists) {
+    Map<SelectContext, String> joinLists = new HashMap<>();
     for (SelectItemContext star : QueryScopes.findNodes(tree, SelectItemContext.class)) {
       if (star.STAR() != null && star.getParent().getParent() instanceof SelectContext select) {
+        if (wholeRowItems.stream().map(QueryScopes::getOwner).anyMatch(select::equals)) {
+          replaceNode(
+              star,
+              joinLists.computeIfAbsent(select, new JoinStarExpander(this, starLists)::expandStar));
+          continue;
+        }
         List<String> lists =
             QueryScopes.listItems(select).stream()
                 .map(
@@ -173,7 +218,12 @@ public final class QueryRenamer {
 
   void appendText(ParserRuleContext node, String text) {
     int stop = node.getStop().getStopIndex();
-    replacements.put(Interval.of(stop + 1, stop), text + getSeparator(tree, stop + 1));
+    replacements.merge(
+        Interval.of(stop + 1, stop), text + getSeparator(tree, stop + 1), String::concat);
+  }
+
+  void removeToken(Token token) {
+    replacements.put(Interval.of(token.getStartIndex(), token.getStopIndex()), "");
   }
 
   static String getSeparator(ParserRuleContext tree, int neighborIndex) {

@@ -77,6 +77,31 @@ final class QueryScopes {
                 .getStop());
   }
 
+  static List<SelectItemContext> listSelectItems(@Nullable SelectContext select) {
+    return select == null || select.selectItems() == null
+        ? List.of()
+        : select.selectItems().selectItem();
+  }
+
+  /** Returns the joins with an alias that contain {@code item} in its own FROM clause. */
+  static List<TablePrimaryContext> listAliasedJoins(TablePrimaryContext item) {
+    List<TablePrimaryContext> joins = new ArrayList<>();
+    for (ParserRuleContext node = item.getParent();
+        !(node instanceof SelectContext);
+        node = node.getParent()) {
+      if (node instanceof TablePrimaryContext join && join.alias() != null) {
+        joins.add(join);
+      }
+    }
+    return joins;
+  }
+
+  /** Returns whether no join alias hides the qualifier of {@code item} from {@code name}. */
+  static boolean isQualifierVisible(TablePrimaryContext item, NameContext name) {
+    return listAliasedJoins(item).stream()
+        .allMatch(join -> join.getSourceInterval().properlyContains(name.getSourceInterval()));
+  }
+
   static SelectContext getOwner(TablePrimaryContext item) {
     ParserRuleContext node = item;
     while (!(node instanceof SelectContext select)) {

@@ -17,6 +17,16 @@ public record RelationChange(
     List<String> oldColumnNames,
     List<String> columnNames,
     List<Integer> oldOrdinals) {
+  RelationChange withQualifiedName() {
+    return new RelationChange(
+        oldSchema,
+        schema,
+        new QualifiedName(schema, newName.name()),
+        oldColumnNames,
+        columnNames,
+        oldOrdinals);
+  }
+
   boolean changesColumns() {
     return !columnNames.equals(oldColumnNames) || oldOrdinals.contains(-1);
   }

@@ -2,6 +2,7 @@ package dev.convoy.parser;
 
 import dev.convoy.parser.grammar.PostgresParser;
 import java.util.List;
+import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.Trees;
 
@@ -21,26 +22,31 @@ final class RelationReferences {
 
   /** Returns the names that denote no WITH query. */
   static List<PostgresParser.QualifiedNameContext> listRelationNames(ParserRuleContext tree) {
-    return listNames(tree).stream()
-        .filter(name -> !name.label().isEmpty() || !isCommonTable(name))
-        .toList();
+    return listNames(tree).stream().filter(name -> findCommonTable(name).isEmpty()).toList();
   }
 
-  private static boolean isCommonTable(PostgresParser.QualifiedNameContext reference) {
-    String name = Lexemes.getName(reference.identifier());
+  static Optional<PostgresParser.CommonTableContext> findCommonTable(
+      PostgresParser.QualifiedNameContext reference) {
+    return reference.label().isEmpty()
+        ? findCommonTable(reference, Lexemes.getName(reference.identifier()))
+        : Optional.empty();
+  }
+
+  /** Returns the WITH query that {@code name} denotes at the position of {@code reference}. */
+  static Optional<PostgresParser.CommonTableContext> findCommonTable(
+      ParserRuleContext reference, String name) {
     for (ParserRuleContext node = reference; node != null; node = node.getParent()) {
-      PostgresParser.WithClauseContext with =
-          node.getRuleContext(PostgresParser.WithClauseContext.class, 0);
-      if (with != null
-          && with.commonTable().stream()
-              .filter(
-                  table ->
-                      with.RECURSIVE() != null
-                          || table.getStop().getStopIndex() < reference.getStart().getStartIndex())
-              .anyMatch(table -> Lexemes.getName(table.identifier()).equals(name))) {
-        return true;
+      for (PostgresParser.WithClauseContext with :
+          node.getRuleContexts(PostgresParser.WithClauseContext.class)) {
+        for (PostgresParser.CommonTableContext table : with.commonTable()) {
+          if ((with.RECURSIVE() != null
+                  || table.getStop().getStopIndex() < reference.getStart().getStartIndex())
+              && Lexemes.getName(table.identifier()).equals(name)) {
+            return Optional.of(table);
+          }
+        }
       }
     }
-    return false;
+    return Optional.empty();
   }
 }
