@@ -109,6 +109,27 @@ class ViewMeaningTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT *, l IS NULL FROM %s l JOIN unnest(ARRAY[1], ARRAY[2]) n (id, b) USING (id)",
+        "SELECT *, l IS NULL AS b FROM %s l JOIN (SELECT 1 AS id, 1 + 1) n USING (id)",
+        "SELECT a FROM (%s l JOIN (SELECT 1 AS one) n ON l IS NOT NULL) j (a, b, c)",
+        "SELECT j::text FROM (%s l JOIN (SELECT 1 AS one) n ON l IS NOT NULL) j"
+      })
+  void refusesAColumnThatThePrintedViewWouldLack(String query) throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_source AS TABLE meaning_rates;
+        CREATE VIEW meaning_view AS %s;
+        CREATE VIEW meaning_outer AS %s;
+        SAVEPOINT views"""
+            .formatted(query.formatted("meaning_lanes"), query.formatted("meaning_source")));
+    client.assertFails("0A000", "ALTER TABLE meaning_lanes ADD toll integer");
+    client.execute("ROLLBACK TO views; ALTER TABLE meaning_rates ADD toll integer");
+    client.assertFails("0A000", "CREATE OR REPLACE VIEW meaning_source AS TABLE meaning_rates");
+  }
+
   @Test
   void qualifiesATableThatIsRenamedToTheNameOfAWithQuery() throws SQLException {
     client.execute(

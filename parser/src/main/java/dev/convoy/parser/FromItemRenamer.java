@@ -258,9 +258,11 @@ final class FromItemRenamer {
       return Strategy.RENAME_REFERENCES;
     }
     if (hasJoinAlias() || !canExpandStar()) {
-      return readsAddedColumns() && query.tryAddWholeRowItem(item)
-          ? Strategy.ALIAS_COLUMNS
-          : Strategy.SUBQUERY;
+      if (!readsAddedColumns()) {
+        return Strategy.SUBQUERY;
+      }
+      query.isInexpressible |= !query.tryAddWholeRowItem(item);
+      return Strategy.ALIAS_COLUMNS;
     }
     if (isUsedAsWholeRow()) {
       return Strategy.ALIAS_COLUMNS;

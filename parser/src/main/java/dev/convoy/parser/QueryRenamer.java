@@ -49,6 +49,9 @@ public final class QueryRenamer {
   /** The items whose added columns a {@link JoinStarExpander} must omit from {@code *}. */
   final List<TablePrimaryContext> wholeRowItems = new ArrayList<>();
 
+  /** Whether an added column must be part of a whole row, but cannot be hidden from a join. */
+  boolean isInexpressible;
+
   /** Every word of the text, and every name that the rewrite has added. */
   private final Set<String> usedNames = new HashSet<>();
 
@@ -63,8 +66,11 @@ public final class QueryRenamer {
     names = QueryScopes.findNodes(tree, NameContext.class);
   }
 
-  /** {@code changeFinder} returns nothing for a relation that the rewrite must leave alone. */
-  public static String rewriteQuery(
+  /**
+   * Returns the rewritten query, or nothing if one of its whole-row references would lack an added
+   * column. {@code changeFinder} returns nothing for a relation that the rewrite must leave alone.
+   */
+  public static Optional<String> rewriteQuery(
       String sql, Function<QualifiedName, Optional<RelationChange>> changeFinder) {
     QueryRenamer renamer = new QueryRenamer(sql);
     for (QualifiedNameContext name : RelationReferences.listRelationNames(renamer.tree)) {
@@ -82,12 +88,19 @@ public final class QueryRenamer {
     renamer.changes.forEach(
         (item, change) ->
             starLists.put(item, new FromItemRenamer(renamer, item, change).rewriteItem()));
+    if (renamer.isInexpressible) {
+      return Optional.empty();
+    }
     renamer.expandStars(starLists);
     QueryScopes.findNodes(renamer.tree, StringContext.class).stream()
         .filter(QueryRenamer::isRelationLiteral)
         .forEach(literal -> renamer.rewriteLiteral(literal, changeFinder));
-    return SqlParser.replaceRanges(
-        sql, List.copyOf(renamer.replacements.entrySet()), Map.Entry::getKey, Map.Entry::getValue);
+    return Optional.of(
+        SqlParser.replaceRanges(
+            sql,
+            List.copyOf(renamer.replacements.entrySet()),
+            Map.Entry::getKey,
+            Map.Entry::getValue));
   }
 
   private void addRelation(QualifiedNameContext name, RelationChange change) {

@@ -2,6 +2,7 @@ package dev.convoy.parser;
 
 import dev.convoy.parser.syntax.QualifiedName;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How a relation differs from the one for which a query was written.
@@ -29,5 +30,16 @@ public record RelationChange(
 
   boolean changesColumns() {
     return !columnNames.equals(oldColumnNames) || oldOrdinals.contains(-1);
+  }
+
+  /** Returns this change followed by the addition of one column. */
+  public RelationChange withAddedColumn() {
+    return new RelationChange(
+        oldSchema,
+        schema,
+        newName,
+        oldColumnNames,
+        Stream.concat(columnNames.stream(), Stream.of("added")).toList(),
+        Stream.concat(oldOrdinals.stream(), Stream.of(-1)).toList());
   }
 }

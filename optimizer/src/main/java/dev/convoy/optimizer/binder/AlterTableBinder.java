@@ -230,7 +230,7 @@ final class AlterTableBinder {
       case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists, var added) -> {
         if (!ifNotExists || findIndex(column.name()) < 0) {
           addColumn(sequences.bindColumn(column));
-
+          storedViews.checkAddedColumn(relation);
           added.stream().map(TableChange.AddConstraint::new).forEach(pendingChanges::add);
         }
       }

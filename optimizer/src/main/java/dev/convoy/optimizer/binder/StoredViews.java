@@ -135,6 +135,15 @@ public final class StoredViews {
     return new ViewFormatter(new ViewNames(catalog, view), searchPath).formatQuery();
   }
 
+  /** Raises 0A000 if a view could not be printed, and so backed up, once {@code relation} grows. */
+  void checkAddedColumn(RelationDescriptor relation) {
+    new DependencyGraph(catalog)
+        .findRelations(catalog.listDependentIds(relation.relationId())).stream()
+            .flatMap(dependent -> dependent.findQuery().stream())
+            .map(view -> new ViewFormatter(new ViewNames(catalog, view), SearchPath.DEFAULT))
+            .forEach(formatter -> formatter.checkAddedColumn(relation.relationId()));
+  }
+
   /**
    * Returns {@code objects} and their dependencies, each after those that it depends on, unless it
    * is part of a cycle.

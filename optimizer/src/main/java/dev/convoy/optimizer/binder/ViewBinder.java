@@ -138,6 +138,12 @@ final class ViewBinder {
     if (context.dependencies.contains(new QualifiedName(view.schema(), view.name()))) {
       throw SqlException.createUnsupported("a view that reads itself");
     }
+    if (view.columnNames().size() > oldView.columnNames().size()) {
+      context
+          .catalog
+          .findRelation(view.schema(), view.name())
+          .ifPresent(storedViews::checkAddedColumn);
+    }
     storedViews.findDeclaredTypes(oldView).ifPresent(oldTypes -> checkTypes(oldTypes, view));
     storedViews
         .listDependents(context.catalog.findRelation(view.schema(), view.name()).stream().toList())

@@ -6,8 +6,10 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Prints the query of a view with the current names, so that it has the view's meaning under {@code
@@ -18,14 +20,36 @@ record ViewFormatter(ViewNames names, SearchPath searchPath) {
     if (isTextCurrent()) {
       return names.view().querySql();
     }
+    return rewriteQuery(this::findChange);
+  }
+
+  /** Raises 0A000 if the view could not be printed once {@code relationId} has one more column. */
+  void checkAddedColumn(long relationId) {
+    var _ =
+        rewriteQuery(
+            name ->
+                names.findReference(name).filter(used -> used.relationId() == relationId).isEmpty()
+                    ? findChange(name)
+                    : findChange(name).map(RelationChange::withAddedColumn));
+  }
+
+  private String rewriteQuery(Function<QualifiedName, Optional<RelationChange>> changeFinder) {
+    Optional<String> sql;
     try {
-      return QueryRenamer.rewriteQuery(names.view().querySql(), this::findChange);
+      sql = QueryRenamer.rewriteQuery(names.view().querySql(), changeFinder);
     } catch (SqlException failure) {
       if (StoredViews.isTransient(failure)) {
         throw failure;
       }
       return names.view().querySql();
     }
+    return sql.orElseThrow(
+        () ->
+            new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                ("the definition of view \"%s\" cannot be printed with an added column in its"
+                        + " whole-row reference; replace * and the aliases of its joins by a column list")
+                    .formatted(names.view().name())));
   }
 
   /** Spares a listing of all views from parsing each. */
