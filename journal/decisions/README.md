@@ -96,6 +96,7 @@
 - [Real OID types, and where their names come from](catalog/oid_types_and_object_names.md)
 - [An OID is not reused](catalog/oids_are_not_reused.md)
 - [Table privileges and role limits](catalog/privileges.md)
+- [Row policies, custom settings and column privileges](catalog/row_policies_and_column_privileges.md)
 - [Schemas, and views that are bound by id](catalog/schemas_and_views_by_id.md)
 - [A typed catalog, keyed by relation id](catalog/typed_catalog_with_relation_ids.md)
 

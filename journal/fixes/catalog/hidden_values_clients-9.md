@@ -14,7 +14,7 @@ known after the rewrites, so all are hidden. Masking the printed text was reject
 cast below the view's join. `ErrorRedaction` now keeps only the SQLSTATE of such a statement's planning and execution errors, except for operational ones,
 which `convoy_require` can no longer raise. Whether a condition fails still depends on excluded rows, as in PostgreSQL. Closing that needs a barrier
 for failing conditions in every rewrite, which was not built; a barrier for all conditions would lose the indexes and shard pruning below views.
-This stays open; `known-issues/clients-9_view_is_no_barrier.slt` shows it.
+[Views with `security_barrier`](../../decisions/catalog/row_policies_and_column_privileges.md) prevent it.
 
 **Tests.** `HiddenValueTest`.
 

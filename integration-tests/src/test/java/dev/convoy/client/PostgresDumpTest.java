@@ -83,8 +83,7 @@ class PostgresDumpTest {
             "--text dump_source.dumped_loads.cutoff",
             "--text dump_source.dumped_loads.payload",
             "--text dump_source.dumped_loads.city",
-            "dumped_loads.twice",
-            "--omit-row-security")
+            "dumped_loads.twice")
         .doesNotContain("--text dump_source.dumped_loads.raw");
     convoy.assertFails("42P01", "TABLE dumped_loads");
 

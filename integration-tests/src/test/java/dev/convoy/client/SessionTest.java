@@ -187,13 +187,14 @@ class SessionTest {
   }
 
   @Test
-  void acceptsOnlyTheSetConfigCallOfAsyncpg() throws SQLException {
+  void runsSetConfigOnlyInAPlainSelect() throws SQLException {
     String query = "SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new";
     assertThat(first.queryRows(query)).containsExactly("off|off");
-    first.assertFails("0A000", "SELECT set_config('jit', 'on', false)");
+    first.assertFails("0A000", "SELECT set_config('jit', 'on', false) FROM pg_class");
     first.assertFails("0A000", "SELECT 1 FROM (SELECT set_config('timezone', 'UTC', false)) s");
     first.execute("BEGIN; SET LOCAL jit = on");
-    first.assertFails("0A000", query);
+    assertThat(first.queryRows(query)).containsExactly("on|off");
+    assertThat(first.queryValue("SHOW jit")).isEqualTo("off");
   }
 
   @Test
@@ -260,10 +261,10 @@ class SessionTest {
             "SHOW log_min_duration_statement",
             "TABLE pg_prepared_xacts",
             "SELECT relfrozenxid FROM pg_class",
-            "SET tenant.id = 1",
+            "SET SESSION AUTHORIZATION convoy",
             "SELECT current_time(0)",
             "SELECT INTERVAL '1 2' DAY TO HOUR",
-            "ALTER TABLE session_accounts FORCE ROW LEVEL SECURITY",
+            "ALTER TABLE session_accounts ENABLE TRIGGER ALL",
             "CREATE VIEW v AS SELECT 1 WITH CHECK OPTION",
             "COPY session_accounts TO PROGRAM 'true'",
             "TABLE information_schema.triggers",

@@ -117,15 +117,27 @@ final class AccessControlBuilder extends PostgresBaseVisitor<Statement> {
         : new GrantTarget.Databases(names);
   }
 
-  private static List<String> getPrivileges(PostgresParser.PrivilegesContext context) {
-    return context.privilege().stream().map(Lexemes::getName).toList();
+  private static List<Statement.PrivilegeItem> getPrivileges(
+      PostgresParser.PrivilegesContext context) {
+    return context.ALL() != null
+        ? List.of(new Statement.PrivilegeItem(null, Lexemes.getNames(context.identifierList())))
+        : context.privilege().stream()
+            .map(
+                item ->
+                    new Statement.PrivilegeItem(
+                        Lexemes.getTokenName(item.getStart()),
+                        Lexemes.getNames(item.identifierList())))
+            .toList();
   }
 
-  private static List<String> getRoleNames(PostgresParser.RoleNamesContext context) {
+  static List<String> getRoleNames(PostgresParser.RoleNamesContext context) {
     return context.roleName().stream().map(AccessControlBuilder::getRoleName).toList();
   }
 
   static String getRoleName(PostgresParser.RoleNameContext context) {
+    if (context.SESSION_USER() != null) {
+      return Statement.AccessControl.SESSION_USER;
+    }
     return context.identifier() == null
         ? Statement.AccessControl.CURRENT_USER
         : Lexemes.getName(context);

@@ -106,11 +106,14 @@ final class OptionBuilder {
 
   static Statement.SetSetting buildSetting(PostgresParser.SettingContext context, boolean isLocal) {
     String firstValue = context.optionValue(0).getText();
-    boolean isTimeZone = context.settingName() == null;
+    boolean isTimeZone = context.ZONE() != null;
     boolean isDefault =
         firstValue.equalsIgnoreCase("default")
             || (isTimeZone && firstValue.equalsIgnoreCase("local"));
-    String name = isTimeZone ? "timezone" : getSettingName(context.settingName());
+    String name =
+        isTimeZone
+            ? "timezone"
+            : context.ROLE() != null ? "role" : getSettingName(context.settingName());
     List<String> values = context.optionValue().stream().map(OptionBuilder::getValue).toList();
     String value =
         name.equals("search_path") ? NameLists.formatNames(values) : String.join(", ", values);

@@ -174,7 +174,8 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
         context.REPLACE() != null,
         Lexemes.getNames(context.identifierList()),
         queries.buildQuery(context.query()),
-        Lexemes.getSourceText(context.query()));
+        Lexemes.getSourceText(context.query()),
+        OptionBuilder.buildOptions(context.optionList()));
   }
 
   @Override
@@ -285,6 +286,21 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
   @Override
   public Statement visitAlterTable(PostgresParser.AlterTableContext context) {
     return TableDefinitionBuilder.buildAlterTable(context);
+  }
+
+  @Override
+  public Statement visitCreatePolicy(PostgresParser.CreatePolicyContext context) {
+    return PolicyBuilder.buildCreate(context);
+  }
+
+  @Override
+  public Statement visitAlterPolicy(PostgresParser.AlterPolicyContext context) {
+    return PolicyBuilder.buildAlter(context);
+  }
+
+  @Override
+  public Statement visitDropPolicy(PostgresParser.DropPolicyContext context) {
+    return PolicyBuilder.buildDrop(context);
   }
 
   @Override

@@ -22,18 +22,18 @@ final class SyntaxErrors {
       Pattern.compile(
           "(?:(?:CREATE|ALTER|DROP)(?: OR REPLACE)?(?: GLOBAL| LOCAL| TRUSTED| PROCEDURAL| CONSTRAINT)*"
               + " (?:(?:TEMP|TEMPORARY|RECURSIVE|FOREIGN|DEFAULT) \\w+"
-              + "|AGGREGATE|CAST|COLLATION|DATABASE|DOMAIN|EXTENSION|FUNCTION|GROUP|INDEX|OPERATOR|POLICY|PROCEDURE|PUBLICATION"
+              + "|AGGREGATE|CAST|COLLATION|DATABASE|DOMAIN|EXTENSION|FUNCTION|GROUP|INDEX|OPERATOR|PROCEDURE|PUBLICATION"
               + "|ACCESS METHOD|CONVERSION|EVENT TRIGGER|LANGUAGE|LARGE OBJECT|TRANSFORM|ROUTINE|TEXT SEARCH|USER MAPPING"
               + "|RULE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TRIGGER|TYPE)"
               + "|ALTER VIEW|CALL|CHECKPOINT|CLUSTER|COMMENT ON (?!TABLE|VIEW|MATERIALIZED|SCHEMA|INDEX|COLUMN)\\w+|DO|LISTEN|LOAD|NOTIFY|ALTER MATERIALIZED VIEW|REINDEX|SECURITY LABEL"
               + "|IMPORT FOREIGN SCHEMA|PREPARE TRANSACTION|(?:COMMIT|END|ROLLBACK|ABORT)(?: WORK| TRANSACTION)? (?:PREPARED|AND (?:NO )?CHAIN)"
-              + "|SET (?:LOCAL |SESSION )?(?:ROLE|XML OPTION|NAMES|SCHEMA|TIME ZONE INTERVAL|CONSTRAINTS|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)"
+              + "|SET (?:LOCAL |SESSION )?(?:XML OPTION|NAMES|SCHEMA|TIME ZONE INTERVAL|CONSTRAINTS|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)"
               + "|(?:FETCH|MOVE) (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD))\\b");
 
   private static final Pattern UNSUPPORTED_ACCESS_CLAUSE =
       Pattern.compile(
           "\\b(?:(?:GRANT|ADMIN) OPTION|GRANTED BY|RENAME TO"
-              + "|ON (?:ALL )?(?:SEQUENCES(?= TO| FROM)|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE|TABLESPACE|FOREIGN|LARGE OBJECT|PARAMETER)S?)\\b|\\(");
+              + "|ON (?:ALL )?(?:SEQUENCES(?= TO| FROM)|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE|TABLESPACE|FOREIGN|LARGE OBJECT|PARAMETER)S?)\\b");
 
   /** By the word at which parsing stops, or that word and the one before it. */
   private static final Map<String, String> UNSUPPORTED_CLAUSES =
@@ -76,11 +76,11 @@ final class SyntaxErrors {
           UNSUPPORTED_ACCESS_CLAUSE.matcher(
               tokens.stream()
                   .map(SyntaxErrors::getWord)
-                  .filter(word -> word.matches("\\w+|\\("))
+                  .filter(word -> word.matches("\\w+"))
                   .collect(Collectors.joining(" ")));
       if (clause.find()) {
         return SqlException.createUnsupported(
-            getWord(tokens.getFirst()) + " ... " + clause.group().replace("(", "(columns)"));
+            getWord(tokens.getFirst()) + " ... " + clause.group());
       }
     }
     if (offendingToken.getType() == Token.EOF) {

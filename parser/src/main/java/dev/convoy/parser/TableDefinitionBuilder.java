@@ -137,6 +137,10 @@ final class TableDefinitionBuilder {
       case PostgresParser.RenameConstraintContext rename ->
           new TableChange.RenameConstraint(
               Lexemes.getName(rename.identifier(0)), Lexemes.getName(rename.identifier(1)));
+      case PostgresParser.SetRowSecurityContext set ->
+          set.FORCE() == null
+              ? new TableChange.EnableRowSecurity(set.ENABLE() != null)
+              : new TableChange.ForceRowSecurity(set.NO() == null);
       case PostgresParser.ValidateConstraintContext validate ->
           new TableChange.ValidateConstraint(Lexemes.getName(validate.identifier()));
       case PostgresParser.SetTypeContext set -> {
@@ -220,7 +224,7 @@ final class TableDefinitionBuilder {
         name, Lexemes.getSourceText(removeParentheses(context.expression())), isValidated);
   }
 
-  private static ParserRuleContext removeParentheses(ParserRuleContext node) {
+  static ParserRuleContext removeParentheses(ParserRuleContext node) {
     if (node instanceof PostgresParser.ParenthesizedContext list
         && list.DOT() == null
         && list.expressions().expression().size() == 1) {

@@ -34,6 +34,9 @@ final class UnsupportedClauses {
                   + "|REPLICA|CASCADE|FORCE|NO \\w+|STATISTICS|STORAGE|COMPRESSION|EXPRESSION|USING INDEX|INCLUDE) ",
               "ALTER TABLE ... $1"),
           new Rule(
+              "ALTER TABLE .* (ENABLE|DISABLE) @(?:TRIGGER|RULE|REPLICA|ALWAYS) ",
+              "ALTER TABLE ... $1"),
+          new Rule(
               "ALTER TABLE .* SET @(WITHOUT|(?:UN)?LOGGED|TABLESPACE|ACCESS METHOD) ",
               "ALTER TABLE ... SET $1"),
           new Rule("ALTER TABLE @ALL IN ", "ALTER TABLE ALL IN TABLESPACE"),

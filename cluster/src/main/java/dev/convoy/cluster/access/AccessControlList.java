@@ -4,10 +4,14 @@ import com.google.common.collect.Sets;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 public record AccessControlList(
     String ownerName,
     Map<String, Set<Privilege>> grants,
-    @Appended @Nullable Set<Privilege> revokedOwnerPrivileges,
+    @Nullable Set<Privilege> revokedOwnerPrivileges,
+    List<ColumnGrant> columnGrants,
     @Appended @Nullable Map<String, Set<Privilege>> unscopedGrants) {
   /** The owner of an object whose role no longer exists. No role has this name. */
   public static final String DROPPED_OWNER_NAME = "";
@@ -43,7 +48,7 @@ public record AccessControlList(
       String ownerName,
       Map<String, Set<Privilege>> grants,
       @Nullable Set<Privilege> revokedOwnerPrivileges) {
-    this(ownerName, grants, revokedOwnerPrivileges, null);
+    this(ownerName, grants, revokedOwnerPrivileges, List.of(), null);
   }
 
   public static AccessControlList create(String ownerName, Map<String, Set<Privilege>> grants) {
@@ -62,7 +67,16 @@ public record AccessControlList(
         : new AccessControlList(
             newOwnerName,
             withoutGrantee(ownerName).grants,
-            Sets.difference(getRevokedPrivileges(), grants.getOrDefault(newOwnerName, Set.of())));
+            Sets.difference(getRevokedPrivileges(), grants.getOrDefault(newOwnerName, Set.of())),
+            columnGrants.stream()
+                .map(
+                    grant ->
+                        grant.granteeName().equals(ownerName)
+                            ? new ColumnGrant(newOwnerName, grant.columnId(), grant.privilege())
+                            : grant)
+                .distinct()
+                .toList(),
+            null);
   }
 
   /** Applies a GRANT or REVOKE, also to the privileges that the owner has without a grant. */
@@ -80,7 +94,9 @@ public record AccessControlList(
     return new AccessControlList(
         ownerName,
         grants,
-        isRevoke ? Sets.union(revoked, privileges) : Sets.difference(revoked, privileges));
+        isRevoke ? Sets.union(revoked, privileges) : Sets.difference(revoked, privileges),
+        columnGrants,
+        unscopedGrants);
   }
 
   /**
@@ -114,6 +130,7 @@ public record AccessControlList(
         ownerName,
         changeGrants(grants, granteeName, privileges, isRevoke),
         revokedOwnerPrivileges,
+        columnGrants,
         unscopedGrants == null
             ? null
             : changeGrants(unscopedGrants, granteeName, privileges, true));
@@ -147,7 +164,33 @@ public record AccessControlList(
   }
 
   public AccessControlList withoutGrantee(String granteeName) {
-    return withChangedGrant(granteeName, EnumSet.allOf(Privilege.class), true);
+    return withChangedGrant(granteeName, EnumSet.allOf(Privilege.class), true)
+        .withoutColumnGrants(grant -> grant.granteeName().equals(granteeName));
+  }
+
+  public AccessControlList withColumnGrant(ColumnGrant grant) {
+    return new AccessControlList(
+        ownerName,
+        grants,
+        revokedOwnerPrivileges,
+        Stream.concat(columnGrants.stream(), Stream.of(grant)).distinct().toList(),
+        unscopedGrants);
+  }
+
+  public AccessControlList withoutColumnGrants(Predicate<ColumnGrant> isRemoved) {
+    return new AccessControlList(
+        ownerName,
+        grants,
+        revokedOwnerPrivileges,
+        columnGrants.stream().filter(isRemoved.negate()).toList(),
+        unscopedGrants);
+  }
+
+  /** Returns the roles with a grant on the object or on one of its columns. */
+  public Set<String> listGranteeNames() {
+    Set<String> names = new TreeSet<>(grants.keySet());
+    columnGrants.forEach(grant -> names.add(grant.granteeName()));
+    return names;
   }
 
   /** Returns whether one of {@code roleNames} has {@code privilege}. */

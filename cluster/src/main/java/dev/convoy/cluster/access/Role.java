@@ -31,10 +31,11 @@ public record Role(
     int connectionLimit,
     @Nullable Long validUntil,
     Map<String, String> settings,
-    Map<String, String> ownSettings) {
+    Map<String, String> ownSettings,
+    boolean bypassesRowSecurity) {
   /** The superuser that every cluster has. */
   public static final Role ADMINISTRATOR =
-      new Role("convoy", 0, true, true, null, Set.of(), -1, null, Map.of(), Map.of());
+      new Role("convoy", 0, true, true, null, Set.of(), -1, null, Map.of(), Map.of(), false);
 
   /** The grantee that stands for all roles. */
   public static final String PUBLIC_NAME = "public";
@@ -43,6 +44,7 @@ public record Role(
   public static final class Builder {
     public boolean canLogin;
     public boolean isSuperuser;
+    public boolean bypassesRowSecurity;
     public @Nullable String passwordVerifier;
     public int connectionLimit;
     public @Nullable Long validUntil;
@@ -53,6 +55,7 @@ public record Role(
     private Builder(Role role) {
       canLogin = role.canLogin;
       isSuperuser = role.isSuperuser;
+      bypassesRowSecurity = role.bypassesRowSecurity;
       passwordVerifier = role.passwordVerifier;
       connectionLimit = role.connectionLimit;
       validUntil = role.validUntil;
@@ -64,7 +67,7 @@ public record Role(
 
   /** Returns a role that cannot log in and has no privilege. */
   public static Role create(String name, long id) {
-    return new Role(name, id, false, false, null, Set.of(), -1, null, Map.of(), Map.of());
+    return new Role(name, id, false, false, null, Set.of(), -1, null, Map.of(), Map.of(), false);
   }
 
   public Role withChanges(Consumer<Builder> change) {
@@ -80,7 +83,8 @@ public record Role(
         builder.connectionLimit,
         builder.validUntil,
         builder.settings,
-        builder.ownSettings);
+        builder.ownSettings,
+        builder.bypassesRowSecurity);
   }
 
   public boolean isAdministrator() {

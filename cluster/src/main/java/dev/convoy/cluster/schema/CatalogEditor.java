@@ -2,7 +2,9 @@ package dev.convoy.cluster.schema;
 
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -263,10 +265,25 @@ public final class CatalogEditor {
 
   private void putRelation(RelationDescriptor relation) {
     requireUnused(CatalogContents.Name.of(relation), relation.relationId());
+    boolean isNew = contents.findRelation(relation.relationId()).isEmpty();
     putValue(CatalogMap.RELATIONS, relation.relationId(), relation);
     contents.listOwnedSequences(relation.relationId()).stream()
         .filter(sequence -> !relation.columnIds().contains(sequence.getOwnerColumnId()))
         .forEach(sequence -> removeRelation(sequence.relationId()));
+    if (!isNew) {
+      checkPolicies();
+      contents
+          .find(CatalogMap.RELATION_PRIVILEGES, relation.relationId())
+          .ifPresent(
+              list -> {
+                var remaining =
+                    list.withoutColumnGrants(
+                        grant -> !relation.columnIds().contains(grant.columnId()));
+                if (!remaining.equals(list)) {
+                  putValue(CatalogMap.RELATION_PRIVILEGES, relation.relationId(), remaining);
+                }
+              });
+    }
   }
 
   /** A null {@code renamed} drops the defaults that use {@code relation}. */
@@ -276,6 +293,25 @@ public final class CatalogEditor {
       alterTable(
           table.descriptor(),
           SequenceReferences.replaceCalls(table.descriptor(), relation, renamed));
+    }
+  }
+
+  /** Raises 0A000 if the subquery of a policy has lost its meaning. */
+  private void checkPolicies() {
+    for (RelationDescriptor relation : contents.getMap(CatalogMap.RELATIONS).values()) {
+      for (RowPolicy policy : RowSecurity.of(relation).policies()) {
+        for (RowPolicy.Dependency dependency : policy.dependencies()) {
+          if (contents
+              .findRelation(dependency.relationId())
+              .filter(dependency::isSatisfiedBy)
+              .isEmpty()) {
+            throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "cannot change the names or types in relation \"%s\" that policy \"%s\" of table \"%s\" uses with a subquery; drop the policy and create it again"
+                    .formatted(dependency.name(), policy.name(), relation.name()));
+          }
+        }
+      }
     }
   }
 
@@ -293,6 +329,7 @@ public final class CatalogEditor {
         .forEach(sequence -> removeRelation(sequence.relationId()));
     replaceSequenceCalls(relation, null);
     droppedRelationIds.add(relationId);
+    checkPolicies();
   }
 
   private <K extends Comparable<K>, V> void putEntry(CatalogMap<K, V> map, CatalogEntry entry) {

@@ -59,6 +59,7 @@ final class AlterTableBinder {
   private final ConstraintDraft constraints;
   private final UniqueIndexDraft indexes;
   private final ColumnSequences sequences;
+  private final PolicyDraft policies;
   private final Scan scan;
   private final List<ColumnDescriptor> columns;
 
@@ -92,6 +93,7 @@ final class AlterTableBinder {
                 .orElseGet(() -> new RelationDescriptor.Table(table.tableId(), table, List.of()));
     indexes = new UniqueIndexDraft(context, context.catalog.listUniqueIndexes(table.tableId()));
     constraints = new ConstraintDraft(context, relation.constraints(), indexes);
+    policies = new PolicyDraft(context, table, TableConstraint.RowSecurity.of(relation));
     primaryKeyName = table.getPrimaryKeyName();
     sequences = new ColumnSequences(context, table.schema(), table.name());
     definitions = new DefinitionBinder(context);
@@ -135,7 +137,7 @@ final class AlterTableBinder {
         droppedOrdinals,
         rewritesRows ? Binder.createQuery(context, rows) : null,
         drop,
-        constraints.getConstraints(),
+        policies.getSecurity().replaceIn(constraints.getConstraints()),
         rewritesRows || constraints.listPendingChecks().isEmpty()
             ? null
             : bindViolatedCheck(draft, rows),
@@ -239,6 +241,7 @@ final class AlterTableBinder {
           int index = getIndex(columnName);
           addDependents("column " + columnName, listColumnDependents(columnName), isCascade);
           addSequenceDependents(columnName, isCascade);
+          policies.dropColumn(columnName, isCascade);
           dropColumn(index);
         }
       }
@@ -272,6 +275,7 @@ final class AlterTableBinder {
         }
         replaceColumn(columnName, column -> sequences.dropIdentity(column, ifExists));
       }
+      case TableChange.SecurityChange security -> policies.applyChange(security);
 
       case TableChange.RenameColumn(String columnName, String newName) -> {
         DefinitionBinder.rejectDuplicateNames(
@@ -284,6 +288,7 @@ final class AlterTableBinder {
                     newName, column.type(), column.isNullable(), column.defaultSql()));
         constraints.renameColumn(columnName, newName);
         indexes.renameColumn(columnName, newName);
+        policies.renameColumn(columnName, newName);
         primaryKey =
             primaryKey.stream()
                 .map(keyName -> keyName.equals(columnName) ? newName : keyName)
@@ -335,6 +340,7 @@ final class AlterTableBinder {
           SqlState.FEATURE_NOT_SUPPORTED,
           "cannot alter type of column \"" + column.name() + "\" twice");
     }
+    policies.checkTypeChange(column.name());
     List<RelationDescriptor> views = listColumnDependents(column.name());
     if (!views.isEmpty()) {
       throw new SqlException(

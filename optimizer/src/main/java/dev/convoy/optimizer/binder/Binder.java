@@ -71,7 +71,17 @@ public final class Binder {
       Statement.Bindable statement,
       List<? extends Expression> parameters,
       ReadListener readListener) {
+    return bind(statement, parameters, readListener, PolicyProvider.NONE);
+  }
+
+  /** As {@link #bind(Statement.Bindable, List, ReadListener)}, and enforces {@code policies}. */
+  public BoundStatement bind(
+      Statement.Bindable statement,
+      List<? extends Expression> parameters,
+      ReadListener readListener,
+      PolicyProvider policies) {
     BindingContext context = createContext(Parameters.createValues(parameters));
+    context.policies = policies;
     context.readListener = readListener;
     return bindStatement(context, statement);
   }
@@ -173,7 +183,9 @@ public final class Binder {
   private static BoundStatement bindStatement(
       BindingContext context, Statement.Bindable statement) {
     try {
-      return dispatchStatement(context, statement);
+      BoundStatement bound = dispatchStatement(context, statement);
+      context.columnReads.reportReads();
+      return bound;
     } catch (SqlException failure) {
       throw TypeResolver.classifyRowType(failure, context);
     }
@@ -252,6 +264,9 @@ public final class Binder {
 
   private static BoundStatement bindCopyFrom(BindingContext context, Statement.CopyFrom copy) {
     TargetTable target = new TargetTable(context, context.getStoredTable(copy.table()));
+    if (new PolicyBinder(context, target.descriptor()).isActive()) {
+      throw SqlException.createUnsupported("COPY FROM with row-level security");
+    }
     List<Integer> ordinals = target.getOrdinals(copy.columnNames());
     Map<Integer, Expression> defaults =
         IntStream.range(0, target.getColumnCount())

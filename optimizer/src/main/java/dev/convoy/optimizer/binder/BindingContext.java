@@ -111,6 +111,13 @@ final class BindingContext {
 
   ReadListener readListener = (_, _, _) -> {};
 
+  final ColumnReads columnReads = new ColumnReads(this);
+
+  PolicyProvider policies = PolicyProvider.NONE;
+
+  /** The table id and the text of each policy condition that is being bound. */
+  final Set<String> expandedPolicies = new HashSet<>();
+
   SearchPath searchPath = SearchPath.DEFAULT;
 
   /** The innermost view that is being expanded. */

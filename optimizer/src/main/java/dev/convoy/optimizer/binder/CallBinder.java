@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds scalar, aggregate and set-returning calls, and passes window calls to {@link WindowBinder}.
@@ -113,10 +114,16 @@ final class CallBinder {
 
   Expression bindScalarCall(String name, List<Expression> arguments) {
     // Checked here, because a call whose result is not read is never evaluated.
-    if (name.equals("set_config") && arguments.size() == 3 && !disablesJit(arguments)) {
-      throw SqlException.createUnsupported("PostgreSQL's function set_config");
+    if (name.equals("set_config")
+        && arguments.size() == 3
+        && !context.parameters.arePlaceholders()) {
+      throw SqlException.createUnsupported(
+          "set_config other than in the first items of a SELECT without other clauses");
     }
-    Expression value = arguments.isEmpty() ? context.functions.findValue(name) : null;
+    Expression value =
+        arguments.isEmpty()
+            ? context.functions.findValue(name)
+            : name.equals("current_setting") ? bindCustomSetting(arguments) : null;
     if (value != null) {
       return value;
     }
@@ -168,11 +175,24 @@ final class CallBinder {
     return result;
   }
 
-  private static boolean disablesJit(List<Expression> arguments) {
-    return arguments.get(0) instanceof Constant(_, String name)
-        && name.equals("jit")
-        && arguments.get(1) instanceof Constant(_, String value)
-        && value.equals("off");
+  /**
+   * Returns the result of current_setting without a subquery, or null unless {@code arguments} are
+   * constants that name a custom parameter.
+   */
+  private @Nullable Expression bindCustomSetting(List<Expression> arguments) {
+    Expression isOptional = arguments.size() == 2 ? arguments.getLast() : Constant.FALSE;
+    if (arguments.size() > 2
+        || !(arguments.getFirst() instanceof Constant(_, String name))
+        || !(isOptional instanceof Constant(_, Boolean allowsMissing))) {
+      return null;
+    }
+    Expression value = context.functions.findSetting(name);
+    return value instanceof Constant(_, Object text) && text == null && !allowsMissing
+        ? context.factory.createCall(
+            "convoy_require",
+            List.of(
+                value, new Constant(SqlType.TEXT, "PARAMETER"), new Constant(SqlType.TEXT, name)))
+        : value;
   }
 
   Expression expandFunction(String name, SqlFunction function, List<Expression> arguments) {

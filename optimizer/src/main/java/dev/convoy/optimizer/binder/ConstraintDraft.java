@@ -4,7 +4,6 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,25 +93,14 @@ final class ConstraintDraft {
   }
 
   void addCheck(TableDescriptor table, ConstraintDefinition.Check check) {
-    int literalCount = context.relationLiteralCount;
-    int sideEffectCount = context.sideEffectCount;
     String sql =
-        context.timeLiterals.makeAbsolute(
-            check.conditionSql(),
-            () ->
-                new RowExpressions(context, table)
-                    .bindCheck(SqlParser.parseExpression(check.conditionSql())));
+        new RowExpressions(context, table)
+            .normalizeCondition(
+                check.conditionSql(),
+                "check constraint",
+                expressions ->
+                    expressions.bindCheck(SqlParser.parseExpression(check.conditionSql())));
     Set<String> columnNames = SqlParser.listColumnNames(sql);
-    if (!FromBinder.getColumnNames(table).containsAll(columnNames)) {
-      throw SqlException.createUnsupported("a whole-row reference in a check constraint");
-    }
-    if (context.relationLiteralCount > literalCount
-        || context.sideEffectCount > sideEffectCount
-        || Expressions.usesSequence(
-            new RowExpressions(context, table).bindCheck(SqlParser.parseExpression(sql)))) {
-      throw SqlException.createUnsupported(
-          "a check constraint that names a relation or has a side effect");
-    }
     String name =
         Objects.requireNonNullElseGet(
             check.name(),
@@ -125,12 +112,7 @@ final class ConstraintDraft {
                     candidate -> isNameInUse(table, candidate)));
     requireUnusedName(table, name);
     long constraintId = ThreadLocalRandom.current().nextLong();
-    constraints.add(
-        new TableConstraint.Check(
-            constraintId,
-            name,
-            SqlParser.renameColumns(sql, UnaryOperator.identity()),
-            check.isValidated()));
+    constraints.add(new TableConstraint.Check(constraintId, name, sql, check.isValidated()));
     if (check.isValidated()) {
       uncheckedIds.add(constraintId);
     }

@@ -6,8 +6,11 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.ObjectKind;
@@ -65,6 +68,7 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
       }
     }
     if (!isCascade) {
+      rejectDependentPolicies(objects);
       Set<RelationDescriptor> expected = new LinkedHashSet<>(addOwnedSequences(objects));
       rejectDependents(
           objects.stream().map(DropBinder::describeObject).collect(Collectors.joining(", ")),
@@ -121,6 +125,25 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop %s because the default of column %s of %s depends on it; use CASCADE to drop both"
                   .formatted(describeObject(sequence), column.name(), describeObject(table)));
+        }
+      }
+    }
+  }
+
+  private void rejectDependentPolicies(List<RelationDescriptor> objects) {
+    for (TableDescriptor table : catalog.getTables()) {
+      for (RowSecurity security : catalog.listConstraints(table, RowSecurity.class)) {
+        for (RowPolicy policy : security.policies()) {
+          if (objects.stream().anyMatch(object -> policy.dependsOn(object.relationId()))
+              && catalog
+                  .findRelation(table.schema(), table.name())
+                  .filter(objects::contains)
+                  .isEmpty()) {
+            throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop a relation on which policy %s of table %s depends; use CASCADE to drop both"
+                    .formatted(policy.name(), table.name()));
+          }
         }
       }
     }

@@ -5,6 +5,7 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
@@ -254,7 +255,12 @@ final class FromBinder {
                       new SortKey(scan.columns().get(columnNames.indexOf(column)), false, false))
               .toList();
     }
-    return recordReference(name, Relation.create(scan, columnNames));
+    return recordReference(
+        name,
+        Relation.create(scan, columnNames)
+            .withPlan(
+                new PolicyBinder(context, table.get())
+                    .filterRows(scan, List.of(RowPolicy.Command.SELECT))));
   }
 
   private void addDependency(String schema, String name) {
@@ -290,7 +296,9 @@ final class FromBinder {
     return recordReference(name, ViewBinder.bindStoredView(context, view));
   }
 
-  private Relation recordReference(QualifiedName name, Relation relation) {
+  private Relation recordReference(QualifiedName name, Relation bound) {
+    Relation relation =
+        context.columnReads.trackRelation(context.resolveName(name).orElseThrow(), bound);
     Relation recorded =
         context.viewDependencies == null
             ? relation

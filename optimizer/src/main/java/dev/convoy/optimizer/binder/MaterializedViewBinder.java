@@ -24,7 +24,8 @@ record MaterializedViewBinder(BindingContext context) {
                     false,
                     definition.columnNames(),
                     definition.query(),
-                    create.querySql()));
+                    create.querySql(),
+                    List.of()));
     context.resetQueryCount();
     BoundStatement.CreateTable table = new DefinitionBinder(context).bindCreateTableAs(definition);
     return new BoundStatement.CreateTable(

@@ -4,6 +4,7 @@ import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.MergeClause;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.RowPolicy.Command;
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
@@ -64,7 +65,10 @@ final class MergeBinder {
     PlanBuilder builder =
         new PlanBuilder(
             context,
-            new LogicalJoinBuilder(context, source.plan(), scan)
+            new LogicalJoinBuilder(
+                    context,
+                    source.plan(),
+                    writes.policies.filterRows(scan, List.of(Command.SELECT)))
                 .createJoin(
                     merge.clauses().stream().allMatch(MergeClause::isMatched)
                         ? FromItem.JoinType.INNER
@@ -82,7 +86,11 @@ final class MergeBinder {
     builder.addFilter(hasAction(clauseIndex, action -> !(action instanceof MergeClause.DoNothing)));
     rejectRepeatedTargets(builder);
     List<Column> row =
-        new ArrayList<>(writes.computeRow(builder, bindNewRow(clauseIndex, getScope)));
+        new ArrayList<>(
+            addPolicyChecks(
+                builder,
+                clauseIndex,
+                writes.computeRow(builder, bindNewRow(clauseIndex, getScope))));
     row.add(
         builder.computeColumn(
             new Not(hasAction(clauseIndex, MergeClause.Delete.class::isInstance))));
@@ -95,6 +103,24 @@ final class MergeBinder {
         List.of(),
         null,
         keepsKeys);
+  }
+
+  /** As in PostgreSQL, a visible row that its action may not change is an error. */
+  private List<Column> addPolicyChecks(PlanBuilder builder, Column clauseIndex, List<Column> row) {
+    PolicyBinder policies = writes.policies;
+    if (!policies.isActive()) {
+      return row;
+    }
+    Expression isUpdate = hasAction(clauseIndex, MergeClause.Update.class::isInstance);
+    Expression isDelete = hasAction(clauseIndex, MergeClause.Delete.class::isInstance);
+    Expression isInsert = hasAction(clauseIndex, MergeClause.Insert.class::isInstance);
+    return writes.addChecks(
+        builder,
+        row,
+        policies.bindCheck(isUpdate, writes.getRow(scan), List.of(Command.UPDATE), false),
+        policies.bindCheck(isDelete, writes.getRow(scan), List.of(Command.DELETE), false),
+        policies.bindCheck(isUpdate, row, List.of(Command.UPDATE, Command.SELECT), true),
+        policies.bindCheck(isInsert, row, List.of(Command.INSERT), true));
   }
 
   private void rejectUnreachableClauses() {

@@ -101,7 +101,7 @@ record ObjectBinder(BindingContext context) {
   }
 
   BoundStatement bindAlter(Statement.AlterTable alter) {
-    String commandTag = "ALTER " + alter.kind().getKeywords();
+    String commandTag = alter.getCommandTag();
     if (alter.ifExists() && !containsObject(alter.name())) {
       return skipMissing(commandTag, alter.name());
     }

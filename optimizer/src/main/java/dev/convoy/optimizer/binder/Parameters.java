@@ -65,6 +65,11 @@ final class Parameters {
     return values != null && !values.isEmpty() && values.getFirst() instanceof Column;
   }
 
+  /** Returns whether the statement is only described, and not executed. */
+  boolean arePlaceholders() {
+    return values == null;
+  }
+
   /** Starts the next statement of a write set. */
   void setValues(List<Constant> newValues) {
     values = newValues;

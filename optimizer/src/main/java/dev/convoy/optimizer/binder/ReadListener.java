@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.catalog.ViewDescriptor;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Is told each table and view that a statement names in a FROM clause. */
@@ -10,4 +11,13 @@ public interface ReadListener {
    * itself.
    */
   void handleRead(String schema, String name, @Nullable ViewDescriptor enclosingView);
+
+  /**
+   * Returns what receives the ordinal of each column that the statement reads of a relation, also
+   * of the target of a write. Null spares tracking the columns.
+   */
+  default @Nullable IntConsumer findColumnListener(
+      String schema, String name, @Nullable ViewDescriptor enclosingView) {
+    return null;
+  }
 }

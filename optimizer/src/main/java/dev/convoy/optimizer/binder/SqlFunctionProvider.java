@@ -25,4 +25,12 @@ public interface SqlFunctionProvider {
   default ObjectNames getObjectNames() {
     return ObjectNames.NONE;
   }
+
+  /**
+   * Returns the text of the custom parameter {@code name}, which is NULL if it is undefined.
+   * Returns null for other parameters.
+   */
+  default @Nullable Expression findSetting(String name) {
+    return null;
+  }
 }

@@ -1,10 +1,12 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -31,7 +33,9 @@ final class ViewBinder {
     Relation relation =
         context.timeLiterals.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
     context.enclosingView = outerView;
-    return relation;
+    return view.isSecurityBarrier()
+        ? relation.withPlan(Limit.createBarrier(relation.plan()))
+        : relation;
   }
 
   /** Returns exactly the columns with which {@code view} was created. */
@@ -118,7 +122,8 @@ final class ViewBinder {
             context.timeLiterals.makeAbsolute(
                 create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
             context.searchPath.schemas(),
-            dependencies.listReferences());
+            dependencies.listReferences(),
+            isSecurityBarrier(create.options()));
     if (create.orReplace()) {
       context
           .catalog
@@ -127,6 +132,15 @@ final class ViewBinder {
       context.catalog.findView(schema, name).ifPresent(old -> checkReplacement(old, view));
     }
     return new BoundStatement.CreateView(view, dependencies.listDependencies(), create.orReplace());
+  }
+
+  private static boolean isSecurityBarrier(List<Option> options) {
+    for (Option option : options) {
+      if (!option.name().equals("security_barrier")) {
+        throw SqlException.createUnsupported("the view option " + option.name());
+      }
+    }
+    return options.stream().anyMatch(Option::getBoolean);
   }
 
   private void checkReplacement(ViewDescriptor oldView, ViewDescriptor view) {

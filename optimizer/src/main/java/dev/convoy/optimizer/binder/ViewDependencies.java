@@ -55,6 +55,7 @@ final class ViewDependencies {
       return bound;
     }
     Relation projected = bound.projectValues(context);
+    context.columnReads.reportReads();
     // The query of a view that is read has used the columns that it passes on.
     projected.getColumns().forEach(context.usedColumns::remove);
     addValues(name, projected.values());

@@ -8,10 +8,12 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RowPolicy.Command;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
+import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
@@ -60,6 +62,7 @@ final class WriteBinder {
   final TableDescriptor table;
   final TargetTable target;
   final String targetName;
+  final PolicyBinder policies;
   private @Nullable Column statementIndex;
   private List<ConflictKey> conflictKeys = List.of();
   private boolean mayRepeatKeys;
@@ -82,6 +85,7 @@ final class WriteBinder {
     }
     table = context.getUserTable(targetItem.name());
     target = new TargetTable(context, table);
+    policies = new PolicyBinder(context, table);
     targetName = targetItem.alias() == null ? table.name() : targetItem.alias().name();
   }
 
@@ -107,7 +111,14 @@ final class WriteBinder {
       List<SelectItem> returning,
       @Nullable BiFunction<List<Column>, List<Column>, ConflictAction> actionBinder) {
     PlanBuilder builder = new PlanBuilder(context, source.plan());
-    List<Column> row = computeRow(builder, source.values());
+    List<Column> row =
+        checkNewRow(
+            builder,
+            computeRow(builder, source.values()),
+            onConflict != null
+                    && (onConflict.constraintName() != null || !onConflict.columnNames().isEmpty())
+                ? List.of(Command.INSERT, Command.SELECT)
+                : policies.listCommands(Command.INSERT, returning));
 
     conflictKeys = onConflict == null ? List.of() : ConflictKey.listKeys(target, onConflict);
     if (onConflict != null && !conflictKeys.isEmpty()) {
@@ -166,7 +177,11 @@ final class WriteBinder {
         hasDistinctKeys || context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
     builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
     Expression isNew = new IsNull(existing.columns().getLast());
-    ConflictAction action = actionBinder.apply(getRow(existing), proposedRow);
+    boolean checksUpdates = updatesRows && policies.isActive();
+    List<Command> commands = List.of(Command.UPDATE, Command.SELECT);
+    List<Column> existingRow =
+        checksUpdates ? maskHiddenRow(builder, getRow(existing), commands) : getRow(existing);
+    ConflictAction action = actionBinder.apply(existingRow, proposedRow);
     List<Expression> updatedRow = action.updatedRow();
     Expression condition =
         !updatesRows
@@ -174,6 +189,13 @@ final class WriteBinder {
             : onConflict.where() == null
                 ? Constant.TRUE
                 : new Case(List.of(isNew, Constant.TRUE, action.condition()));
+    if (checksUpdates) {
+      condition =
+          new Coalesce(
+              List.of(
+                  policies.bindCheck(new Not(isNew), getRow(existing), commands, false),
+                  condition));
+    }
     Expression writeTest =
         hasUniqueKey || !updatesRows
             ? condition
@@ -198,6 +220,13 @@ final class WriteBinder {
                                     updatedRow.get(index))))
                     .toList())
             : proposedRow;
+    if (checksUpdates) {
+      row =
+          addChecks(
+              builder,
+              row,
+              policies.bindCheck(new And(List.of(new Not(isNew), isWritten)), row, commands, true));
+    }
     return createWrite(
         BoundStatement.WriteKind.INSERT,
         builder,
@@ -209,7 +238,7 @@ final class WriteBinder {
         listKeyOrdinals().stream()
             .allMatch(
                 ordinal ->
-                    updatedRow.get(ordinal).equals(getRow(existing).get(ordinal))
+                    updatedRow.get(ordinal).equals(existingRow.get(ordinal))
                         || (conflictKey.ordinals().contains(ordinal)
                             && updatedRow.get(ordinal).equals(proposedRow.get(ordinal)))));
   }
@@ -472,7 +501,14 @@ final class WriteBinder {
 
   BoundStatement.Write bindUpdate(Statement.Update update) {
     Scan scan = FromBinder.createScan(context, table, true);
-    FromBinder.Source source = selectRows(scan, update.from(), update.where());
+    List<Command> commands =
+        policies.listCommands(
+            Command.UPDATE,
+            update.assignments(),
+            update.from(),
+            update.where(),
+            update.returning());
+    FromBinder.Source source = selectRows(scan, commands, update.from(), update.where());
     if (context.parameters.isOrderedInference()) {
       scope.block().clause = Clause.RETURNING;
       var _ =
@@ -490,12 +526,13 @@ final class WriteBinder {
     Namespace others =
         new Namespace(
             source.namespace().fields().stream().skip(newRow.size()).toList(), otherTables);
+    List<Column> checkedRow = checkNewRow(builder, newRow, commands);
     return createWrite(
         BoundStatement.WriteKind.UPDATE,
         builder,
         getRowAddress(scan, true),
-        newRow,
-        createNamespace(targetName, newRow).concatenate(others),
+        checkedRow,
+        createNamespace(targetName, checkedRow).concatenate(others),
         update.returning(),
         null,
         keepsKeys(scan, newRow));
@@ -508,7 +545,13 @@ final class WriteBinder {
 
   BoundStatement.Write bindDelete(Statement.Delete delete) {
     Scan scan = FromBinder.createScan(context, table, true);
-    FromBinder.Source source = selectRows(scan, delete.using(), delete.where());
+    FromBinder.Source source =
+        selectRows(
+            scan,
+            policies.listCommands(
+                Command.DELETE, delete.using(), delete.where(), delete.returning()),
+            delete.using(),
+            delete.where());
     return createWrite(
         BoundStatement.WriteKind.DELETE,
         new PlanBuilder(context, source.plan()),
@@ -524,11 +567,15 @@ final class WriteBinder {
    * Returns each selected row of {@code scan} once, with one of the rows of {@code from} that it
    * joins.
    */
-  private FromBinder.Source selectRows(Scan scan, List<FromItem> from, @Nullable Term where) {
+  private FromBinder.Source selectRows(
+      Scan scan, List<Command> commands, List<FromItem> from, @Nullable Term where) {
     FromBinder.Source source =
         new FromBinder(scope)
             .bindItems(
-                new FromBinder.Source(scan, createNamespace(targetName, getRow(scan)), List.of()),
+                new FromBinder.Source(
+                    policies.filterRows(scan, commands),
+                    createNamespace(targetName, getRow(scan)),
+                    List.of()),
                 from);
     PlanBuilder builder = new PlanBuilder(context, source.plan());
     addCondition(
@@ -575,6 +622,25 @@ final class WriteBinder {
     }
   }
 
+  private List<Column> checkNewRow(PlanBuilder builder, List<Column> row, List<Command> commands) {
+    return policies.isActive()
+        ? addChecks(builder, row, policies.bindCheck(Constant.TRUE, row, commands, true))
+        : row;
+  }
+
+  /** Returns a copy of {@code row} that cannot be written without evaluating {@code checks}. */
+  List<Column> addChecks(PlanBuilder builder, List<Column> row, Expression... checks) {
+    return computeRow(builder, PolicyBinder.attachChecks(row, List.of(checks)));
+  }
+
+  /** Returns a copy of {@code row} that is all NULL unless {@code commands} may access it. */
+  private List<Column> maskHiddenRow(
+      PlanBuilder builder, List<Column> row, List<Command> commands) {
+    Column isVisible = builder.computeColumn(policies.bindCondition(row, commands, false));
+    return computeRow(
+        builder, row.stream().map(column -> PlanBuilder.createGuarded(isVisible, column)).toList());
+  }
+
   List<Column> getRow(Scan scan) {
     return scan.columns().subList(0, target.getColumnCount());
   }
@@ -605,6 +671,7 @@ final class WriteBinder {
   }
 
   Namespace createNamespace(String name, List<Column> row) {
+    context.columnReads.trackRow(table, row);
     Namespace namespace = Namespace.createTable(name, FromBinder.getColumnNames(table), row);
     context.relationNames.put(
         namespace.fields(),

@@ -45,6 +45,11 @@ public final class OrderPlanner {
   public static void planLimit(
       Limit limit, PlanSet input, RelationEstimate estimate, PlanSet output) {
     CostModel model = output.model;
+    if (limit.isBarrier()) {
+      input.getCandidates().stream()
+          .filter(candidate -> !candidate.distribution.isReplicated())
+          .forEach(candidate -> output.addCandidate(addLimit(limit, candidate, estimate, model)));
+    }
     Limit local = createPrefixLimit(limit, limit.input());
     Candidate gathered = input.enforceDistribution(Distribution.COORDINATOR);
     // Rows are limited before they are gathered, however few are expected.

@@ -99,6 +99,15 @@ final class PredicatePushdown {
           pushByKeys(
               Limits.limitRowNumber(window, conjuncts), window.partitionKeys(), conjuncts, scope);
       case TopNPerKey top -> pushByKeys(node, top.keys(), conjuncts, scope);
+      case Limit limit when limit.isBarrier() ->
+          pushIntoFirstInput(
+              node,
+              conjuncts,
+              conjunct ->
+                  Predicates.isPure(conjunct)
+                      && !ExpressionFailures.needsGuard(conjunct)
+                      && context.isComputable(conjunct, node),
+              scope);
       case Limit limit ->
           Limits.isConstant(limit)
               ? stopAt(node, conjuncts, scope)

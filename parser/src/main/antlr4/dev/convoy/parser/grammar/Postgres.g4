@@ -17,7 +17,7 @@ statement
       (WITH optionList)? onCommit? # createTable
     | CREATE (UNLOGGED | temporary)? TABLE ifNotExists? qualifiedName identifierList? (WITH optionList)? onCommit?
       AS query (WITH NO? DATA)? # createTableAs
-    | CREATE (OR REPLACE)? VIEW qualifiedName identifierList? AS query # createView
+    | CREATE (OR REPLACE)? VIEW qualifiedName identifierList? (WITH optionList)? AS query # createView
     | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? name=identifier)? ON ONLY? qualifiedName (USING method=identifier)?
       open indexKey (COMMA indexKey)* CLOSE_PAREN (INCLUDE identifierList)? (NULLS DISTINCT)? (WITH optionList)?
       (WHERE expression)? # createIndex
@@ -35,6 +35,10 @@ statement
     | TRUNCATE TABLE? ONLY? qualifiedNames ((RESTART | CONTINUE) IDENTITY)? (CASCADE | RESTRICT)? # truncate
     | LOCK TABLE? lockTarget (COMMA lockTarget)* (IN lockMode MODE)? NOWAIT? # lockTable
     | ALTER objectKind ifExists? ONLY? qualifiedName tableChange (COMMA tableChange)* # alterTable
+    | CREATE POLICY name=identifier ON qualifiedName (AS policyKind=identifier)?
+      (FOR command=(ALL | SELECT | INSERT | UPDATE | DELETE))? policyClauses # createPolicy
+    | ALTER POLICY name=identifier ON qualifiedName (RENAME TO newName=identifier | policyClauses) # alterPolicy
+    | DROP POLICY ifExists? name=identifier ON qualifiedName (CASCADE | RESTRICT)? # dropPolicy
     | (ANALYZE | VACUUM) (optionList | (FULL | FREEZE | VERBOSE | ANALYZE)*)
       (qualifiedName identifierList? (COMMA qualifiedName identifierList?)*)? # analyze
     | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionMode* # begin
@@ -74,8 +78,8 @@ accessControlStatement
     ;
 
 objectKind: TABLE | MATERIALIZED? VIEW | SCHEMA | SEQUENCE;
-privileges: ALL PRIVILEGES? | privilege (COMMA privilege)*;
-privilege: SELECT | CREATE | REFERENCES | identifier;
+privileges: ALL PRIVILEGES? identifierList? | privilege (COMMA privilege)*;
+privilege: (SELECT | CREATE | REFERENCES | identifier) identifierList?;
 grantTarget: ALL (TABLES | SEQUENCES) IN SCHEMA identifiers | (SCHEMA | DATABASE) identifiers | (TABLE | SEQUENCE)? qualifiedNames;
 roleNames: GROUP? roleName (COMMA GROUP? roleName)*;
 roleName: identifier | CURRENT_USER | CURRENT_ROLE | SESSION_USER;
@@ -104,7 +108,7 @@ roleOption
     ;
 
 setting
-    : TIME ZONE optionValue
+    : (TIME ZONE | ROLE) optionValue
     | settingName (TO | EQUAL) optionValue (COMMA optionValue)*
     ;
 
@@ -138,6 +142,7 @@ sequenceOption
     | SEQUENCE IDENTIFIER qualifiedName
     ;
 
+policyClauses: (TO roleNames)? (USING OPEN visible=expression CLOSE_PAREN)? (WITH CHECK OPEN writable=expression CLOSE_PAREN)?;
 immediate: NOT DEFERRABLE | INITIALLY IMMEDIATE;
 columnDefinition: identifier typeName columnConstraint*;
 
@@ -150,6 +155,7 @@ tableChange
     | DROP CONSTRAINT ifExists? identifier (CASCADE | RESTRICT)? # dropConstraint
     | RENAME CONSTRAINT identifier TO identifier # renameConstraint
     | VALIDATE CONSTRAINT identifier # validateConstraint
+    | (ENABLE | DISABLE | NO? FORCE) ROW LEVEL SECURITY # setRowSecurity
     | ALTER COLUMN? identifier (SET DATA)? TYPE typeName (COLLATE qualifiedName)? (USING expression)? # setType
     | ADD COLUMN? ifNotExists? columnDefinition # addColumn
     | DROP COLUMN? ifExists? identifier (CASCADE | RESTRICT)? # dropColumn
@@ -384,6 +390,7 @@ unreservedWord
     | UNKNOWN | UNLOGGED | UPDATE | VACUUM | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
     | CONNECTION | DATABASE | GLOBAL | OWNED | OWNER | PRESERVE | PRIVILEGES | REASSIGN | SCHEMA | SYSTEM | TABLES
     | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID | COMMENT | REFRESH
+    | DISABLE | ENABLE | POLICY | SECURITY
     | ACCESS | EXCLUSIVE | LOCK | MODE | NOWAIT | SHARE | EXCLUDING | INCLUDING | MATCHED | MERGE
     | IMMEDIATE | INHERIT | INITIALLY | TYPE | VALIDATE
     | ALWAYS | CACHE | CYCLE | GENERATED | INCREMENT | MAXVALUE | MINVALUE | OVERRIDING | SEQUENCE | SEQUENCES | VALUE
@@ -421,6 +428,7 @@ PRIMARY: 'PRIMARY'; QUOTE: 'QUOTE'; RANGE: 'RANGE'; READ: 'READ'; RECURSIVE: 'RE
 RELEASE: 'RELEASE'; RENAME: 'RENAME'; REPEATABLE: 'REPEATABLE'; REPLACE: 'REPLACE'; RESET: 'RESET';
 RESTART: 'RESTART'; RESTRICT: 'RESTRICT'; RETURNING: 'RETURNING'; REVOKE: 'REVOKE'; RIGHT: 'RIGHT'; ROLE: 'ROLE';
 ROLLBACK: 'ROLLBACK'; ROLLUP: 'ROLLUP'; ROW: 'ROW'; ROWS: 'ROWS'; SAVEPOINT: 'SAVEPOINT'; SCROLL: 'SCROLL';
+DISABLE: 'DISABLE'; ENABLE: 'ENABLE'; POLICY: 'POLICY'; SECURITY: 'SECURITY';
 SECOND: 'SECOND'; SELECT: 'SELECT'; SERIALIZABLE: 'SERIALIZABLE'; SESSION: 'SESSION'; SESSION_USER: 'SESSION_USER';
 SET: 'SET'; SETS: 'SETS'; SHOW: 'SHOW'; SIMILAR: 'SIMILAR'; SOME: 'SOME'; START: 'START'; STDIN: 'STDIN';
 STDOUT: 'STDOUT'; SUBSTRING: 'SUBSTRING'; SYMMETRIC: 'SYMMETRIC'; TABLE: 'TABLE'; TABLESAMPLE: 'TABLESAMPLE';

@@ -12,6 +12,21 @@ public record Query(
     @Nullable Term limit,
     @Nullable Term offset,
     boolean withTies) {
+  /** Returns a SELECT that has only a select list. */
+  public static Query createSelect(List<SelectItem> items) {
+    return new Query(
+        new Select(
+            false,
+            List.of(),
+            List.copyOf(items),
+            List.of(),
+            null,
+            List.of(),
+            false,
+            null,
+            Map.of()));
+  }
+
   public Query(Body body) {
     this(List.of(), body, List.of(), null, null, false);
   }

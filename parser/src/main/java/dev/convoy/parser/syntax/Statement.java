@@ -102,7 +102,12 @@ public sealed interface Statement {
 
   /** CREATE VIEW. */
   record CreateView(
-      QualifiedName name, boolean orReplace, List<String> columnNames, Query query, String querySql)
+      QualifiedName name,
+      boolean orReplace,
+      List<String> columnNames,
+      Query query,
+      String querySql,
+      List<Option> options)
       implements Bindable {}
 
   /**
@@ -169,7 +174,16 @@ public sealed interface Statement {
   /** ALTER TABLE. */
   record AlterTable(
       ObjectKind kind, QualifiedName name, boolean ifExists, List<TableChange> changes)
-      implements Bindable {}
+      implements Bindable {
+    public String getCommandTag() {
+      return switch (changes.getFirst()) {
+        case TableChange.CreatePolicy _ -> "CREATE POLICY";
+        case TableChange.AlterPolicy _ -> "ALTER POLICY";
+        case TableChange.DropPolicy _ -> "DROP POLICY";
+        default -> "ALTER " + kind.getKeywords();
+      };
+    }
+  }
 
   /** BEGIN or START TRANSACTION. */
   record Begin(TransactionModes modes, String commandTag) implements Statement {}
@@ -245,6 +259,9 @@ public sealed interface Statement {
   sealed interface AccessControl extends Statement {
     /** The role name that stands for CURRENT_USER. No identifier is empty. */
     String CURRENT_USER = "";
+
+    /** Stands for the login role. No identifier contains a zero character. */
+    String SESSION_USER = "\0";
   }
 
   /**
@@ -276,9 +293,13 @@ public sealed interface Statement {
   record GrantRole(List<String> roles, List<String> members, boolean isRevoke)
       implements AccessControl {}
 
-  /** GRANT, REVOKE or ALTER DEFAULT PRIVILEGES. {@code privileges} is empty for ALL. */
-  record Grant(List<String> privileges, GrantTarget target, List<String> grantees, boolean isRevoke)
+  /** GRANT, REVOKE or ALTER DEFAULT PRIVILEGES. */
+  record Grant(
+      List<PrivilegeItem> privileges, GrantTarget target, List<String> grantees, boolean isRevoke)
       implements AccessControl {}
+
+  /** {@code name} is null for ALL, and {@code columnNames} is empty for the whole object. */
+  record PrivilegeItem(@Nullable String name, List<String> columnNames) {}
 
   /** ALTER with OWNER TO. */
   record AlterOwner(ObjectKind kind, QualifiedName relation, boolean ifExists, String owner)

@@ -48,4 +48,30 @@ public sealed interface TableChange {
 
   /** DROP IDENTITY. */
   record DropIdentity(String columnName, boolean ifExists) implements TableChange {}
+
+  /**
+   * A change of row security. The policy statements are parsed as ALTER TABLE with one such action.
+   */
+  sealed interface SecurityChange extends TableChange {}
+
+  /** ENABLE or DISABLE ROW LEVEL SECURITY. */
+  record EnableRowSecurity(boolean isEnabled) implements SecurityChange {}
+
+  /** FORCE or NO FORCE ROW LEVEL SECURITY. */
+  record ForceRowSecurity(boolean isForced) implements SecurityChange {}
+
+  /** TO, USING and WITH CHECK. An absent clause is null. */
+  record PolicyClauses(
+      @Nullable List<String> roleNames, @Nullable String usingSql, @Nullable String checkSql) {}
+
+  /** CREATE POLICY. {@code command} is the key word after FOR, in upper case. */
+  record CreatePolicy(String name, boolean isPermissive, String command, PolicyClauses clauses)
+      implements SecurityChange {}
+
+  /** ALTER POLICY. */
+  record AlterPolicy(String name, @Nullable String newName, PolicyClauses clauses)
+      implements SecurityChange {}
+
+  /** DROP POLICY. */
+  record DropPolicy(String name, boolean ifExists) implements SecurityChange {}
 }

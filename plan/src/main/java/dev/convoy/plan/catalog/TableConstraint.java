@@ -1,6 +1,9 @@
 package dev.convoy.plan.catalog;
 
 import dev.convoy.types.Tag;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A rule for the rows of a table that shards need not know, and that is therefore not in the {@link
@@ -27,6 +30,57 @@ public sealed interface TableConstraint {
     @Override
     public Check withName(String newName) {
       return new Check(constraintId, newName, conditionSql, isValidated);
+    }
+  }
+
+  /**
+   * The row security of a table, which has at most one. No statement can name it. {@code policies}
+   * are ordered by name.
+   */
+  @Tag("RowSecurity")
+  record RowSecurity(boolean isEnabled, boolean isForced, List<RowPolicy> policies)
+      implements TableConstraint {
+    public static final RowSecurity NONE = new RowSecurity(false, false, List.of());
+
+    public static RowSecurity of(List<TableConstraint> constraints) {
+      for (TableConstraint constraint : constraints) {
+        if (constraint instanceof RowSecurity security) {
+          return security;
+        }
+      }
+      return NONE;
+    }
+
+    public static RowSecurity of(RelationDescriptor relation) {
+      return relation instanceof RelationDescriptor.Table table ? of(table.constraints()) : NONE;
+    }
+
+    /** Returns {@code constraints} with this as their row security. */
+    public List<TableConstraint> replaceIn(List<TableConstraint> constraints) {
+      return Stream.concat(
+              equals(NONE) ? Stream.empty() : Stream.of(this),
+              constraints.stream().filter(constraint -> !(constraint instanceof RowSecurity)))
+          .toList();
+    }
+
+    public RowSecurity withPolicies(Stream<RowPolicy> newPolicies) {
+      return new RowSecurity(
+          isEnabled, isForced, newPolicies.sorted(Comparator.comparing(RowPolicy::name)).toList());
+    }
+
+    @Override
+    public long constraintId() {
+      return 0;
+    }
+
+    @Override
+    public String name() {
+      return "";
+    }
+
+    @Override
+    public RowSecurity withName(String newName) {
+      throw new UnsupportedOperationException("row security has no name");
     }
   }
 }

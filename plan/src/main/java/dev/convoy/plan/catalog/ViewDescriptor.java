@@ -18,7 +18,8 @@ public record ViewDescriptor(
     List<String> columnNames,
     String querySql,
     List<String> searchedSchemas,
-    List<RelationReference> references) {
+    List<RelationReference> references,
+    boolean isSecurityBarrier) {
   /** For a text that is bound by name, such as that of a system view. */
   public ViewDescriptor(String schema, String name, List<String> columnNames, String querySql) {
     this(
@@ -27,7 +28,8 @@ public record ViewDescriptor(
         columnNames,
         querySql,
         List.of(SchemaNames.PG_CATALOG, SchemaNames.PUBLIC),
-        List.of());
+        List.of(),
+        false);
   }
 
   public Optional<RelationReference> findReference(String schemaName, String relationName) {
@@ -40,10 +42,17 @@ public record ViewDescriptor(
 
   public ViewDescriptor withNames(String newSchema, String newName, List<String> newColumnNames) {
     return new ViewDescriptor(
-        newSchema, newName, newColumnNames, querySql, searchedSchemas, references);
+        newSchema,
+        newName,
+        newColumnNames,
+        querySql,
+        searchedSchemas,
+        references,
+        isSecurityBarrier);
   }
 
   public ViewDescriptor withReferences(List<RelationReference> newReferences) {
-    return new ViewDescriptor(schema, name, columnNames, querySql, searchedSchemas, newReferences);
+    return new ViewDescriptor(
+        schema, name, columnNames, querySql, searchedSchemas, newReferences, isSecurityBarrier);
   }
 }

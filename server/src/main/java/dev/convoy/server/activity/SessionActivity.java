@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.access.Role;
+import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -24,6 +25,7 @@ public final class SessionActivity {
   private final int processId;
   private final int secretKey;
   private final Role loginRole;
+  private volatile Settings settings = Settings.DEFAULTS;
   private final String temporarySchema;
   private final String clientAddress;
   private final QueryLog queryLog;
@@ -102,6 +104,15 @@ public final class SessionActivity {
   /** Returns the role as it was when the session started. */
   public Role getLoginRole() {
     return loginRole;
+  }
+
+  /** Returns the settings of the latest statement that took a snapshot. */
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public void setSettings(Settings settings) {
+    this.settings = settings;
   }
 
   public String getTemporarySchema() {

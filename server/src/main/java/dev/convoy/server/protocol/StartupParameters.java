@@ -55,6 +55,10 @@ record StartupParameters(Map<String, String> values) {
   Settings createSettings(Settings assigned, Role role) {
     Settings settings = assigned;
     for (Map.Entry<String, String> own : role.ownSettings().entrySet()) {
+      if (Settings.isCustomName(own.getKey())) {
+        settings = settings.withCustomValue(own.getKey(), own.getValue());
+        continue;
+      }
       Setting setting = Setting.getByName(own.getKey());
       if (assigned.isWithinLimit(setting, own.getValue())) {
         settings = settings.withValue(setting, own.getValue());
@@ -82,6 +86,10 @@ record StartupParameters(Map<String, String> values) {
           }
         });
     for (Map.Entry<String, String> override : overrides.entrySet()) {
+      if (Settings.isCustomName(override.getKey())) {
+        settings = settings.withCustomValue(override.getKey(), override.getValue());
+        continue;
+      }
       Setting setting = Setting.getByName(override.getKey());
       if (setting == Setting.SEARCH_PATH && !NameLists.isValid(override.getValue())) {
         throw new SqlException(

@@ -60,6 +60,27 @@ public record AccessCatalog(CatalogContents contents) {
                     "role \"" + loginRole.name() + "\" has been dropped"));
   }
 
+  /**
+   * Returns the role whose privileges a session with {@code settings} has. Raises 22023 if the role
+   * of SET ROLE does not exist, and 42501 if {@code loginRole} is not its member.
+   */
+  public Role getCurrentRole(Role loginRole, Settings settings) {
+    Role sessionRole = getSessionRole(loginRole);
+    String name = settings.findRoleName().orElse(null);
+    if (name == null) {
+      return sessionRole;
+    }
+    if (name.equals(Role.PUBLIC_NAME) || !isGrantee(name)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist");
+    }
+    if (!sessionRole.isSuperuser() && !listInheritedNames(sessionRole.name()).contains(name)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + name + "\"");
+    }
+    return findRole(name).orElseGet(() -> Role.create(name, 0));
+  }
+
   /** Returns the roles that are not predefined, ordered by name. */
   public List<Role> listRoles() {
     return Stream.concat(

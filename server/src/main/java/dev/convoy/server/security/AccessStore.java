@@ -108,7 +108,7 @@ public record AccessStore(Transaction transaction) {
             && oldList.equals(object.createDefaultList()))) {
       recordReference(list.ownerName());
     }
-    Sets.difference(list.grants().keySet(), oldList.grants().keySet())
+    Sets.difference(list.listGranteeNames(), oldList.listGranteeNames())
         .forEach(this::recordReference);
     writeList(getKey(object), list);
   }
@@ -129,7 +129,8 @@ public record AccessStore(Transaction transaction) {
             .orElseThrow(() -> CatalogContents.createConcurrentChangeFailure(relation.name())));
   }
 
-  private void recordReference(String roleName) {
+  /** Makes the transaction conflict with a concurrent DROP ROLE or DROP OWNED. */
+  public void recordReference(String roleName) {
     requireUnchangedRole(roleName);
     transaction.changeSchema(new SchemaChange.CountRoleReference(roleName));
   }

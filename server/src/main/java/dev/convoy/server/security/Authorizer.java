@@ -4,18 +4,23 @@ import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RowPolicy;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.settings.Settings;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,17 +56,23 @@ public final class Authorizer {
   }
 
   /** Raises 28000 if {@code loginRole} has been dropped. */
-  public static Authorizer create(Transaction transaction, Snapshot snapshot, Role loginRole) {
+  public static Authorizer create(
+      Transaction transaction, Snapshot snapshot, Role loginRole, Settings settings) {
     Supplier<CatalogContents> latest = Suppliers.memoize(transaction::readLatestSchema);
     // Nothing can take the administrator's privileges away.
     Role role =
-        loginRole.isAdministrator() ? loginRole : getCatalog(latest).getSessionRole(loginRole);
+        loginRole.isAdministrator() && settings.findRoleName().isEmpty()
+            ? loginRole
+            : getCatalog(latest).getCurrentRole(loginRole, settings);
     return new Authorizer(latest, snapshot, role, role.isSuperuser());
   }
 
   /** Returns an authorizer that knows only {@code snapshot}, for describing a statement. */
-  public static Authorizer createForSnapshot(Snapshot snapshot, Role loginRole) {
-    Role role = AccessCatalog.of(snapshot).findRole(loginRole.name()).orElse(loginRole);
+  public static Authorizer createForSnapshot(Snapshot snapshot, Role loginRole, Settings settings) {
+    Role role =
+        AccessCatalog.of(snapshot)
+            .findRole(settings.findRoleName().orElse(loginRole.name()))
+            .orElse(loginRole);
     return new Authorizer(snapshot::getContents, null, role, role.isSuperuser());
   }
 
@@ -104,6 +115,80 @@ public final class Authorizer {
                 getCatalog(latest).findRole(name).orElseGet(() -> Role.create(Role.PUBLIC_NAME, 0)))
         .map(owner -> new Authorizer(latest, snapshot, owner, isSuperuserSession))
         .toList();
+  }
+
+  /**
+   * Returns the newest row security of {@code relation}, which is one of the snapshot. Raises 40001
+   * if that is enabled, and may refer to other columns than the snapshot has.
+   */
+  public RowSecurity getRowSecurity(RelationDescriptor relation) {
+    RelationDescriptor newest = latest.get().findRelation(relation.relationId()).orElse(relation);
+    RowSecurity security = RowSecurity.of(newest);
+    if (security.isEnabled()
+        && !newest.equals(relation)
+        && !(newest.columnIds().equals(relation.columnIds())
+            && newest.columnNames().equals(relation.columnNames()))) {
+      throw CatalogContents.createConcurrentChangeFailure(relation.name());
+    }
+    for (RowPolicy policy : security.policies()) {
+      for (RowPolicy.Dependency dependency : policy.dependencies()) {
+        if (security.isEnabled()
+            && getResolvingCatalog()
+                .findRelation(dependency.relationId())
+                .filter(dependency::isSatisfiedBy)
+                .isEmpty()) {
+          throw CatalogContents.createConcurrentChangeFailure(dependency.name());
+        }
+      }
+    }
+    return security;
+  }
+
+  /**
+   * Returns whether the role has a column privilege on {@code relation} that passes {@code filter}.
+   * A superuser needs none.
+   */
+  public boolean hasColumnGrant(Securable relation, Predicate<ColumnGrant> filter) {
+    return !role.isSuperuser()
+        && getLists(relation).stream()
+            .allMatch(
+                list ->
+                    list.columnGrants().stream()
+                        .anyMatch(
+                            grant ->
+                                inheritedNames.contains(grant.granteeName()) && filter.test(grant)))
+        && !isDropped(relation);
+  }
+
+  /** Returns whether the role has {@code privilege} on some columns, but not on the relation. */
+  public boolean isLimitedToColumns(Securable relation, Privilege privilege) {
+    return hasColumnGrant(relation, grant -> grant.privilege() == privilege)
+        && !hasPrivilege(relation, privilege);
+  }
+
+  /** As {@link #checkPrivilege}, but a privilege on any column suffices. */
+  public void checkAnyColumn(Securable relation, Privilege privilege) {
+    if (!hasColumnGrant(relation, grant -> grant.privilege() == privilege)) {
+      checkPrivilege(relation, privilege);
+    }
+  }
+
+  /** As {@link #checkPrivilege}, but a privilege on the column at {@code ordinal} suffices. */
+  public void checkColumn(Securable relation, Privilege privilege, int ordinal) {
+    int columnId =
+        getResolvingCatalog()
+            .findRelation(relation.getRelationName())
+            .orElseThrow()
+            .columnIds()
+            .get(ordinal);
+    if (!hasColumnGrant(
+        relation, grant -> grant.privilege() == privilege && grant.columnId() == columnId)) {
+      checkPrivilege(relation, privilege);
+    }
+  }
+
+  public boolean bypassesRowSecurity() {
+    return role.isSuperuser() || role.bypassesRowSecurity();
   }
 
   public boolean isMemberOf(String roleName) {

@@ -13,6 +13,7 @@ import dev.convoy.types.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that control the transaction and the settings. */
@@ -20,7 +21,8 @@ record ControlStatementRunner(
     TransactionState transactions,
     Settings initialSettings,
     ClientChannel client,
-    BooleanSupplier isSuperuser) {
+    BooleanSupplier isSuperuser,
+    Consumer<Settings> roleCheck) {
   /** A session retains several copies of its settings, without a reservation. */
   private static final int MAX_VALUE_LENGTH = 10_000;
 
@@ -69,15 +71,23 @@ record ControlStatementRunner(
 
   /** A null {@code value} restores the session's initial value. */
   void changeSetting(String name, @Nullable String value, boolean isLocal) {
+    if (value != null && value.length() > MAX_VALUE_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the value of parameter \"%s\" has %d characters; the limit is %d"
+              .formatted(name, value.length(), MAX_VALUE_LENGTH));
+    }
+    if (Settings.isCustomName(name)) {
+      transactions.changeCustomSetting(
+          name, value == null ? initialSettings.findCustomValue(name).orElse("") : value, isLocal);
+      return;
+    }
     Setting setting = Setting.getByName(name);
     if (value != null) {
-      if (value.length() > MAX_VALUE_LENGTH) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the value of parameter \"%s\" has %d characters; the limit is %d"
-                .formatted(setting.getParameterName(), value.length(), MAX_VALUE_LENGTH));
-      }
       initialSettings.checkLimit(setting, value, isSuperuser);
+      if (setting == Setting.ROLE) {
+        roleCheck.accept(initialSettings.withValue(setting, value));
+      }
     }
     transactions.changeSetting(
         setting, value == null ? initialSettings.getValue(setting) : value, isLocal);
@@ -101,11 +111,20 @@ record ControlStatementRunner(
               .toList(),
           "SHOW");
     }
-    Setting setting = Setting.getByName(show.name());
+    String name =
+        Settings.isCustomName(show.name())
+            ? show.name()
+            : Setting.getByName(show.name()).getParameterName();
     return StatementResult.Rows.of(
-        ResultColumns.ofText(setting.getParameterName()),
-        List.of(List.of(getShownValue(setting))),
-        "SHOW");
+        ResultColumns.ofText(name), List.of(List.of(getShownValue(name))), "SHOW");
+  }
+
+  /** Raises 42704 if the parameter {@code name} is not defined. */
+  String getShownValue(String name) {
+    return transactions
+        .getSettings()
+        .findCustomValue(name)
+        .orElseGet(() -> getShownValue(Setting.getByName(name)));
   }
 
   private String getShownValue(Setting setting) {

@@ -4,7 +4,10 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
@@ -25,10 +28,13 @@ import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that need a snapshot, and passes each to the class that runs its kind. */
@@ -119,7 +125,35 @@ final class DataStatementRunner {
       new IndexBuildWaiter(node.cluster(), activity.getCanceller(), createdIndex)
           .awaitAfterCommit(transactions, client);
     }
-    return result;
+    return statement instanceof Statement.AlterTable alter
+        ? new StatementResult.Command(alter.getCommandTag())
+        : result;
+  }
+
+  /** Runs a query that has no text, and so no cached or remote plan. */
+  StatementResult.Rows runQuery(
+      Statement.Select query, List<Constant> parameters, StatementTrace trace) {
+    return runRead(
+        trace,
+        context ->
+            (StatementResult.Rows)
+                runBound(query, context.bindStatement(query, parameters), context));
+  }
+
+  /** Evaluates {@code terms} as a select list. Raises 0A000 unless that has exactly one row. */
+  List<@Nullable Object> evaluateTerms(
+      List<Term> terms, List<Constant> parameters, StatementTrace trace) {
+    Query query =
+        Query.createSelect(terms.stream().map(term -> new SelectItem(term, null)).toList());
+    try (BatchSource source = runQuery(new Statement.Select(query), parameters, trace).source()) {
+      Batch batch = source.readBatch();
+      if (batch == null || batch.getRowCount() != 1) {
+        throw SqlException.createUnsupported("a set-returning function in this argument");
+      }
+      return IntStream.range(0, terms.size())
+          .<@Nullable Object>mapToObj(index -> batch.getVector(index).getValue(0))
+          .toList();
+    }
   }
 
   /** Another node would not resolve the names of this session's temporary tables. */

@@ -8,6 +8,7 @@ import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.statement.PolicySelector;
 import dev.convoy.server.statement.PreparedWrite;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.StatementContext;
@@ -56,7 +57,9 @@ final class PreparedWrites {
     Statement.Bindable statement = (Statement.Bindable) parsed.statement();
     return (context, readNames) -> {
       selected = findWrite(parsed, parameters, context);
-      if (selected == null) {
+      if (selected == null
+          || new PolicySelector(context).isRestricted(selected.getWrite().table())) {
+        selected = null;
         return context.bindStatement(statement, parameters, readNames);
       }
       context.checkChanges(statement, parameters, selected.getWrite());

@@ -84,7 +84,9 @@ public final class Session implements AutoCloseable {
     dataRunner =
         new DataStatementRunner(
             node, activity, client, transactions, contexts, retrier, preparedWrites);
-    controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
+    controlRunner =
+        new ControlStatementRunner(
+            transactions, settings, client, this::isSuperuser, this::readCurrentRole);
     preparedRunner = new PreparedStatementRunner(this, objects);
     cursorRunner = new CursorRunner(this, objects, transactions);
     writeSets =
@@ -325,9 +327,15 @@ public final class Session implements AutoCloseable {
   }
 
   private boolean isSuperuser() {
+    return readCurrentRole(getSettings()).isSuperuser();
+  }
+
+  /** See {@link AccessCatalog#getCurrentRole}. */
+  private Role readCurrentRole(Settings settings) {
     Role role = activity.getLoginRole();
-    return role.isAdministrator()
-        || AccessCatalog.readLatest(node.cluster()).getSessionRole(role).isSuperuser();
+    return role.isAdministrator() && settings.findRoleName().isEmpty()
+        ? role
+        : transactions.readAccessCatalog().getCurrentRole(role, settings);
   }
 
   private void publishIdleStatus() {
@@ -381,6 +389,8 @@ public final class Session implements AutoCloseable {
     ParsedStatement parsed = preparedRunner.getExecutableStatement(portal.getQuery());
     List<Constant> parameters = portal.getParameters();
     return switch (parsed.statement()) {
+      case Statement.Select select when SetConfigRunner.canRun(select) ->
+          runSetConfig(select, parameters, trace);
       case Statement.Bindable _ ->
           dataRunner.runBindable(parsed, parameters, trace, successor, portal::checkResultColumns);
       case Statement.Explain explain ->
@@ -406,6 +416,11 @@ public final class Session implements AutoCloseable {
           runCommand("DISCARD " + target.toUpperCase(Locale.ROOT), () -> discardState(target));
       case Statement.Prepare prepare ->
           runCommand("PREPARE", () -> preparedRunner.prepareStatement(prepare, parsed));
+      case Statement.Execute execute
+          when preparedRunner.getBindableStatement(execute).statement()
+                  instanceof Statement.Select select
+              && SetConfigRunner.canRun(select) ->
+          runSetConfig(select, preparedRunner.evaluateArguments(execute), trace);
       case Statement.Execute execute ->
           dataRunner.runBindable(
               preparedRunner.getBindableStatement(execute),
@@ -437,6 +452,15 @@ public final class Session implements AutoCloseable {
                     .runStatement(statement);
               });
     };
+  }
+
+  private StatementResult runSetConfig(
+      Statement.Select select, List<Constant> parameters, StatementTrace trace) {
+    Statement.Select results =
+        new SetConfigRunner(
+                controlRunner, terms -> dataRunner.evaluateTerms(terms, parameters, trace))
+            .applyCalls(select);
+    return dataRunner.runQuery(results, parameters, trace);
   }
 
   private StatementResult.Rows explainStatement(
@@ -523,6 +547,7 @@ public final class Session implements AutoCloseable {
       objects.closeAllPortals();
       objects.removeNamedPreparedQueries();
       controlRunner.resetSetting(null);
+      controlRunner.resetSetting(Setting.ROLE.getParameterName());
     }
   }
 }

@@ -41,7 +41,12 @@ record StatementContexts(
     trace.setSnapshotVersion(snapshot.getVersion());
     try {
       Authorizer authorizer =
-          Authorizer.create(transactions.getTransaction(), snapshot, activity.getLoginRole());
+          Authorizer.create(
+              transactions.getTransaction(),
+              snapshot,
+              activity.getLoginRole(),
+              transactions.getSettings());
+      activity.setSettings(transactions.getSettings());
       if (snapshotId != 0 && !authorizer.isSuperuser()) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
@@ -61,7 +66,8 @@ record StatementContexts(
             ? transactions.acquireCatalogSnapshot()
             : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId)) {
       SearchPath searchPath =
-          Authorizer.createForSnapshot(snapshot, activity.getLoginRole())
+          Authorizer.createForSnapshot(
+                  snapshot, activity.getLoginRole(), transactions.getSettings())
               .resolveSearchPath(transactions.getSettings().getValue(Setting.SEARCH_PATH));
       return action.apply(
           new Binder(

@@ -5,6 +5,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.GrantScopes;
@@ -163,6 +164,16 @@ final class TransactionState {
     return transaction == null ? cluster.acquireSnapshot() : transaction.acquireSnapshot();
   }
 
+  /** Returns the newest roles, with the changes of this transaction. */
+  AccessCatalog readAccessCatalog() {
+    if (transaction == null || !hasWrites) {
+      return AccessCatalog.readLatest(cluster);
+    }
+    // Starts a statement in the transaction, which then reads the newest catalog.
+    transaction.acquireSnapshot().close();
+    return new AccessCatalog(transaction.readLatestSchema());
+  }
+
   /** Returns the latest logged version. Does not take the transaction's snapshot. */
   ClusterVersion readClusterVersion() {
     try (Snapshot latest = cluster.acquireSnapshot()) {
@@ -195,10 +206,20 @@ final class TransactionState {
     }
   }
 
-  void resetSettings(Settings defaults) {
-    sessionSettings = defaults;
+  void changeCustomSetting(String name, String value, boolean isLocal) {
+    settings = settings.withCustomValue(name, value);
+    if (!isLocal) {
+      sessionSettings = sessionSettings.withCustomValue(name, value);
+    }
+  }
+
+  /** Resets all settings but the role. */
+  void resetSettings(Settings initialSettings) {
+    Settings defaults = initialSettings.withCustomNamesOf(settings);
+    sessionSettings = defaults.withValue(Setting.ROLE, sessionSettings.getValue(Setting.ROLE));
     settings =
         defaults
+            .withValue(Setting.ROLE, settings.getValue(Setting.ROLE))
             .withValue(
                 Setting.TRANSACTION_ISOLATION, settings.getValue(Setting.TRANSACTION_ISOLATION))
             .withValue(
@@ -347,7 +368,7 @@ final class TransactionState {
     getTransaction().rollbackToSavepoint(savepoint.writes());
     getTransaction().releaseLocksAfter(savepoint.writes());
     temporaryTables.setState(savepoint.temporaryState());
-    settings = savepoint.settings();
+    settings = savepoint.settings().withCustomNamesOf(settings);
     sessionSettings = savepoint.sessionSettings();
     status = TransactionStatus.IN_BLOCK;
   }
@@ -367,6 +388,7 @@ final class TransactionState {
     commitActions.clear();
     memory.releaseNamed(commitActionBytes);
     commitActionBytes = 0;
+    committedSettings = committedSettings.withCustomNamesOf(settings);
     sessionSettings = committedSettings;
     settings = committedSettings;
     status = TransactionStatus.IDLE;

@@ -13,6 +13,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.statement.PolicySelector;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
@@ -245,6 +246,16 @@ final class WriteSetRunner {
       boolean isFirstRound,
       SortedMap<Integer, LockedStatement> locked,
       StatementContext context) {
+    if (locked.values().stream()
+        .anyMatch(
+            first ->
+                first.bound() instanceof BoundStatement.Write write
+                    && new PolicySelector(context).isRestricted(write.table()))) {
+      if (isFirstRound) {
+        return new Round(Map.of(), List.of());
+      }
+      throw SqlException.createUnsupported("a write set under row security");
+    }
     List<WriteSetBinder> binders =
         candidates.forms().stream().map(context.createBinder()::createWriteSetBinder).toList();
     List<Member> deferred = new ArrayList<>();

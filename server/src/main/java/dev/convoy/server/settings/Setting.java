@@ -49,6 +49,8 @@ public enum Setting {
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", Setting::normalizeBoolean),
   TRANSACTION_ISOLATION("transaction_isolation", "read committed", Setting::normalizeIsolation),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", Setting::normalizeBoolean),
+  /** Each statement checks that the login role is a member of this one. */
+  ROLE("role", "none", value -> value),
   APPLICATION_NAME("application_name", "", value -> value),
   TIME_ZONE("TimeZone", "UTC", TimeZones::normalizeSessionZone),
   CLIENT_ENCODING("client_encoding", "UTF8", onlyMatching("UTF8", "utf-?8|unicode|sql_ascii")),
@@ -118,9 +120,7 @@ public enum Setting {
    * Returns the parameter called {@code name}, in any letter case. Raises 42704 if there is none.
    */
   public static Setting getByName(String name) {
-    if (name.contains(".") && !name.toLowerCase(Locale.ROOT).startsWith("convoy.")) {
-      throw SqlException.createUnsupported("the custom parameter \"" + name + "\"");
-    }
+
     return Arrays.stream(values())
         .filter(setting -> setting.parameterName.equalsIgnoreCase(name))
         .findFirst()

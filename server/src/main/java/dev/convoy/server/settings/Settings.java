@@ -1,22 +1,29 @@
 package dev.convoy.server.settings;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** An immutable assignment of a value to every parameter, and the limits of a session. */
 public final class Settings {
   public static final Settings DEFAULTS =
       new Settings(
           Arrays.stream(Setting.values()).map(Setting::getDefaultValue).toArray(String[]::new),
+          Map.of(),
           Map.of());
 
   /** The parameters for which a larger value uses more of the cluster. */
@@ -45,10 +52,19 @@ public final class Settings {
 
   private static final long MAX_MILLISECONDS = Duration.ofDays(36_500).toMillis();
 
+  private static final int MAX_CUSTOM_BYTES = 256 << 10;
+  private static final int CUSTOM_ENTRY_BYTES = 96;
+  private static final Pattern CUSTOM_NAME =
+      Pattern.compile("[\\p{L}_][\\p{L}\\w$]*+(?:\\.[\\p{L}_][\\p{L}\\w$]*+)++");
+
   private final String[] values;
   private final Map<Setting, String> limits;
 
-  private Settings(String[] values, Map<Setting, String> limits) {
+  /** The values of custom parameters, by lower-case name. */
+  private final Map<String, String> customValues;
+
+  private Settings(String[] values, Map<Setting, String> limits, Map<String, String> customValues) {
+    this.customValues = customValues;
     this.values = values;
     this.limits = limits;
   }
@@ -61,14 +77,14 @@ public final class Settings {
     }
     String[] copy = values.clone();
     copy[setting.ordinal()] = normalized;
-    return new Settings(copy, limits);
+    return new Settings(copy, limits, customValues);
   }
 
   /** Returns a copy whose {@link Setting#DEFAULT_TIME_ZONE} is the current time zone. */
   public Settings withTimeZoneAsDefault() {
     String[] copy = values.clone();
     copy[Setting.DEFAULT_TIME_ZONE.ordinal()] = getValue(Setting.TIME_ZONE);
-    return new Settings(copy, limits);
+    return new Settings(copy, limits, customValues);
   }
 
   /**
@@ -78,8 +94,11 @@ public final class Settings {
   public static Settings createAssigned(Map<String, String> assignedValues) {
     Map<Setting, String> limits = new EnumMap<>(Setting.class);
     limits.put(Setting.MEMO_TASK_BUDGET, Setting.MEMO_TASK_BUDGET.getDefaultValue());
-    assignedValues.forEach((name, value) -> limits.put(Setting.getByName(name), value));
-    Settings settings = new Settings(DEFAULTS.values, limits);
+    Map<String, String> customValues =
+        Map.copyOf(Maps.filterKeys(assignedValues, Settings::isCustomName));
+    Maps.filterKeys(assignedValues, name -> !isCustomName(name))
+        .forEach((name, value) -> limits.put(Setting.getByName(name), value));
+    Settings settings = new Settings(DEFAULTS.values, limits, customValues);
     for (Map.Entry<Setting, String> limit : limits.entrySet()) {
       settings = settings.withValue(limit.getKey(), limit.getValue());
     }
@@ -129,7 +148,7 @@ public final class Settings {
 
   /** Returns the heap that this retains beyond {@link #DEFAULTS}. */
   public long estimateBytes() {
-    long byteCount = (long) Long.BYTES * values.length;
+    long byteCount = (long) Long.BYTES * values.length + estimateCustomBytes(customValues);
     for (int index = 0; index < values.length; index++) {
       byteCount += values[index].equals(DEFAULTS.values[index]) ? 0 : 2L * values[index].length();
     }
@@ -179,5 +198,64 @@ public final class Settings {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
     }
+  }
+
+  /**
+   * Returns whether {@code name} is that of an application's parameter, such as app.customer_id.
+   */
+  public static boolean isCustomName(String name) {
+    return name.contains(".") && !Ascii.toLowerCase(name).startsWith("convoy.");
+  }
+
+  /** Defines the custom parameter {@code name}, or changes its value. Raises 42602 and 54000. */
+  public Settings withCustomValue(String name, String value) {
+    if (!CUSTOM_NAME.matcher(name).matches()) {
+      throw new SqlException(
+          SqlState.INVALID_NAME, "invalid configuration parameter name \"" + name + "\"");
+    }
+    Map<String, String> changed = new HashMap<>(customValues);
+    changed.put(Ascii.toLowerCase(name), value);
+    if (estimateCustomBytes(changed) > MAX_CUSTOM_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "cannot set parameter \"%s\": the custom parameters would exceed %d bytes"
+              .formatted(name, MAX_CUSTOM_BYTES));
+    }
+    return new Settings(values, limits, changed);
+  }
+
+  /**
+   * Adds the missing custom parameters of {@code other} as empty strings. As in PostgreSQL, neither
+   * a rollback nor RESET undefines one.
+   */
+  public Settings withCustomNamesOf(Settings other) {
+    if (customValues.keySet().containsAll(other.customValues.keySet())) {
+      return this;
+    }
+    Map<String, String> changed = new HashMap<>(customValues);
+    other.customValues.keySet().forEach(name -> changed.putIfAbsent(name, ""));
+    return new Settings(values, limits, changed);
+  }
+
+  public Map<String, String> getCustomValues() {
+    return Collections.unmodifiableMap(customValues);
+  }
+
+  public Optional<String> findCustomValue(String name) {
+    return Optional.ofNullable(customValues.get(Ascii.toLowerCase(name)));
+  }
+
+  private static long estimateCustomBytes(Map<String, String> customValues) {
+    return customValues.entrySet().stream()
+        .mapToLong(
+            entry ->
+                CUSTOM_ENTRY_BYTES + 2L * (entry.getKey().length() + entry.getValue().length()))
+        .sum();
+  }
+
+  /** Returns the role that SET ROLE has selected. */
+  public Optional<String> findRoleName() {
+    return Optional.of(getValue(Setting.ROLE))
+        .filter(name -> !name.equals(Setting.ROLE.getDefaultValue()));
   }
 }

@@ -13,7 +13,7 @@ public record AccessControlRunner(StatementContext context, GrantScopes grantSco
     String userName = context.authorizer().getRoleName();
     // The change must not commit after its author has lost the right to make it.
     store.requireUnchangedMemberships(userName);
-    RoleNames names = new RoleNames(store, userName);
+    RoleNames names = new RoleNames(store, userName, context.session().getUserName());
     RoleWriter roles = new RoleWriter(context, store, names);
     PrivilegeWriter privileges =
         new PrivilegeWriter(context, context.authorizer().forLatestState(), store, names);

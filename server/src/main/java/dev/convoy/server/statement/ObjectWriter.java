@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import com.google.common.collect.Iterables;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.schema.CatalogContents;
@@ -12,8 +13,10 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.CommentKeys;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Authorizer;
@@ -26,6 +29,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Runs CREATE SCHEMA, and the statements that apply to every kind of object. */
 public record ObjectWriter(StatementContext context) {
@@ -34,7 +39,10 @@ public record ObjectWriter(StatementContext context) {
     Authorizer authorizer = context.authorizer();
     String ownerName =
         new PrivilegeWriter(
-                context, authorizer, store, new RoleNames(store, authorizer.getRoleName()))
+                context,
+                authorizer,
+                store,
+                new RoleNames(store, authorizer.getRoleName(), context.session().getUserName()))
             .getOwnRoleName(create.owner());
     String name = Objects.requireNonNullElse(create.name(), ownerName);
     if (create.ifNotExists() && containsSchema(name)) {
@@ -72,6 +80,7 @@ public record ObjectWriter(StatementContext context) {
     SchemaPreconditions preconditions = new SchemaPreconditions(context);
     preconditions.prepareChange(drop.objects());
     preconditions.requireDependents(drop.objects());
+    dropDependentPolicies(drop.objects());
     for (RelationDescriptor object : drop.objects()) {
       if (object instanceof RelationDescriptor.Table table) {
         recordRemoval(table);
@@ -102,6 +111,29 @@ public record ObjectWriter(StatementContext context) {
       }
     }
     return changed;
+  }
+
+  private void dropDependentPolicies(List<RelationDescriptor> objects) {
+    Predicate<RowPolicy> isDependent =
+        policy -> objects.stream().anyMatch(object -> policy.dependsOn(object.relationId()));
+    for (RelationDescriptor relation :
+        context.transaction().readLatestSchema().getMap(CatalogMap.RELATIONS).values()) {
+      RowSecurity security = RowSecurity.of(relation);
+      if (relation instanceof RelationDescriptor.Table table
+          && Iterables.any(security.policies(), isDependent::test)) {
+        replacePolicies(table, security.policies().stream().filter(isDependent.negate()));
+      }
+    }
+  }
+
+  void replacePolicies(RelationDescriptor.Table table, Stream<RowPolicy> policies) {
+    context
+        .transaction()
+        .changeSchema(
+            new SchemaChange.SetConstraints(
+                table.descriptor(),
+                table.constraints(),
+                RowSecurity.of(table).withPolicies(policies).replaceIn(table.constraints())));
   }
 
   public StatementResult changeObject(BoundStatement.ObjectChange change) {

@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import dev.convoy.optimizer.binder.SqlFunction;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.system.SchemaFormatter;
@@ -10,6 +11,7 @@ import dev.convoy.types.format.ObjectNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The functions of a query that runs as the role {@code ownerName}. */
 record OwnerFunctions(SqlFunctionProvider functions, String ownerName)
@@ -42,5 +44,10 @@ record OwnerFunctions(SqlFunctionProvider functions, String ownerName)
         ? Optional.of(
             new SqlFunction(List.of(), SchemaFormatter.quoteLiteral(ownerName) + "::name"))
         : functions.findFunction(name, argumentCount);
+  }
+
+  @Override
+  public @Nullable Expression findSetting(String name) {
+    return functions.findSetting(name);
   }
 }

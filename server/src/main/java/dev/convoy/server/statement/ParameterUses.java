@@ -47,6 +47,7 @@ final class ParameterUses {
   private final Set<PlanNode> visited = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<Column, Set<Long>> frequentHashesByKey = new HashMap<>();
   private final Map<Integer, Parameter> parameters = new HashMap<>();
+  private boolean hasKey;
 
   /**
    * {@code frequentHashes} are those of the frequent values of the keys with which the parameter is
@@ -79,7 +80,7 @@ final class ParameterUses {
   static List<Parameter> analyzePlan(PlanNode boundPlan, int parameterCount, Catalog catalog) {
     ParameterUses uses = new ParameterUses(catalog);
     uses.visitNode(boundPlan);
-    return uses.parameters.values().stream().noneMatch(parameter -> parameter.use() == Use.KEY)
+    return !uses.hasKey
         ? List.of()
         : IntStream.range(0, parameterCount)
             .mapToObj(
@@ -124,6 +125,7 @@ final class ParameterUses {
     for (Expression operand : expression.getOperands()) {
       if (Placeholders.isPlaceholder(operand) && frequentHashes != null) {
         addUse(operand, Use.KEY, frequentHashes);
+        hasKey = true;
       } else if (Placeholders.isPlaceholder(operand) && PlanTemplate.isArithmetic(expression)) {
         addUse(operand, Use.OPERAND, Set.of());
       } else {

@@ -12,6 +12,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.server.system.SystemCatalog;
+import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
@@ -157,6 +158,7 @@ public final class PlanningService implements AutoCloseable {
         RemotePlan.bindWithoutSession(
             parseQuery(request.sql()),
             request.parameters(),
+            SystemFunctions::findSessionlessFunction,
             Map.of(),
             catalog,
             request.searchPath(),

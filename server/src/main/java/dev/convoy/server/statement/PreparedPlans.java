@@ -11,6 +11,7 @@ import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.Call;
@@ -24,6 +25,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.server.statement.ParameterUses.Use;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.time.EvaluationContext;
@@ -65,9 +67,14 @@ public final class PreparedPlans {
       String sql,
       SearchPath searchPath,
       PlanCache.Environment environment,
+      Map<RemotePlan.RelationRead, List<RowPolicy>> policies,
       List<Expression> parameters) {
     Key withParameters(List<Expression> newParameters) {
-      return new Key(sql, searchPath, environment, newParameters);
+      return new Key(sql, searchPath, environment, policies, newParameters);
+    }
+
+    Key withPolicies(Map<RemotePlan.RelationRead, List<RowPolicy>> newPolicies) {
+      return new Key(sql, searchPath, environment, newPolicies, parameters);
     }
   }
 
@@ -76,10 +83,17 @@ public final class PreparedPlans {
    */
   private static final class Analysis {
     final List<ParameterUses.Parameter> uses;
+    final Set<RemotePlan.RelationRead> reads;
+    final SessionInputs inputs;
     // Null until the plans with and without hidden bounds have been compared.
     volatile @Nullable Use maxHiddenUse;
 
-    Analysis(List<ParameterUses.Parameter> uses) {
+    Analysis(
+        List<ParameterUses.Parameter> uses,
+        Set<RemotePlan.RelationRead> reads,
+        SessionInputs inputs) {
+      this.reads = reads;
+      this.inputs = inputs;
       this.uses = uses;
     }
   }
@@ -138,7 +152,7 @@ public final class PreparedPlans {
       StatementContext context,
       PlanningBasis basis) {
     int textHash = parsed.sql().hashCode();
-    if (values.isEmpty()
+    if ((values.isEmpty() && context.settings().getCustomValues().isEmpty())
         || basis.catalogVersion() < 0
         || estimateBytes(parsed.sql(), values) > MAX_KEY_BYTES
         || !context
@@ -204,9 +218,11 @@ public final class PreparedPlans {
     private final Statement.Select statement;
     // The values of these functions follow the parameters, and are treated like them.
     private final List<String> clockFunctions;
-    private final List<Constant> values;
+    private final int parameterCount;
+    // The values of the session inputs are appended once the analysis has found them.
+    private List<Constant> values;
     private final StatementContext context;
-    private final Key textKey;
+    private Key textKey;
 
     Lookup(
         ParsedStatement parsed,
@@ -224,12 +240,14 @@ public final class PreparedPlans {
                       .map(name -> (Constant) factory.createCall(name, List.of())))
               .toList();
       this.context = context;
+      parameterCount = values.size();
       // The context decides the type of an untyped value, but only that of a constant.
       textKey =
           new Key(
               parsed.sql(),
               context.getSearchPath(),
               environment,
+              Map.of(),
               mapValues(
                   (index, value) ->
                       value.type().kind() == TypeKind.UNKNOWN
@@ -237,22 +255,53 @@ public final class PreparedPlans {
                           : Placeholders.create(index, value.type())));
     }
 
-    Optional<RemotePlan> findPlan() {
+    private Analysis getAnalysis() {
       Analysis analysis = analyses.getIfPresent(textKey);
       if (analysis == null) {
+        Set<RemotePlan.RelationRead> reads = new HashSet<>();
+        SessionInputs inputs = createInputs(textKey);
+        Optional<List<ParameterUses.Parameter>> uses =
+            tryPlanning(
+                () -> {
+                  PlanNode plan = bindQuery(textKey, inputs, reads).plan();
+                  return Optional.of(
+                      ParameterUses.analyzePlan(
+                          plan, values.size() + inputs.getInputCount(), getCatalog()));
+                });
         analysis =
-            new Analysis(
-                tryPlanning(
-                        () ->
-                            Optional.of(
-                                ParameterUses.analyzePlan(
-                                    bindQuery(textKey, new HashSet<>()).plan(),
-                                    values.size(),
-                                    getCatalog())))
-                    .orElse(List.of()));
+            new Analysis(uses.orElse(List.of()), uses.isPresent() ? reads : Set.of(), inputs);
         analyses.put(textKey, analysis);
       }
-      if (analysis.uses.isEmpty()) {
+      return analysis;
+    }
+
+    /** Returns false if an input has no value. */
+    private boolean tryAddInputs(SessionInputs inputs) {
+      List<Constant> inputValues = tryPlanning(() -> inputs.evaluateInputs(context)).orElse(null);
+      if (inputValues != null && !inputValues.isEmpty()) {
+        List<Expression> parameters = textKey.parameters();
+        values = ImmutableLists.concatenate(values, inputValues);
+        textKey =
+            textKey.withParameters(
+                mapValues(
+                    (index, value) ->
+                        index < parameters.size()
+                            ? parameters.get(index)
+                            : Placeholders.create(index, value.type())));
+      }
+      return inputValues != null;
+    }
+
+    Optional<RemotePlan> findPlan() {
+      Analysis analysis = getAnalysis();
+      // The subqueries of policies read further relations, which can have policies too.
+      for (var policies = RemotePlan.mapPolicies(analysis.reads, context);
+          policies.size() > textKey.policies().size();
+          policies = RemotePlan.mapPolicies(analysis.reads, context)) {
+        textKey = textKey.withPolicies(policies);
+        analysis = getAnalysis();
+      }
+      if (analysis.uses.isEmpty() || !tryAddInputs(analysis.inputs)) {
         return Optional.empty();
       }
       Use maxUse = analysis.maxHiddenUse;
@@ -296,33 +345,46 @@ public final class PreparedPlans {
                   found.plan.entry().withRoot(fillNode(found.plan.entry().executable().root()))));
     }
 
-    private int getParameterCount() {
-      return values.size() - clockFunctions.size();
-    }
-
     private Catalog getCatalog() {
       return textKey.environment().falseStatistics().applyTo(context.getCatalog());
     }
 
-    private BoundQuery bindQuery(Key key, Set<RemotePlan.RelationRead> reads) {
+    private SessionInputs createInputs(Key key) {
       Map<String, Expression> valuesByFunction = new HashMap<>();
       clockFunctions.forEach(
           name ->
               valuesByFunction.put(
-                  name, key.parameters().get(getParameterCount() + valuesByFunction.size())));
-      return RemotePlan.bindWithoutSession(
-          statement,
-          key.parameters().subList(0, getParameterCount()),
-          valuesByFunction,
-          getCatalog(),
-          key.searchPath(),
-          context.evaluation().withoutClock(),
-          reads);
+                  name, key.parameters().get(parameterCount + valuesByFunction.size())));
+      return new SessionInputs(valuesByFunction);
+    }
+
+    /** An input that {@code key} lacks becomes a placeholder. */
+    private BoundQuery bindQuery(
+        Key key, SessionInputs inputs, Set<RemotePlan.RelationRead> reads) {
+      BoundQuery query =
+          RemotePlan.bindWithoutSession(
+              statement,
+              key.parameters().subList(0, parameterCount),
+              inputs,
+              key.policies(),
+              getCatalog(),
+              key.searchPath(),
+              context.evaluation().withoutClock(),
+              reads);
+      int offset = parameterCount + clockFunctions.size();
+      PlanNode plan =
+          inputs.replaceInputs(
+              query.plan(),
+              (index, type) ->
+                  offset + index < key.parameters().size()
+                      ? key.parameters().get(offset + index)
+                      : Placeholders.create(offset + index, type));
+      return new BoundQuery(plan, query.columnNames(), query.declaredTypes(), query.ids());
     }
 
     private Optional<RemotePlan> createPlan(Key key) {
       Set<RemotePlan.RelationRead> reads = new LinkedHashSet<>();
-      BoundQuery query = bindQuery(key, reads);
+      BoundQuery query = bindQuery(key, createInputs(key), reads);
       Optimizer optimizer =
           new Optimizer(
               query.plan(),

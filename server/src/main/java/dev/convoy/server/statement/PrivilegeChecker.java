@@ -24,6 +24,8 @@ import dev.convoy.types.SqlState;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,17 +56,57 @@ record PrivilegeChecker(
       // The privileges of the view's owner are checked when the view is read.
       return;
     }
-    List<Authorizer> roles =
-        enclosingView == null ? List.of(authorizer) : authorizer.forViewOwners(enclosingView);
+    List<Authorizer> roles = listReaders(enclosingView);
     if (statement instanceof Statement.LockTable lock) {
       roles.forEach(role -> checkLock(role, relation, RequiredLocks.getMode(lock)));
       return;
     }
-    roles.forEach(role -> role.checkPrivilege(relation, Privilege.SELECT));
+    roles.forEach(
+        role -> {
+          if (statement instanceof Statement.CreateTable) {
+            role.checkPrivilege(relation, Privilege.SELECT);
+          } else {
+            role.checkAnyColumn(relation, Privilege.SELECT);
+          }
+        });
     if (enclosingView != null && !isSelectable(relation)) {
       trace.hideSourceValues();
     }
     checkPopulated(schema, name);
+  }
+
+  @Override
+  public @Nullable IntConsumer findColumnListener(
+      String schema, String name, @Nullable ViewDescriptor enclosingView) {
+    if (!SchemaNames.isUserSchema(schema) || statement instanceof Statement.CreateView) {
+      return null;
+    }
+    Securable relation = Securable.ofRelation(schema, name);
+    List<Authorizer> roles = listReaders(enclosingView);
+    if (roles.stream().noneMatch(role -> role.isLimitedToColumns(relation, Privilege.SELECT))) {
+      return null;
+    }
+    trace.hideKeyValues();
+    return ordinal -> roles.forEach(role -> role.checkColumn(relation, Privilege.SELECT, ordinal));
+  }
+
+  private List<Authorizer> listReaders(@Nullable ViewDescriptor enclosingView) {
+    return enclosingView == null ? List.of(authorizer) : authorizer.forViewOwners(enclosingView);
+  }
+
+  /**
+   * Checks {@code privilege} for the columns at {@code ordinals}. The binder reports those that a
+   * write reads.
+   */
+  private void checkWrite(
+      TableDescriptor table, Privilege privilege, Supplier<List<Integer>> ordinals) {
+    Securable relation = Securable.of(table);
+    if (isPermanent(table) && authorizer.isLimitedToColumns(relation, privilege)) {
+      checkUsage(table.schema());
+      ordinals.get().forEach(ordinal -> authorizer.checkColumn(relation, privilege, ordinal));
+    } else {
+      checkTable(table, privilege);
+    }
   }
 
   private void checkPopulated(String schema, String name) {
@@ -101,11 +143,18 @@ record PrivilegeChecker(
       }
       case BoundStatement.ObjectChange change -> checkOwner(change.object());
       case BoundStatement.Write write -> {
-        listWritePrivileges().forEach(privilege -> checkTable(write.table(), privilege));
+        listWritePrivileges()
+            .forEach(
+                privilege ->
+                    checkWrite(
+                        write.table(),
+                        privilege,
+                        () ->
+                            new WrittenColumns(write.table(), privilege).listOrdinals(statement)));
         hideValuesUnlessSelectable(write.table());
       }
       case BoundStatement.CopyFrom copy -> {
-        checkTable(copy.table(), Privilege.INSERT);
+        checkWrite(copy.table(), Privilege.INSERT, copy::ordinals);
         hideValuesUnlessSelectable(copy.table());
       }
       case BoundStatement.Truncate truncate -> {

@@ -1,6 +1,8 @@
 package dev.convoy.server.statement;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.lock.LockMode;
@@ -23,8 +25,11 @@ import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -44,7 +49,12 @@ record PrivilegeWriter(
     AccessCatalog catalog = store.readCatalog();
     for (Securable object : listObjects(grant.target())) {
       context.session().getCanceller().checkCancellation();
-      Set<Privilege> privileges = getPrivileges(grant.privileges(), object);
+      Map<Statement.PrivilegeItem, Set<Privilege>> privilegesByItem =
+          Maps.toMap(grant.privileges(), item -> getPrivileges(item, object));
+      Set<Privilege> privileges =
+          Maps.filterKeys(privilegesByItem, item -> item.columnNames().isEmpty()).values().stream()
+              .flatMap(Set::stream)
+              .collect(Collectors.toSet());
       authorizer.checkOwner(object);
       if (object.kind() == Securable.Kind.FUTURE_RELATIONS) {
         scopes.addFutureTables(object.name());
@@ -52,6 +62,12 @@ record PrivilegeWriter(
       AccessControlList list = catalog.getList(object);
       for (String granteeName : granteeNames) {
         list = applyGrant(list, grant, granteeName, privileges);
+        for (ColumnGrant column : listColumnGrants(object, granteeName, privilegesByItem)) {
+          list =
+              grant.isRevoke()
+                  ? list.withoutColumnGrants(column::equals)
+                  : list.withColumnGrant(column);
+        }
       }
       store.putList(object, list);
       if (grant.isRevoke()
@@ -81,7 +97,12 @@ record PrivilegeWriter(
       String granteeName,
       Set<Privilege> privileges) {
     if (!(grant.target() instanceof GrantTarget.FutureRelations(_, List<String> schemas))) {
-      return list.withChange(granteeName, privileges, grant.isRevoke());
+      return list.withChange(granteeName, privileges, grant.isRevoke())
+          .withoutColumnGrants(
+              column ->
+                  grant.isRevoke()
+                      && column.granteeName().equals(granteeName)
+                      && privileges.contains(column.privilege()));
     }
     AccessControlList changed =
         list.withDefaultChange(granteeName, privileges, grant.isRevoke(), !schemas.isEmpty());
@@ -154,12 +175,12 @@ record PrivilegeWriter(
     List<Securable> owned = listOwnedRelations(drop.roles());
     for (String role : drop.roles()) {
       String roleName = getOwnRoleName(role);
-
+      new PolicyRoles(context, store).removeRole(roleName);
       AccessCatalog catalog = store.readCatalog();
       for (Securable object : catalog.listObjects(store.readRelations())) {
         if (object.isFutureRelationsOf(roleName)) {
           store.putList(object, object.createDefaultList());
-        } else if (catalog.getList(object).grants().containsKey(roleName)) {
+        } else if (catalog.getList(object).listGranteeNames().contains(roleName)) {
           authorizer.checkOwner(object);
           store.putList(object, catalog.getList(object).withoutGrantee(roleName));
         }
@@ -294,10 +315,45 @@ record PrivilegeWriter(
     return Securable.ofSchema(name);
   }
 
-  private Set<Privilege> getPrivileges(List<String> privilegeNames, Securable object) {
-    Set<Privilege> valid = store.readCatalog().listValidPrivileges(object);
+  private List<ColumnGrant> listColumnGrants(
+      Securable object,
+      String granteeName,
+      Map<Statement.PrivilegeItem, Set<Privilege>> privilegesByItem) {
+    List<ColumnGrant> grants = new ArrayList<>();
+    privilegesByItem.forEach(
+        (item, privileges) -> {
+          for (String columnName : item.columnNames()) {
+            RelationDescriptor relation =
+                store.readCatalog().contents().findRelation(object.getRelationName()).orElseThrow();
+            int ordinal = relation.columnNames().indexOf(columnName);
+            if (ordinal < 0) {
+              throw new SqlException(
+                  SqlState.UNDEFINED_COLUMN,
+                  "column \"%s\" of relation \"%s\" does not exist"
+                      .formatted(columnName, object.name()));
+            }
+            privileges.forEach(
+                privilege ->
+                    grants.add(
+                        new ColumnGrant(
+                            granteeName, relation.columnIds().get(ordinal), privilege)));
+          }
+        });
+    return grants;
+  }
+
+  private Set<Privilege> getPrivileges(Statement.PrivilegeItem item, Securable object) {
+    if (!item.columnNames().isEmpty() && object.kind() != Securable.Kind.RELATION) {
+      throw new SqlException(
+          SqlState.INVALID_GRANT_OPERATION, "column privileges are only valid for relations");
+    }
+    Set<Privilege> valid =
+        item.columnNames().isEmpty()
+            ? store.readCatalog().listValidPrivileges(object)
+            : EnumSet.of(
+                Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.REFERENCES);
     Set<Privilege> privileges =
-        privilegeNames.stream().map(Privilege::getByName).collect(Collectors.toSet());
+        Stream.ofNullable(item.name()).map(Privilege::getByName).collect(Collectors.toSet());
     if (!valid.containsAll(privileges)) {
       throw new SqlException(
           SqlState.INVALID_GRANT_OPERATION,

@@ -5,17 +5,18 @@ import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SearchPath;
-import dev.convoy.optimizer.binder.SqlFunction;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.time.EvaluationContext;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,35 +60,26 @@ record RemotePlan(
   }
 
   /**
-   * Binds {@code statement} without the functions that read a session, and adds its relations to
+   * Binds {@code statement} with {@code functions} that read no session, and adds its relations to
    * {@code reads}.
    */
   static BoundQuery bindWithoutSession(
       Statement.Select statement,
       List<? extends Expression> parameters,
-      Map<String, Expression> valuesByFunction,
+      SqlFunctionProvider functions,
+      Map<RelationRead, List<RowPolicy>> policies,
       Catalog catalog,
       SearchPath searchPath,
       EvaluationContext evaluation,
       Set<RelationRead> reads) {
-    SqlFunctionProvider functions =
-        new SqlFunctionProvider() {
-          @Override
-          public Optional<SqlFunction> findFunction(String name, int argumentCount) {
-            return SystemFunctions.findSessionlessFunction(name, argumentCount);
-          }
-
-          @Override
-          public @Nullable Expression findValue(String name) {
-            return valuesByFunction.get(name);
-          }
-        };
     return (BoundQuery)
         new Binder(catalog, searchPath, evaluation, functions)
             .bind(
                 statement,
                 parameters,
-                (schema, name, view) -> reads.add(new RelationRead(schema, name, view)));
+                (schema, name, view) -> reads.add(new RelationRead(schema, name, view)),
+                (schema, name, view) ->
+                    Optional.ofNullable(policies.get(new RelationRead(schema, name, view))));
   }
 
   static RemotePlan create(
@@ -97,6 +89,20 @@ record RemotePlan(
         List.copyOf(reads),
         ResultColumns.of(query),
         entry);
+  }
+
+  /**
+   * Returns the policies of those {@code reads} to which row security applies in {@code context}.
+   */
+  static Map<RelationRead, List<RowPolicy>> mapPolicies(
+      Collection<RelationRead> reads, StatementContext context) {
+    Map<RelationRead, List<RowPolicy>> policies = new HashMap<>();
+    for (RelationRead read : reads) {
+      new PolicySelector(context)
+          .findPolicies(read.schema(), read.name(), read.enclosingView())
+          .ifPresent(found -> policies.put(read, found));
+    }
+    return policies;
   }
 
   RemotePlan withEntry(PlanCache.Entry newEntry) {

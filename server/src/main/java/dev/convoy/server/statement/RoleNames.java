@@ -11,7 +11,7 @@ import dev.convoy.types.SqlException;
  * Resolves the role names of a statement. Each method raises 42704 for a name that it does not
  * accept.
  */
-record RoleNames(AccessStore store, String currentUserName) {
+record RoleNames(AccessStore store, String currentUserName, String sessionUserName) {
   boolean isCurrentUser(String name) {
     return resolveName(name).equals(currentUserName);
   }
@@ -42,7 +42,11 @@ record RoleNames(AccessStore store, String currentUserName) {
   }
 
   private String resolveName(String name) {
-    return name.equals(Statement.AccessControl.CURRENT_USER) ? currentUserName : name;
+    return switch (name) {
+      case Statement.AccessControl.CURRENT_USER -> currentUserName;
+      case Statement.AccessControl.SESSION_USER -> sessionUserName;
+      default -> name;
+    };
   }
 
   private static SqlException createFailure(String name) {

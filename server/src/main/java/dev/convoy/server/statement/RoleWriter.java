@@ -62,11 +62,16 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
     }
     Role role = names.getRole(name);
     boolean isSuperuser = context.authorizer().isSuperuser();
-    if (alter.setting() != null && alter.value() != null) {
+    if (alter.setting() != null
+        && alter.value() != null
+        && !Settings.isCustomName(alter.setting())) {
       store
           .readCatalog()
           .getAssignedSettings(role)
           .checkLimit(Setting.getByName(alter.setting()), alter.value(), () -> isSuperuser);
+    }
+    if (alter.setting() != null && Settings.isCustomName(alter.setting())) {
+      context.authorizer().checkSuperuser("store a default for the parameter " + alter.setting());
     }
     boolean isAssigned = isSuperuser && !context.settings().isEnabled(Setting.RESTORE_OWN_SETTINGS);
     store.putRole(
@@ -121,6 +126,13 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       values.clear();
       return;
     }
+    if (Settings.isCustomName(name)) {
+      values.remove(name);
+      if (value != null) {
+        values.putAll(Settings.DEFAULTS.withCustomValue(name, value).getCustomValues());
+      }
+      return;
+    }
     Setting setting = Setting.getByName(name);
     values.compute(
         setting.getParameterName(),
@@ -154,7 +166,9 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       case "valid_until" ->
           role.validUntil =
               (Long) TextFormat.parse(SqlType.TIMESTAMPTZ, option.getValue(), context.evaluation());
-      case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
+      case "inherit", "nocreatedb", "nocreaterole", "noreplication" -> {}
+      case "bypassrls", "nobypassrls" ->
+          role.bypassesRowSecurity = option.name().equals("bypassrls");
       default -> throw SqlException.createUnsupported("the role attribute " + option.name());
     }
   }
@@ -184,6 +198,13 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
   }
 
   private void checkNoDependentObject(String name) {
+    var tables = new PolicyRoles(context, store).listTables(name);
+    if (!tables.isEmpty()) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "role \"%s\" cannot be dropped because a policy of table %s names it; use DROP OWNED first"
+              .formatted(name, tables.getFirst().name()));
+    }
     List<Securable> objects = listDependentObjects(store.readCatalog(), name);
     if (!objects.isEmpty()) {
       throw new SqlException(
@@ -199,7 +220,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
         .filter(
             object -> {
               AccessControlList list = catalog.getList(object);
-              return list.ownerName().equals(name) || list.grants().containsKey(name);
+              return list.ownerName().equals(name) || list.listGranteeNames().contains(name);
             })
         .toList();
   }

@@ -264,7 +264,12 @@ public record SchemaWriter(StatementContext context) {
     if (!constraints.equals(previous)) {
       context
           .transaction()
-          .changeSchema(new SchemaChange.SetConstraints(table, previous, constraints));
+          .changeSchema(
+              new SchemaChange.SetConstraints(
+                  table,
+                  previous,
+                  new PolicyRoles(context, new AccessStore(context.transaction()))
+                      .resolveRoles(previous, constraints)));
     }
   }
 

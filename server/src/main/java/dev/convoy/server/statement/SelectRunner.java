@@ -49,7 +49,11 @@ public final class SelectRunner {
         Suppliers.memoize(() -> (BoundQuery) context.bindStatement(statement, parameters));
     QueryRunner runner = new QueryRunner(context);
     Optional<RemotePlan> prepared =
-        context.node().preparedPlans().findPlan(parsed, parameters, context, runner.getBasis());
+        context
+            .node()
+            .preparedPlans()
+            .findPlan(parsed, parameters, context, runner.getBasis())
+            .filter(plan -> !needsColumnChecks(plan, context));
     if (prepared.isPresent()) {
       checkReads(prepared.get(), context);
       if (prepared.get().entry().found().estimates().size() <= MAX_RETAINED_NODE_COUNT) {
@@ -72,14 +76,27 @@ public final class SelectRunner {
                   .measurePhase(Phase.PLANNING, () -> pending.awaitPlan(catalog))
                   .filter(
                       remote ->
-                          remote.hasUnambiguousNames(
-                              context.getCatalog(), context.getSearchPath()));
+                          remote.hasUnambiguousNames(context.getCatalog(), context.getSearchPath())
+                              && RemotePlan.mapPolicies(remote.reads(), context).isEmpty()
+                              && !needsColumnChecks(remote, context));
             });
     if (plan.isEmpty()) {
       return runner.runSelect(query.get());
     }
     checkReads(plan.get(), context);
     return runner.runSelect(plan.get(), query);
+  }
+
+  /** A plan does not record the columns that its statement names. */
+  private boolean needsColumnChecks(RemotePlan plan, StatementContext context) {
+    PrivilegeChecker checker =
+        new PrivilegeChecker(
+            context.authorizer(), context.getCatalog(), statement, context.trace());
+    return plan.reads().stream()
+        .anyMatch(
+            read ->
+                checker.findColumnListener(read.schema(), read.name(), read.enclosingView())
+                    != null);
   }
 
   /** Does what binding the statement in this session would. */

@@ -13,6 +13,7 @@ import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
@@ -32,7 +33,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The environment of one attempt of a statement. */
 public record StatementContext(
@@ -100,10 +103,20 @@ public record StatementContext(
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
     DamageChecker damageChecker = new DamageChecker(snapshot.getContents());
     ReadListener listener =
-        (schema, name, enclosingView) -> {
-          checker.handleRead(schema, name, enclosingView);
-          damageChecker.handleRead(schema, name, enclosingView);
-          readNames.add(new CatalogContents.Name(schema, name));
+        new ReadListener() {
+          @Override
+          public @Nullable IntConsumer findColumnListener(
+              String schema, String name, @Nullable ViewDescriptor enclosingView) {
+            return checker.findColumnListener(schema, name, enclosingView);
+          }
+
+          @Override
+          public void handleRead(
+              String schema, String name, @Nullable ViewDescriptor enclosingView) {
+            checker.handleRead(schema, name, enclosingView);
+            damageChecker.handleRead(schema, name, enclosingView);
+            readNames.add(new CatalogContents.Name(schema, name));
+          }
         };
     BoundStatement bound =
         callBinding(
@@ -113,7 +126,11 @@ public record StatementContext(
                         getSearchPath(),
                         evaluation,
                         OwnerFunctions.selectFunctions(this, statement))
-                    .bind(statement, parameters, listener));
+                    .bind(
+                        statement,
+                        parameters,
+                        listener,
+                        PolicySelector.createFor(this, statement)));
     checkChanges(statement, parameters, bound);
     return bound;
   }

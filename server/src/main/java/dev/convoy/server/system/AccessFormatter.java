@@ -4,14 +4,17 @@ import static dev.convoy.server.system.SchemaFormatter.quoteLiteral;
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.parser.NameLists;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
@@ -86,6 +89,7 @@ record AccessFormatter(AccessCatalog catalog) {
             + " INHERIT"
             + (role.canLogin() ? " LOGIN" : "")
             + (role.isSuperuser() ? " SUPERUSER" : "")
+            + (role.bypassesRowSecurity() ? " BYPASSRLS" : "")
             + (role.passwordVerifier() == null
                 ? ""
                 : " PASSWORD " + quoteLiteral(role.passwordVerifier()))
@@ -128,7 +132,9 @@ record AccessFormatter(AccessCatalog catalog) {
                 "ALTER ROLE %s SET %s = %s"
                     .formatted(
                         quotedRole,
-                        setting.getKey(),
+                        Settings.isCustomName(setting.getKey())
+                            ? quoteName(setting.getKey())
+                            : setting.getKey(),
                         formatValue(setting.getKey(), setting.getValue())))
         .toList();
   }
@@ -200,6 +206,18 @@ record AccessFormatter(AccessCatalog catalog) {
                   joinPrivileges(list.getRevokedPrivileges()),
                   target,
                   quoteName(list.ownerName())));
+    }
+    for (ColumnGrant grant : list.columnGrants()) {
+      RelationDescriptor relation =
+          catalog.contents().findRelation(object.getRelationName()).orElseThrow();
+      statements.add(
+          "GRANT %s (%s) ON %s TO %s"
+              .formatted(
+                  grant.privilege(),
+                  quoteName(
+                      relation.columnNames().get(relation.columnIds().indexOf(grant.columnId()))),
+                  target,
+                  quoteName(grant.granteeName())));
     }
     if (list.grants().equals(initial.grants())) {
       return statements;

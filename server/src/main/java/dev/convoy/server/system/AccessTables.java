@@ -8,6 +8,7 @@ import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
 import dev.convoy.cluster.access.AccessControlList;
+import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.server.security.AccessCatalog;
@@ -47,6 +48,8 @@ final class AccessTables {
   private record Grant(
       Securable object, String ownerName, String granteeName, Set<Privilege> privileges) {}
 
+  private record ColumnRow(long relationOid, int columnId, Grant grant) {}
+
   private AccessTables() {}
 
   static List<VirtualTable<?>> createTables() {
@@ -63,7 +66,8 @@ final class AccessTables {
             .addColumn("rolconnlimit", INTEGER, row -> row.role().connectionLimit())
             .addColumn("rolvaliduntil", TIMESTAMPTZ, row -> row.role().validUntil())
             .addConstants("rolinherit", BOOLEAN, true)
-            .addConstants("rolcreaterole rolcreatedb rolreplication rolbypassrls", BOOLEAN, false)
+            .addConstants("rolcreaterole rolcreatedb rolreplication", BOOLEAN, false)
+            .addColumn("rolbypassrls", BOOLEAN, row -> row.role().bypassesRowSecurity())
             .addConstants("rolpassword", TEXT, "********")
             // PostgreSQL lacks this column. Stored views may name it, so it cannot be removed.
             .addColumn("rolcanwrite", BOOLEAN, RoleRow::canWrite),
@@ -83,7 +87,9 @@ final class AccessTables {
                 TEXT_ARRAY,
                 grant -> grant.privileges().stream().sorted().map(Privilege::name).toList())
             .addColumn("schema_name", TEXT, grant -> Strings.emptyToNull(grant.object().schema())),
-        createDefaultsTable());
+        createDefaultsTable(),
+        createColumnTable(),
+        CatalogPolicy.createTable());
   }
 
   /** Returns the getter of {@code pg_class.relowner}. */
@@ -119,6 +125,58 @@ final class AccessTables {
             .filter(grant -> !grant.privileges().isEmpty())
             .map(AccessTables::formatItem)
             .toList();
+  }
+
+  /** Returns {@code pg_attribute.attacl}, which is NULL without a grant on the column. */
+  static @Nullable List<String> formatColumnList(
+      SystemContext context, CatalogRelation relation, int columnId) {
+    List<String> items =
+        listColumnGrants(context, relation)
+            .filter(row -> row.columnId() == columnId)
+            .map(row -> formatItem(row.grant()))
+            .toList();
+    return items.isEmpty() ? null : items;
+  }
+
+  private static Stream<ColumnRow> listColumnGrants(
+      SystemContext context, CatalogRelation relation) {
+    Securable object = relation.findSecurable().orElse(null);
+    if (object == null || relation instanceof CatalogRelation.Index) {
+      return Stream.empty();
+    }
+    AccessControlList list = context.getAccessCatalog().getList(object);
+    return list.columnGrants().stream()
+        .collect(
+            Collectors.groupingBy(
+                grant -> Map.entry(grant.granteeName(), grant.columnId()),
+                LinkedHashMap::new,
+                Collectors.mapping(ColumnGrant::privilege, Collectors.toSet())))
+        .entrySet()
+        .stream()
+        .map(
+            entry ->
+                new ColumnRow(
+                    relation.oid(),
+                    entry.getKey().getValue(),
+                    new Grant(
+                        object, list.ownerName(), entry.getKey().getKey(), entry.getValue())));
+  }
+
+  private static VirtualTable<ColumnRow> createColumnTable() {
+    return new VirtualTable<ColumnRow>(
+            "convoy",
+            "column_privileges",
+            context ->
+                CatalogRelation.listAll(context).stream()
+                    .flatMap(relation -> listColumnGrants(context, relation))
+                    .toList())
+        .addColumn("relation_oid", SqlType.OID, ColumnRow::relationOid)
+        .addColumn("column_number", SqlType.SMALLINT, ColumnRow::columnId)
+        .addColumn("grantee_name", TEXT, row -> row.grant().granteeName())
+        .addColumn(
+            "privileges",
+            TEXT_ARRAY,
+            row -> row.grant().privileges().stream().sorted().map(Privilege::name).toList());
   }
 
   private static VirtualTable<CatalogSchema> createSchemaTable() {

@@ -116,7 +116,14 @@ final class AttributeTables {
                   case ALWAYS -> "a";
                 })
         .addConstants("attgenerated attcompression", BYTE_CHAR, "")
-        .addConstants("attacl attoptions attfdwoptions", SqlType.createArray(TEXT), null);
+        .addContextColumn(
+            "attacl",
+            SqlType.createArray(TEXT),
+            context ->
+                attribute ->
+                    AccessTables.formatColumnList(
+                        context, attribute.relation(), attribute.number()))
+        .addConstants("attoptions attfdwoptions", SqlType.createArray(TEXT), null);
   }
 
   private static List<Attribute> listAttributes(

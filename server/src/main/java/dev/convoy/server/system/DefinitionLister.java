@@ -18,6 +18,7 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Securable;
@@ -76,6 +77,7 @@ final class DefinitionLister {
       }
       if (object instanceof RelationDescriptor.Table table) {
         addChecks(table);
+        addRowSecurity(table);
       }
     }
     return definitions;
@@ -98,6 +100,31 @@ final class DefinitionLister {
                           quoteName(check.name()),
                           tableName,
                           SchemaFormatter.quoteLiteral(comment))));
+    }
+  }
+
+  /**
+   * The policies of a table are one definition: without a restrictive one, the others would show
+   * too many rows.
+   */
+  private void addRowSecurity(RelationDescriptor.Table table) {
+    RowSecurity security = RowSecurity.of(table);
+    String tableName = qualifyName(table.schema(), table.name());
+    if (security.isEnabled()) {
+      addDefinition(
+          "row security", table, "ALTER TABLE " + tableName + " ENABLE ROW LEVEL SECURITY");
+    }
+    if (!security.policies().isEmpty()) {
+      addDefinition(
+          "policy",
+          table,
+          security.policies().stream()
+              .map(policy -> SchemaFormatter.formatCreatePolicy(tableName, policy))
+              .collect(Collectors.joining("; ")));
+    }
+    if (security.isForced()) {
+      addDefinition(
+          "forced row security", table, "ALTER TABLE " + tableName + " FORCE ROW LEVEL SECURITY");
     }
   }
 

@@ -13,6 +13,7 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.server.system.CatalogRelation.Index;
@@ -68,7 +69,13 @@ final class RelationTables {
         .addColumn(
             "reloptions",
             TEXT_ARRAY,
-            relation -> relation instanceof Table table ? listOptions(table.getDescriptor()) : null)
+            relation ->
+                relation instanceof Table table
+                    ? listOptions(table.getDescriptor())
+                    : relation instanceof CatalogRelation.View view
+                            && view.relation().descriptor().isSecurityBarrier()
+                        ? List.of("security_barrier=true")
+                        : null)
         .addContextColumn(
             "reldefinition", TEXT, context -> relation -> formatDefinition(context, relation))
         .addContextColumn("relowner", OID, AccessTables::createOwnerGetter)
@@ -95,10 +102,18 @@ final class RelationTables {
                     : 0)
         .addConstants("relisshared", BOOLEAN, false)
         .addColumn("relhasrules", BOOLEAN, relation -> relation.kind().matches("[vm]"))
-        .addConstants(
-            "relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition",
+        .addConstants("relhastriggers relhassubclass", BOOLEAN, false)
+        .addColumn(
+            "relrowsecurity",
             BOOLEAN,
-            false)
+            relation ->
+                relation instanceof Table table && RowSecurity.of(table.relation()).isEnabled())
+        .addColumn(
+            "relforcerowsecurity",
+            BOOLEAN,
+            relation ->
+                relation instanceof Table table && RowSecurity.of(table.relation()).isForced())
+        .addConstants("relispartition", BOOLEAN, false)
         .addColumn(
             "relispopulated",
             BOOLEAN,

@@ -6,6 +6,7 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.plan.catalog.TableConstraint;
@@ -181,7 +182,9 @@ public final class SchemaFormatter {
   }
 
   static String formatCreateView(ViewDescriptor view, String querySql) {
-    return "CREATE VIEW %s (%s) AS %s"
+    return ("CREATE VIEW %s (%s)"
+            + (view.isSecurityBarrier() ? " WITH (security_barrier)" : "")
+            + " AS %s")
         .formatted(
             formatCreatedName(view.schema(), view.name()),
             view.columnNames().stream()
@@ -208,5 +211,19 @@ public final class SchemaFormatter {
     return ordinals.stream()
         .map(ordinal -> quoteName(table.columns().get(ordinal).name()))
         .collect(Collectors.joining(", "));
+  }
+
+  static String formatCreatePolicy(String qualifiedTableName, RowPolicy policy) {
+    return "CREATE POLICY %s ON %s AS %s FOR %s TO %s"
+            .formatted(
+                quoteName(policy.name()),
+                qualifiedTableName,
+                policy.isPermissive() ? "PERMISSIVE" : "RESTRICTIVE",
+                policy.command(),
+                policy.roleNames().stream()
+                    .map(SchemaFormatter::quoteName)
+                    .collect(Collectors.joining(", ")))
+        + (policy.usingSql() == null ? "" : " USING (" + policy.usingSql() + ")")
+        + (policy.checkSql() == null ? "" : " WITH CHECK (" + policy.checkSql() + ")");
   }
 }

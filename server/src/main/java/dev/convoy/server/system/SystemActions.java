@@ -16,8 +16,10 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
     implements NodeActions.Handler {
   @Override
   public boolean runAction(String sessionKey, String action, int target) {
-    Role role = getSession(sessionKey, action).getLoginRole();
-    boolean isSuperuser = AccessCatalog.readLatest(cluster).getSessionRole(role).isSuperuser();
+    SessionActivity session = getSession(sessionKey, action);
+    Role role = session.getLoginRole();
+    boolean isSuperuser =
+        AccessCatalog.readLatest(cluster).getCurrentRole(role, session.getSettings()).isSuperuser();
     return switch (action) {
       case "cancel_backend", "terminate_backend" ->
           sessions.signalSession(

@@ -4,12 +4,15 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.SqlFunction;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.format.Strings;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +55,13 @@ public record SystemFunctions(
         .or(() -> findSessionlessFunction(name, argumentCount));
   }
 
+  @Override
+  public @Nullable Expression findSetting(String name) {
+    return Settings.isCustomName(name)
+        ? new Constant(SqlType.TEXT, settings.findCustomValue(name).orElse(null))
+        : null;
+  }
+
   /** As {@link #findFunction}, without the functions that return a property of the session. */
   public static Optional<SqlFunction> findSessionlessFunction(String name, int argumentCount) {
     return Optional.ofNullable(FUNCTIONS.get(new SystemScripts.FunctionKey(name, argumentCount)));
@@ -61,16 +71,19 @@ public record SystemFunctions(
     return switch (name) {
       case "version" ->
           formatText("PostgreSQL " + settings.getValue(Setting.SERVER_VERSION) + " (Convoy)");
-      case "current_user", "session_user", "current_role", "user" ->
-          formatName(session.getUserName());
+      case "current_user", "current_role", "user" ->
+          formatName(settings.findRoleName().orElse(session.getUserName()));
+      case "convoy_custom_names" -> formatArray(settings.getCustomValues().keySet(), "text");
+      case "convoy_custom_values" -> formatArray(settings.getCustomValues().values(), "text");
+      case "session_user" -> formatName(session.getUserName());
       case "current_database", "current_catalog" -> formatName(SystemContext.DATABASE_NAME);
       case "current_schema" ->
           searchPath.get().schemas().stream()
               .findFirst()
               .map(SystemFunctions::formatName)
               .orElse("NULL::name");
-      case "convoy_listed_schemas" -> formatArray(searchPath.get().schemas());
-      case "convoy_searched_schemas" -> formatArray(searchPath.get().listSearchedSchemas());
+      case "convoy_listed_schemas" -> formatArray(searchPath.get().schemas(), "name");
+      case "convoy_searched_schemas" -> formatArray(searchPath.get().listSearchedSchemas(), "name");
       case "convoy_session_key" -> formatText(session.getKey());
       case "pg_backend_pid" -> Integer.toString(session.getProcessId());
       default -> null;
@@ -81,10 +94,10 @@ public record SystemFunctions(
     return SchemaFormatter.quoteLiteral(text) + "::text";
   }
 
-  private static String formatArray(List<String> texts) {
+  private static String formatArray(Collection<String> texts, String elementType) {
     return texts.stream()
         .map(SchemaFormatter::quoteLiteral)
-        .collect(Collectors.joining(", ", "ARRAY[", "]::name[]"));
+        .collect(Collectors.joining(", ", "ARRAY[", "]::" + elementType + "[]"));
   }
 
   private static String formatName(String name) {

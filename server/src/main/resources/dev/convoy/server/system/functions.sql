@@ -8,12 +8,12 @@ CREATE FUNCTION convoy_retain_snapshot(integer) RETURN convoy_call(convoy_sessio
 CREATE FUNCTION convoy_release_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'release_snapshot', $1);
 
 CREATE FUNCTION current_setting(text, boolean) RETURN
-  (SELECT max(shown_setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));
+  coalesce((convoy_custom_values())[array_position(convoy_custom_names(), lower($1))],
+    (SELECT max(shown_setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1)));
 CREATE FUNCTION current_setting(text) RETURN
   convoy_require(current_setting($1, true), 'PARAMETER', $1);
--- asyncpg calls set_config('jit', 'off', false) before it reads types. The binder refuses other names and values.
-CREATE FUNCTION set_config(text, text, boolean) RETURN
-  convoy_require(nullif(current_setting($1), 'on'), 'FEATURE_NOT_SUPPORTED', 'set_config cannot change parameter "jit": use SET jit = off');
+-- This only describes a call. SetConfigRunner executes it.
+CREATE FUNCTION set_config(text, text, boolean) RETURN $2;
 -- pg_temp is listed only as the current schema.
 CREATE FUNCTION current_schemas(boolean) RETURN array_remove(
   CASE WHEN $1 THEN convoy_searched_schemas() WHEN NOT $1 THEN convoy_listed_schemas() END, nullif('pg_temp', current_schema));
@@ -142,8 +142,18 @@ CREATE FUNCTION has_table_privilege(text, text) RETURN has_table_privilege(curre
 CREATE FUNCTION has_sequence_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), $2::regclass,
   convoy_check_privileges($3, 'select|update|usage'));
 CREATE FUNCTION has_sequence_privilege(text, text) RETURN has_sequence_privilege(current_user, $1, $2);
-CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN
-  has_table_privilege($1, $2, convoy_check_privileges($3, 'select|insert|update|references'));
+-- A NULL column number stands for any column.
+CREATE FUNCTION convoy_has_column_privilege(text, text, smallint, text) RETURN
+  has_table_privilege($1, $2, convoy_check_privileges($4, 'select|insert|update|references'))
+  OR EXISTS (SELECT FROM convoy.column_privileges p
+    WHERE p.relation_oid = $2::regclass AND ($3 IS NULL OR p.column_number = $3) AND p.privileges && convoy_split_privileges($4)
+      AND (p.grantee_name IN ('public', convoy_resolve_role($1))
+        OR p.grantee_name IN (SELECT role_name FROM convoy.role_memberships WHERE member_name = convoy_resolve_role($1))));
+CREATE FUNCTION has_column_privilege(text, text, text, text) RETURN CASE WHEN $1 || $2 || $3 IS NOT NULL THEN
+  convoy_has_column_privilege($1, $2, convoy_require((SELECT max(attnum) FROM pg_catalog.pg_attribute
+    WHERE attrelid = $2::regclass AND $3 IN (attname::text, attnum::text)), 'COLUMN', $3), $4) END;
+CREATE FUNCTION has_column_privilege(text, text, text) RETURN has_column_privilege(current_user, $1, $2, $3);
+CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN convoy_has_column_privilege($1, $2, NULL, $3);
 CREATE FUNCTION has_any_column_privilege(text, text) RETURN has_any_column_privilege(current_user, $1, $2);
 CREATE FUNCTION convoy_has_schema_privilege(text, text, text) RETURN CASE WHEN $1 || $2 || $3 IS NULL THEN NULL
   WHEN $2 !~ '^(pg_|information_schema$|convoy$)' THEN convoy_has_privilege($1, 'schema', '', $2, $3) ELSE convoy_lists_privilege($3, 'USAGE') END;

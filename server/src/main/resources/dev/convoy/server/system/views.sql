@@ -20,12 +20,12 @@ WHERE m.is_direct;
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, rolsuper AS usesuper, false AS userepl,
-  false AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
+  rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
 FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT n.nspname AS schemaname, c.relname AS tablename, pg_get_userbyid(c.relowner) AS tableowner, NULL::name AS tablespace,
-  c.relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+  c.relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, c.relrowsecurity AS rowsecurity
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
@@ -150,8 +150,15 @@ CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno integ
 
 CREATE TABLE pg_catalog.pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2);
 
-CREATE TABLE pg_catalog.pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polpermissive boolean,
-  polroles oid[], polqual text, polwithcheck text);
+CREATE VIEW pg_catalog.pg_policies AS
+SELECT n.nspname AS schemaname, c.relname AS tablename, p.polname AS policyname,
+  CASE WHEN p.polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive,
+  CASE WHEN p.polroles[1] = 0 THEN ARRAY['public']::name[]
+    ELSE ARRAY(SELECT r.rolname FROM pg_catalog.pg_roles r WHERE r.oid = ANY (p.polroles) ORDER BY 1) END AS roles,
+  (ARRAY['ALL', 'SELECT', 'INSERT', 'UPDATE', 'DELETE'])[strpos('*rawd', p.polcmd::text)] AS cmd,
+  p.polqual AS qual, p.polwithcheck AS with_check
+FROM pg_catalog.pg_policy p JOIN pg_catalog.pg_class c ON c.oid = p.polrelid
+JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace;
 
 CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid,
   stxstattarget integer, stxkeys int2vector, stxkind "char"[]);

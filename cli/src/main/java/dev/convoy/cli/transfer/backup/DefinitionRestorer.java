@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 final class DefinitionRestorer {
   private static final int MAX_TRANSACTION_BYTES = 24 << 20;
   private static final String CHECK_KIND = "check";
+  private static final String FORCED_SECURITY_KIND = "forced row security";
   private static final int MAX_REPORTED_LENGTH = 10_000;
   private static final Pattern CREATE_RELATION =
       Pattern.compile(
@@ -137,7 +138,7 @@ final class DefinitionRestorer {
     } else if (definition.kind().equals(BackupManifest.Definition.OMISSION_KIND)) {
       omissions.add(definition.sql());
 
-    } else if (definition.kind().equals("index") || definition.kind().equals("comment")) {
+    } else if (List.of("index", "comment", "policy").contains(definition.kind())) {
       var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
     } else if (definition.kind().equals(BackupManifest.Definition.REFRESH_KIND)) {
       // Marks the view as populated, so that the concurrent loads of its parts change no
@@ -145,7 +146,7 @@ final class DefinitionRestorer {
       var _ =
           client.copyIn(
               "COPY " + TableLabel.qualifyName(definition.table()) + " FROM STDIN", _ -> {});
-    } else if (definition.kind().equals(CHECK_KIND)) {
+    } else if (List.of(CHECK_KIND, FORCED_SECURITY_KIND).contains(definition.kind())) {
       return;
     } else if (!relation.lookingAt()) {
       client.execute(String.join("; ", listStatements(definition)));
@@ -181,13 +182,26 @@ final class DefinitionRestorer {
    */
   List<String> addChecks(Client client) throws SQLException {
     omissions.clear();
-    for (BackupManifest.Definition definition : definitions) {
-      if (definition.kind().equals(CHECK_KIND)
-          && (tableNames.isEmpty() || tableNames.contains(definition.table()))) {
-        var _ = tryStatement(client, definition.sql(), FAILED_CHECK);
-      }
+    for (BackupManifest.Definition definition : listSelected(CHECK_KIND)) {
+      var _ = tryStatement(client, definition.sql(), FAILED_CHECK);
     }
     return List.copyOf(omissions);
+  }
+
+  /** Call it once all rows are loaded: COPY FROM fails for a role that row security binds. */
+  void forceRowSecurity(Client client) throws SQLException {
+    for (BackupManifest.Definition definition : listSelected(FORCED_SECURITY_KIND)) {
+      client.execute(definition.sql());
+    }
+  }
+
+  private List<BackupManifest.Definition> listSelected(String kind) {
+    return definitions.stream()
+        .filter(
+            definition ->
+                definition.kind().equals(kind)
+                    && (tableNames.isEmpty() || tableNames.contains(definition.table())))
+        .toList();
   }
 
   private static List<String> listStatements(BackupManifest.Definition definition) {

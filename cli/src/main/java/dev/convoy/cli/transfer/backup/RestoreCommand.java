@@ -101,6 +101,7 @@ public final class RestoreCommand implements Callable<Integer> {
       omissions.addAll(progressTable.readOmissions(client));
       client.execute("BEGIN; DROP TABLE " + progressTable.tableName());
       omissions.addAll(definitions.addChecks(client));
+      definitions.forceRowSecurity(client);
       omissions.forEach(omission -> System.out.println("left out: " + omission));
       definitions.applyDefaultSettings(client);
       client.execute("COMMIT");

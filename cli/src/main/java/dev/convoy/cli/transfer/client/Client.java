@@ -24,6 +24,8 @@ public record Client(Connection connection) implements AutoCloseable {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
   private static final List<String> FIXED_SETTINGS =
       List.of(
+          // A backup must fail if a policy would hide rows.
+          "row_security = off",
           "statement_timeout = 0",
           "lock_timeout = 0",
           "idle_in_transaction_session_timeout = 0",

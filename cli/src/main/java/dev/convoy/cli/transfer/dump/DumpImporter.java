@@ -83,8 +83,11 @@ public final class DumpImporter {
               + " ALTER COLUMN ("
               + NAME
               + ") SET DEFAULT (.*)");
-  private static final Pattern ENABLE_ROW_SECURITY =
-      compilePattern("ALTER TABLE (?:ONLY )?" + QUALIFIED_NAME + " ENABLE ROW LEVEL SECURITY");
+  private static final Pattern ROW_SECURITY =
+      compilePattern(
+          "ALTER TABLE (?:ONLY )?" + QUALIFIED_NAME + " (ENABLE|FORCE) ROW LEVEL SECURITY");
+  private static final Pattern CREATE_POLICY =
+      compilePattern("CREATE POLICY (" + NAME + ") ON " + QUALIFIED_NAME + "((?:\\s.*)?)");
   private static final Pattern CREATE_FOREIGN_TABLE =
       compilePattern(
           "CREATE FOREIGN TABLE " + QUALIFIED_NAME + " .*?(?:\\R\\)\\RINHERITS \\((.*?)\\)\\R.*)?");
@@ -109,6 +112,7 @@ public final class DumpImporter {
   private final List<DumpedRows.Section> sections = new ArrayList<>();
   private final DumpedViews views = new DumpedViews(namespaces);
   private final DumpedSequences sequences = new DumpedSequences();
+  private final DumpedPolicies policies = new DumpedPolicies();
   private final DumpedTypes types = new DumpedTypes();
   private final DumpedDomains domains = new DumpedDomains();
   private final Set<String> foreignTables = new HashSet<>();
@@ -153,6 +157,7 @@ public final class DumpImporter {
       convertTable(table);
     }
     checkForeignPartitions();
+    policies.checkTables(tables.keySet(), report);
     report.checkRefusals();
     keys.checkTableNames(tables.keySet());
     Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
@@ -161,6 +166,7 @@ public final class DumpImporter {
     }
     createTables(keys);
     runOptionalStatements(sequences.getAlterations());
+    policies.enableRowSecurity(client);
     parentByPartition.values().forEach(views::addPartitionedTable);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
     loader.runLoads(
@@ -187,6 +193,7 @@ public final class DumpImporter {
     for (Map.Entry<String, String> constraint : constraintsByTable.entries()) {
       addConstraint(constraint.getKey(), constraint.getValue());
     }
+    policies.createPolicies(client, tables.keySet(), views, report);
     runOptionalStatements(finalStatements);
     if (tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
       System.out.println(
@@ -332,6 +339,16 @@ public final class DumpImporter {
           getLabel(matcher.group(1), unquoteName(matcher.group(2))),
           (_, definition) ->
               definition.withDefault(unquoteName(matcher.group(3)), matcher.group(4)));
+    } else if (!options.omitsRowSecurity && matcher.usePattern(ROW_SECURITY).matches()) {
+      policies.addFlag(
+          getLabel(matcher.group(1), unquoteName(matcher.group(2))),
+          matcher.group(3).equals("FORCE"));
+    } else if (!options.omitsRowSecurity && matcher.usePattern(CREATE_POLICY).matches()) {
+      session.checkLiterals(sql);
+      policies.addPolicy(
+          getLabel(matcher.group(2), unquoteName(matcher.group(3))),
+          matcher.group(1),
+          domains.expandCasts(matcher.group(4)));
     } else if (matcher.usePattern(CREATE_SCHEMA).matches()) {
       schemas.add(unquoteName(matcher.group(1)));
     } else if (matcher.usePattern(FINAL_STATEMENT).matches()) {
@@ -357,12 +374,8 @@ public final class DumpImporter {
   }
 
   private void omitStatement(String sql) {
-    Matcher matcher = ENABLE_ROW_SECURITY.matcher(sql);
-    if (matcher.matches() && !options.omitsRowSecurity) {
-      report.addRefusal(
-          unquoteName(matcher.group(2))
-              + ": row security is not supported; to show all rows to each role that may read the table, use --omit-row-security");
-    } else if (matcher.usePattern(CREATE_FOREIGN_TABLE).matches()) {
+    Matcher matcher = CREATE_FOREIGN_TABLE.matcher(sql);
+    if (matcher.matches()) {
       foreignTables.add(getLabel(matcher.group(1), unquoteName(matcher.group(2))));
       if (matcher.group(3) != null) {
         report.addRefusal(

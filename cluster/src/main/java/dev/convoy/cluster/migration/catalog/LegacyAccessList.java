@@ -6,6 +6,7 @@ import dev.convoy.cluster.access.Privilege;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,7 +54,7 @@ record LegacyAccessList(
       }
     }
     return new AccessControlList(
-        ownerName, list.grants(), list.revokedOwnerPrivileges(), unscopedGrants);
+        ownerName, list.grants(), list.revokedOwnerPrivileges(), List.of(), unscopedGrants);
   }
 
   private ScopedPrivileges getScopes(String granteeName, Set<Privilege> granted) {

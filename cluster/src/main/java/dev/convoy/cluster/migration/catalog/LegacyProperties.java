@@ -63,7 +63,8 @@ final class LegacyProperties {
           role.connectionLimit(),
           role.validUntil(),
           role.settings(),
-          role.ownSettings());
+          role.ownSettings(),
+          false);
     }
     Format1Role stored = decodeRecord(value, Format1Role.class);
     return Role.create(stored.name(), 0)

@@ -24,7 +24,8 @@ class LegacyPropertiesTest {
                 -1,
                 null,
                 Map.of("statement_timeout", "5s"),
-                Map.of()));
+                Map.of(),
+                false));
     Role writer =
         LegacyProperties.decodeRole("AZb0JgABBm9sZAEAAQABAgEic3RhdGVtZW50X3RpbWVvdXQBBDVz");
     assertThat(writer.groupNames())
