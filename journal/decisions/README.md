@@ -139,6 +139,7 @@
 
 - [The 2 TB acceptance run with indexes](benchmark/acceptance_with_indexes.md)
 - [The baseline](benchmark/baseline.md)
+- [Checking the answers of a live run](benchmark/checking_a_live_run.md)
 - [Comparison with release 0.1.0 on one machine](benchmark/comparison_with_0_1_0.md)
 - [What the fixes of 0.2.0 cost](benchmark/cost_of_fixes.md)
 - [The live load on many machines](benchmark/live_load_on_many_machines.md)

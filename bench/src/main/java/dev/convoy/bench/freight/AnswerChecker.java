@@ -89,14 +89,17 @@ final class AnswerChecker {
               .orElse(lastDay + 1),
           lastDay);
       WriteHistory.Replay replay = history.startReplay(reference);
+      Progress progress = new Progress("answers checked", answers.size());
       for (Event.Answer answer : answers) {
         replay.advanceTo(answer);
+
         String expectedRows =
             Event.Answer.abbreviateRows(
                 reference.queryRows(answer.template(), answer.parameters()));
         if (!expectedRows.equals(answer.rows())) {
           mismatches.add(describeMismatch(answer, expectedRows));
         }
+        progress.recordCompletion();
       }
     }
     return mismatches;

@@ -47,7 +47,7 @@ final class ChangeAudit {
     }
     List<String> defects = new ArrayList<>();
     try (Reference reference = new Reference(scratchDirectory)) {
-      history.loadChanges(reference);
+      history.loadRowVersions(reference);
       for (Event.TableState last : readTableStates(cluster)) {
         FactTable table = last.table();
         Event.TableState first =

@@ -63,13 +63,25 @@ final class Reference implements AutoCloseable {
     chunks.addAll(Chunk.createFacts(data, FreightTable.SHIPMENTS, firstDay, lastDay, CHUNK_SIZE));
     chunks.addAll(
         Chunk.createFacts(data, FreightTable.INVOICES, firstInvoicedDay, lastDay, CHUNK_SIZE));
-    runLoadTasks(chunks.stream().<Callable<?>>map(chunk -> () -> loadChunk(data, chunk)).toList());
+    runLoadTasks(
+        "files of base data loaded into the reference",
+        chunks.stream().<Callable<?>>map(chunk -> () -> loadChunk(data, chunk)).toList());
   }
 
-  static void runLoadTasks(List<Callable<?>> tasks)
+  static void runLoadTasks(String description, List<Callable<?>> tasks)
       throws ExecutionException, InterruptedException {
+    Progress progress = new Progress(description, tasks.size());
     ParallelTasks.runAll(
-        Math.min(MAX_LOAD_THREAD_COUNT, Runtime.getRuntime().availableProcessors()), tasks);
+        Math.min(MAX_LOAD_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+        tasks.stream()
+            .<Callable<?>>map(
+                task ->
+                    () -> {
+                      Object result = task.call();
+                      progress.recordCompletion();
+                      return result;
+                    })
+            .toList());
   }
 
   private long loadChunk(DataSet data, Chunk chunk) throws IOException, SQLException {
