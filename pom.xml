@@ -14,6 +14,7 @@
     <module>plan</module>
     <module>optimizer</module>
     <module>storage</module>
+    <module>repository</module>
     <module>transport</module>
     <module>execution</module>
     <module>distributed</module>
@@ -24,6 +25,7 @@
     <module>integration-tests</module>
   </modules>
   <properties>
+    <aws.version>2.59.7</aws.version>
     <netty.version>4.2.21.Final</netty.version>
     <tcnative.version>2.0.86.Final</tcnative.version>
     <maven.compiler.release>25</maven.compiler.release>

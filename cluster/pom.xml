@@ -20,6 +20,11 @@
     </dependency>
     <dependency>
       <groupId>dev.convoy</groupId>
+      <artifactId>convoy-repository</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.convoy</groupId>
       <artifactId>convoy-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
