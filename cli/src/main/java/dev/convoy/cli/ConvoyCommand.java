@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       ImportCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      RepositoryCommand.class,
       ConvoyCommand.BenchCommand.class
     })
 public final class ConvoyCommand {

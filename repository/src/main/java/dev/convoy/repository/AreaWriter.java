@@ -1,6 +1,7 @@
 package dev.convoy.repository;
 
 import org.jspecify.annotations.Nullable;
+
 /** Writes the objects of one backup in one {@linkplain ObjectKey#area area}. */
 public final class AreaWriter {
   private final Repository repository;
@@ -14,10 +15,14 @@ public final class AreaWriter {
     this.backupNumber = backupNumber;
   }
 
-  /** Returns {@code previous}, an object of the previous backup, if that holds {@code value} and is intact. */
+  /**
+   * Returns {@code previous}, an object of the previous backup, if that holds {@code value} and is
+   * intact.
+   */
   public ObjectKey writeManifest(Record value, @Nullable ObjectKey previous) {
     byte[] bytes = Repository.encodeRecord(value);
-    return previous != null && previous.hash().equals(ObjectKey.computeHash(bytes))
+    return previous != null
+            && previous.hash().equals(ObjectKey.computeHash(bytes))
             && Repository.readIfIntact(() -> repository.readObject(previous)).isPresent()
         ? previous
         : writeObject(ObjectKey.Kind.MANIFEST, bytes);

@@ -6,12 +6,20 @@ import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-/** The statements that create all objects of a backup, in order, and the layout of its stored rows. */
+
+/**
+ * The statements that create all objects of a backup, in order, and the layout of its stored rows.
+ */
 @Tag("BackupCatalog")
 public record BackupCatalog(List<Definition> definitions, List<Table> tables) {
   /** A row of {@code convoy.definitions}. */
   @Tag("Definition")
-  public record Definition(String kind, @Nullable String schema, String name, String sql) {}
+  public record Definition(String kind, @Nullable String schema, String name, String sql) {
+    /** Returns whether this creates a table, or populates a materialized view. */
+    public boolean hasRows() {
+      return kind.equals("table") || kind.equals("refresh");
+    }
+  }
 
   /** {@code indexes} are those whose rows the backup holds. */
   @Tag("Table")

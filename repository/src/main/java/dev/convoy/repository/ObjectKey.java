@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /**
  * The key of a data object.
  *
@@ -17,7 +18,9 @@ public record ObjectKey(String area, long backupNumber, String hash, Kind kind) 
   public static final String CATALOG_AREA = "catalog";
   static final String DATA_PREFIX = "data/";
 
-  private static final Pattern SYNTAX = Pattern.compile(DATA_PREFIX + "([\\w-]+)/(\\d{10,18})-(\\p{XDigit}{64})\\.(pack|index|manifest)");
+  private static final Pattern SYNTAX =
+      Pattern.compile(
+          DATA_PREFIX + "([\\w-]+)/(\\d{10,18})-(\\p{XDigit}{64})\\.(pack|index|manifest)");
 
   /** What an object holds. */
   @Tag("Kind")
@@ -42,12 +45,24 @@ public record ObjectKey(String area, long backupNumber, String hash, Kind kind) 
   static Optional<ObjectKey> parsePrefix(String text) {
     Matcher key = SYNTAX.matcher(text);
     return key.lookingAt()
-        ? Optional.of(new ObjectKey(key.group(1), Long.parseLong(key.group(2)), key.group(3), Kind.valueOf(key.group(4).toUpperCase(Locale.ROOT))))
+        ? Optional.of(
+            new ObjectKey(
+                key.group(1),
+                Long.parseLong(key.group(2)),
+                key.group(3),
+                Kind.valueOf(key.group(4).toUpperCase(Locale.ROOT))))
         : Optional.empty();
   }
 
   @Override
   public String toString() {
-    return String.format(Locale.ROOT, "%s%s/%010d-%s.%s", DATA_PREFIX, area, backupNumber, hash, kind.name().toLowerCase(Locale.ROOT));
+    return String.format(
+        Locale.ROOT,
+        "%s%s/%010d-%s.%s",
+        DATA_PREFIX,
+        area,
+        backupNumber,
+        hash,
+        kind.name().toLowerCase(Locale.ROOT));
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.repository;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Bytes;
 import dev.convoy.repository.store.ObjectStore;
@@ -20,8 +22,11 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-/** Reads and writes the objects of a backup repository. A read raises XX001 for a missing or corrupt object, and 58030 if the store fails. Thread-safe. */
+
+/**
+ * Reads and writes the objects of a backup repository. A read raises XX001 for a missing or corrupt
+ * object, and 58030 if the store fails. Thread-safe.
+ */
 public final class Repository implements AutoCloseable {
   private static final String FORMAT_KEY = "format";
   private static final String FORMAT_TEXT = "Convoy backup repository, format 1\n";
@@ -58,12 +63,23 @@ public final class Repository implements AutoCloseable {
   }
 
   private void checkFormat() {
-    String text = new String(store.readObject(FORMAT_KEY).orElseThrow(() -> new SqlException(SqlState.IO_ERROR,
-        "%s is not a backup repository: its object \"%s\" is missing".formatted(uri, FORMAT_KEY))), UTF_8);
+    String text =
+        new String(
+            store
+                .readObject(FORMAT_KEY)
+                .orElseThrow(
+                    () ->
+                        new SqlException(
+                            SqlState.IO_ERROR,
+                            "%s is not a backup repository: its object \"%s\" is missing"
+                                .formatted(uri, FORMAT_KEY))),
+            UTF_8);
     if (!text.equals(FORMAT_TEXT)) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED,
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
           "the object \"%s\" of %s is corrupt, or of a later release: it has \"%s\", expected \"%s\""
-              .formatted(FORMAT_KEY, uri, Ascii.truncate(text.strip(), 80, "..."), FORMAT_TEXT.strip()));
+              .formatted(
+                  FORMAT_KEY, uri, Ascii.truncate(text.strip(), 80, "..."), FORMAT_TEXT.strip()));
     }
   }
 
@@ -86,10 +102,18 @@ public final class Repository implements AutoCloseable {
     String key = BackupListing.KeyKind.BACKUP.formatKey(number);
     byte[] bytes = requirePresent(key, store.readObject(key));
     int hashLength = Math.min(HASH_LENGTH, bytes.length);
-    return decodeRecord(requireHash(key, Arrays.copyOfRange(bytes, hashLength, bytes.length), new String(bytes, 0, hashLength, UTF_8)), BackupDescriptor.class);
+    return decodeRecord(
+        requireHash(
+            key,
+            Arrays.copyOfRange(bytes, hashLength, bytes.length),
+            new String(bytes, 0, hashLength, UTF_8)),
+        BackupDescriptor.class);
   }
 
-  /** Returns the latest backup whose time is not after {@code maxTime}. Fails if a damaged descriptor may be that one. */
+  /**
+   * Returns the latest backup whose time is not after {@code maxTime}. Fails if a damaged
+   * descriptor may be that one.
+   */
   public BackupDescriptor findBackup(Instant maxTime) {
     BackupListing listing = listBackups();
     String reason = "";
@@ -103,22 +127,29 @@ public final class Repository implements AutoCloseable {
     throw new SqlException(SqlState.UNDEFINED_OBJECT, uri + " has no backup" + reason);
   }
 
-  /** Completes {@code backup}, whose other objects are written. Returns false if another backup has taken its number. */
+  /**
+   * Completes {@code backup}, whose other objects are written. Returns false if another backup has
+   * taken its number.
+   */
   public boolean tryPublishBackup(BackupDescriptor backup) {
     byte[] body = encodeRecord(backup);
     if (listBackups().lastNumber() >= backup.number()
-        || !store.tryCreateObject(BackupListing.KeyKind.BACKUP.formatKey(backup.number()),
+        || !store.tryCreateObject(
+            BackupListing.KeyKind.BACKUP.formatKey(backup.number()),
             Bytes.concat(ObjectKey.computeHash(body).getBytes(UTF_8), body))) {
       return false;
     }
-    return raiseMarker(BackupListing.KeyKind.LAST, backup.number()).firstNumber() <= backup.number();
+    return raiseMarker(BackupListing.KeyKind.LAST, backup.number()).firstNumber()
+        <= backup.number();
   }
 
   /** Writes a marker, and deletes the lower ones of its kind. */
   BackupListing raiseMarker(BackupListing.KeyKind kind, long number) {
     store.writeObject(kind.formatKey(number), new byte[0]);
     Set<String> keys = store.listObjects(BackupListing.PREFIX).keySet();
-    kind.parseNumbers(keys).filter(other -> other < number).forEach(other -> store.deleteObject(kind.formatKey(other)));
+    kind.parseNumbers(keys)
+        .filter(other -> other < number)
+        .forEach(other -> store.deleteObject(kind.formatKey(other)));
     return BackupListing.parseKeys(keys);
   }
 
@@ -132,12 +163,26 @@ public final class Repository implements AutoCloseable {
 
   public byte[] readSegment(ShardManifest.PackedSegment segment) {
     String key = segment.pack().toString();
-    return requireHash(key, requirePresent(key, store.readRange(key, segment.offset(), segment.length())), segment.hash());
+    return requireHash(
+        key,
+        requirePresent(key, store.readRange(key, segment.offset(), segment.length())),
+        segment.hash());
+  }
+
+  public void requireObject(ObjectKey key) {
+    var _ = readObject(key);
   }
 
   byte[] readObject(ObjectKey objectKey) {
     String key = objectKey.toString();
     return requireHash(key, requirePresent(key, store.readObject(key)), objectKey.hash());
+  }
+
+  /** Returns the size of all data objects. */
+  public long measureDataBytes() {
+    return store.listObjects(ObjectKey.DATA_PREFIX).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   ObjectStore getStore() {
@@ -157,12 +202,15 @@ public final class Repository implements AutoCloseable {
   }
 
   private byte[] requirePresent(String key, Optional<byte[]> bytes) {
-    return bytes.orElseThrow(() -> new SqlException(SqlState.DATA_CORRUPTED, "%s/%s is missing".formatted(uri, key)));
+    return bytes.orElseThrow(
+        () -> new SqlException(SqlState.DATA_CORRUPTED, "%s/%s is missing".formatted(uri, key)));
   }
 
   private byte[] requireHash(String key, byte[] bytes, String expectedHash) {
     if (!ObjectKey.computeHash(bytes).equals(expectedHash)) {
-      throw new SqlException(SqlState.DATA_CORRUPTED, "%s/%s is corrupt: its content does not match its SHA-256 checksum".formatted(uri, key));
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "%s/%s is corrupt: its content does not match its SHA-256 checksum".formatted(uri, key));
     }
     return bytes;
   }

@@ -1,5 +1,9 @@
 package dev.convoy.repository;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.repository.ShardManifest.Entry;
+import dev.convoy.repository.ShardManifest.PackedSegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,11 +13,11 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import dev.convoy.repository.ShardManifest.Entry;
-import dev.convoy.repository.ShardManifest.PackedSegment;
 
-/** Writes one shard of a backup. It packs only the segments that neither the previous backup nor an interrupted attempt has stored. */
+/**
+ * Writes one shard of a backup. It packs only the segments that neither the previous backup nor an
+ * interrupted attempt has stored.
+ */
 public final class ShardWriter {
   private final AreaWriter objects;
   private final int targetPackBytes;
@@ -27,47 +31,72 @@ public final class ShardWriter {
   /** What a replica knows of a segment file without reading it. */
   public record FileIdentity(long tableId, String checksum, int length) {}
 
-  private record AddedSegment(long tableId, String hash, byte[] excludedPositions) {}
+  private record AddedSegment(long tableId, String hash, int rowCount, byte[] excludedPositions) {}
 
   private record UnpackedSegment(FileIdentity identity, byte[] bytes) {}
 
-  /** {@code previousManifest} is that of the same shard index in the backup {@code backupNumber - 1}. */
-  public ShardWriter(Repository repository, long backupNumber, int shardIndex, @Nullable ObjectKey previousManifest, int targetPackBytes) {
+  /**
+   * {@code previousManifest} is that of the same shard index in the backup {@code backupNumber -
+   * 1}.
+   */
+  public ShardWriter(
+      Repository repository,
+      long backupNumber,
+      int shardIndex,
+      @Nullable ObjectKey previousManifest,
+      int targetPackBytes) {
     String area = ObjectKey.getShardArea(shardIndex);
     objects = new AreaWriter(repository, area, backupNumber);
     this.previousManifest = previousManifest;
     this.targetPackBytes = targetPackBytes;
-    Map<String, Long> objectSizes = repository.getStore().listObjects(ObjectKey.DATA_PREFIX + area + "/");
-    Stream.concat(Stream.ofNullable(previousManifest),
-            objectSizes.keySet().stream().flatMap(key -> ObjectKey.parsePrefix(key).stream())
-                .filter(key -> key.backupNumber() == backupNumber && key.kind() == ObjectKey.Kind.INDEX))
+    Map<String, Long> objectSizes =
+        repository.getStore().listObjects(ObjectKey.DATA_PREFIX + area + "/");
+    Stream.concat(
+            Stream.ofNullable(previousManifest),
+            objectSizes.keySet().stream()
+                .flatMap(key -> ObjectKey.parsePrefix(key).stream())
+                .filter(
+                    key ->
+                        key.backupNumber() == backupNumber && key.kind() == ObjectKey.Kind.INDEX))
         .flatMap(key -> Repository.readIfIntact(() -> repository.readManifest(key)).stream())
         .forEach(manifest -> registerSegments(manifest, objectSizes));
   }
 
-  /** Skips a pack that is missing or truncated, and one of which less than half is in use, so that pruning can free it. */
+  /**
+   * Skips a pack that is missing or truncated, and one of which less than half is in use, so that
+   * pruning can free it.
+   */
   private void registerSegments(ShardManifest manifest, Map<String, Long> objectSizes) {
     Map<ObjectKey, Long> usedBytes = manifest.measurePackUsage();
     for (Entry entry : manifest.entries()) {
       PackedSegment segment = entry.segment();
       long packBytes = objectSizes.getOrDefault(segment.pack().toString(), 0L);
-      if (packBytes >= (long) segment.offset() + segment.length() && packBytes <= 2 * usedBytes.getOrDefault(segment.pack(), 0L)) {
-        segmentsByIdentity.put(new FileIdentity(entry.tableId(), segment.replicaChecksum(), segment.length()), segment);
+      if (packBytes >= (long) segment.offset() + segment.length()
+          && packBytes <= 2 * usedBytes.getOrDefault(segment.pack(), 0L)) {
+        segmentsByIdentity.put(
+            new FileIdentity(entry.tableId(), segment.replicaChecksum(), segment.length()),
+            segment);
         segmentsByHash.put(segment.hash(), segment);
       }
     }
   }
 
-  /** Calls {@code fileReader} only for a file that the repository may lack. */
-  public void addSegment(FileIdentity identity, Supplier<byte[]> fileReader, byte[] excludedPositions) {
+  public boolean containsFile(FileIdentity identity) {
+    return segmentsByIdentity.containsKey(identity);
+  }
+
+  /** Calls {@code fileReader} unless {@link #containsFile} is true. */
+  public void addSegment(
+      FileIdentity identity, Supplier<byte[]> fileReader, int rowCount, byte[] excludedPositions) {
     PackedSegment known = segmentsByIdentity.get(identity);
     String hash = known != null ? known.hash() : addFile(identity, fileReader.get());
-    addedSegments.add(new AddedSegment(identity.tableId(), hash, excludedPositions));
+    addedSegments.add(new AddedSegment(identity.tableId(), hash, rowCount, excludedPositions));
   }
 
   private String addFile(FileIdentity identity, byte[] bytes) {
     String hash = ObjectKey.computeHash(bytes);
-    if (!segmentsByHash.containsKey(hash) && unpackedSegmentsByHash.putIfAbsent(hash, new UnpackedSegment(identity, bytes)) == null) {
+    if (!segmentsByHash.containsKey(hash)
+        && unpackedSegmentsByHash.putIfAbsent(hash, new UnpackedSegment(identity, bytes)) == null) {
       unpackedBytes += bytes.length;
       if (unpackedBytes >= targetPackBytes) {
         var _ = objects.writeObject(ObjectKey.Kind.INDEX, Repository.encodeRecord(writePack()));
@@ -84,9 +113,10 @@ public final class ShardWriter {
     int offset = 0;
     for (Map.Entry<String, UnpackedSegment> unpacked : unpackedSegmentsByHash.entrySet()) {
       FileIdentity identity = unpacked.getValue().identity();
-      PackedSegment segment = new PackedSegment(key, offset, identity.length(), unpacked.getKey(), identity.checksum());
+      PackedSegment segment =
+          new PackedSegment(key, offset, identity.length(), unpacked.getKey(), identity.checksum());
       segmentsByHash.put(segment.hash(), segment);
-      entries.add(new Entry(identity.tableId(), segment, new byte[0]));
+      entries.add(new Entry(identity.tableId(), segment, 0, new byte[0]));
       offset += segment.length();
     }
     unpackedSegmentsByHash.clear();
@@ -99,9 +129,19 @@ public final class ShardWriter {
     if (unpackedBytes > 0) {
       var _ = writePack();
     }
-    ShardManifest manifest = new ShardManifest(addedSegments.stream()
-        .map(added -> new Entry(added.tableId(), requireNonNull(segmentsByHash.get(added.hash())), added.excludedPositions())).toList());
-    return new BackupDescriptor.Shard(objects.writeManifest(manifest, previousManifest), manifest.getSegmentBytes());
+    ShardManifest manifest =
+        new ShardManifest(
+            addedSegments.stream()
+                .map(
+                    added ->
+                        new Entry(
+                            added.tableId(),
+                            requireNonNull(segmentsByHash.get(added.hash())),
+                            added.rowCount(),
+                            added.excludedPositions()))
+                .toList());
+    return new BackupDescriptor.Shard(
+        objects.writeManifest(manifest, previousManifest), manifest.getSegmentBytes());
   }
 
   public long getAddedBytes() {

@@ -42,7 +42,7 @@ final class GatewayLease {
   /** The active transactions whose commit may still be logged until their epoch has ended. */
   private final Set<TransactionId> undecidedTransactions = new HashSet<>();
 
-  /** 0 until the first registration, whose number then prefixes all ids of this process. */
+  /** 0 until the first registration. The number of the latest one prefixes the ids. */
   private final AtomicLong nextId = new AtomicLong();
 
   private CompletableFuture<Long> epoch =
@@ -169,8 +169,8 @@ final class GatewayLease {
             registered -> {
               registrationEra = metadata.getEra();
               topology.offer(registered.topology());
-              nextId.compareAndSet(
-                  0, Epochs.getRegistrationNumber(registered.epoch()) << ID_COUNTER_BITS);
+              nextId.accumulateAndGet(
+                  Epochs.getRegistrationNumber(registered.epoch()) << ID_COUNTER_BITS, Math::max);
               return registered.epoch();
             });
   }

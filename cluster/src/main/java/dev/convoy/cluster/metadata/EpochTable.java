@@ -62,6 +62,24 @@ final class EpochTable {
     lastRegistrationNumber = Math.max(lastRegistrationNumber, number);
   }
 
+  /** See {@link MetadataCommand.SkipNumbers}. Returns whether an epoch has ended. */
+  boolean retireRegistrations(long maxNumber, boolean isForeign) {
+    if (!isForeign && maxNumber <= lastRegistrationNumber) {
+      return false;
+    }
+    skipRegistrationsThrough(maxNumber);
+    List<Long> ended =
+        listLiveEpochs().stream()
+            .filter(epoch -> Epochs.getRegistrationNumber(epoch) <= maxNumber)
+            .toList();
+    ended.forEach(this::expire);
+    return !ended.isEmpty();
+  }
+
+  long getLastRegistrationNumber() {
+    return lastRegistrationNumber;
+  }
+
   void expire(long epoch) {
     epochs.computeIfPresent(
         epoch, (_, old) -> new Epoch(epoch, old.nonce(), false, old.batchNumber(), old.results()));

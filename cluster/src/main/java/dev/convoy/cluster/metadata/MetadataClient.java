@@ -87,6 +87,11 @@ public final class MetadataClient {
     return execute(command, MetadataReply.Done.class, TIMEOUT);
   }
 
+  public CompletableFuture<MetadataReply.UsedNumbers> skipNumbers(
+      MetadataCommand.SkipNumbers command) {
+    return execute(command, MetadataReply.UsedNumbers.class, TIMEOUT);
+  }
+
   /** Makes a linearizable read. */
   public CompletableFuture<MetadataUpdate> read(MetadataUpdate.Request request) {
     return readConfirmed(

@@ -123,6 +123,16 @@ public sealed interface MetadataCommand {
   @Tag("RaiseClusterVersion")
   record RaiseClusterVersion(ClusterVersion version) implements MetadataCommand {}
 
+  /**
+   * Makes all later versions and registration numbers exceed those in restored segments.
+   *
+   * @param isForeign whether they come from another cluster, so that live epochs may allocate their
+   *     row ids
+   */
+  @Tag("SkipNumbers")
+  record SkipNumbers(long version, long registrationNumber, boolean isForeign)
+      implements MetadataCommand {}
+
   @Tag("AllocateEra")
   record AllocateEra() implements MetadataCommand {}
 

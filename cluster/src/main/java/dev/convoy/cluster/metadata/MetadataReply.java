@@ -41,6 +41,11 @@ public sealed interface MetadataReply {
   @Tag("LiveEpochs")
   record LiveEpochs(List<Long> epochs) implements MetadataReply {}
 
+  /** The highest numbers so far. */
+  @Tag("UsedNumbers")
+  record UsedNumbers(long version, long registrationNumber, boolean hasEndedEpochs)
+      implements MetadataReply {}
+
   @Tag("AllocatedId")
   record AllocatedId(long id) implements MetadataReply {}
 

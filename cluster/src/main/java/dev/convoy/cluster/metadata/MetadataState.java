@@ -13,6 +13,7 @@ import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -143,6 +144,15 @@ public final class MetadataState implements ReplicatedState {
           losses.releaseOutcomes(resolvedVersions);
       case MetadataCommand.RecordSurvivingLog(int shardId, LogPosition end) ->
           archive.retainSurvivors(shardId, end);
+      case MetadataCommand.SkipNumbers(
+              long version,
+              long registrationNumber,
+              boolean isForeign) -> {
+        commitLog.skipVersions(Math.max(0, version - commitLog.getVersion()));
+        boolean hasEndedEpochs = epochs.retireRegistrations(registrationNumber, isForeign);
+        return new MetadataReply.UsedNumbers(
+            commitLog.getVersion(), epochs.getLastRegistrationNumber(), hasEndedEpochs);
+      }
       case MetadataCommand.AllocateEra _ -> {
         return new MetadataReply.AllocatedId(lineage.allocateShardEra());
       }
@@ -298,6 +308,10 @@ public final class MetadataState implements ReplicatedState {
 
   synchronized long getVersion() {
     return commitLog.getVersion();
+  }
+
+  public synchronized CatalogContents getContents() {
+    return catalog.getSchema();
   }
 
   synchronized long getHorizon() {

@@ -18,6 +18,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.WarmUpPhase;
 import dev.convoy.cluster.Zones;
+import dev.convoy.cluster.backup.BackupService;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
@@ -101,6 +102,7 @@ public final class ClusterNode implements Cluster {
   private final StatisticsCollector statistics;
   private final RemoteScanService scans;
   private final IndexBuilder indexBuilder;
+  private final BackupService backups;
   private final int nodeId;
   private final Stopwatch uptime = Stopwatch.createStarted();
   private volatile ClusterHealth clusterHealth = ClusterHealth.UNKNOWN;
@@ -199,6 +201,14 @@ public final class ClusterNode implements Cluster {
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
     statistics = new StatisticsCollector(gateway, metadata, shards, encodingExecutor);
+    backups =
+        new BackupService(
+            this,
+            gateway,
+            metadata,
+            transport,
+            resources,
+            config.dataDirectory().resolve("transfers"));
     indexBuilder =
         new IndexBuilder(
             transport,
@@ -285,6 +295,14 @@ public final class ClusterNode implements Cluster {
         OrphanCleaner.INTERVAL,
         new OrphanCleaner(shardService, metadata, shards, gateway)::abortOrphans);
     threads.repeat("compaction-planning", COMPACTION_INTERVAL, shardService::proposeCompactions);
+    threads.repeat(
+        "backup",
+        BackupService.TICK,
+        () ->
+            backups.runPeriodicTasks(
+                metadataService
+                    .findLeadingReplica()
+                    .map(leader -> leader.getState().getContents())));
     threads.repeat("losses", COMPACTION_INTERVAL, shardService::verifyLosses);
     threads.repeat(
         "index",
@@ -466,6 +484,11 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
+  public BackupService getBackups() {
+    return backups;
+  }
+
+  @Override
   public long allocateUniqueId() {
     return gateway.allocateIds(1);
   }
@@ -622,6 +645,7 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public void close() {
+    backups.close();
     indexBuilder.close();
     leaders.close();
     threads.stopLoops();

@@ -113,4 +113,17 @@ public sealed interface CatalogEntry {
 
   @Tag("SequenceReset")
   record SequenceReset(Long key, @Nullable Long value) implements CatalogEntry {}
+
+  @Tag("ScheduledBackup")
+  record ScheduledBackup(String key, @Nullable BackupSchedule value) implements CatalogEntry {}
+
+  @Tag("RunningRestore")
+  record RunningRestore(Long key, @Nullable RestoreState value) implements CatalogEntry {}
+
+  @Tag("RestoredTable")
+  record RestoredTable(Long key, @Nullable Long value) implements CatalogEntry {}
+
+  @Tag("RestoredSegmentCount")
+  record RestoredSegmentCount(RestoreState.SourceShard key, @Nullable Integer value)
+      implements CatalogEntry {}
 }

@@ -100,6 +100,23 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   public static final CatalogMap<Long, Long> SEQUENCE_RESETS =
       new CatalogMap<>(CatalogEntry.SequenceReset.class, CatalogEntry.SequenceReset::new);
 
+  /** By the URI of the repository. */
+  public static final CatalogMap<String, BackupSchedule> BACKUP_SCHEDULES =
+      new CatalogMap<>(CatalogEntry.ScheduledBackup.class, CatalogEntry.ScheduledBackup::new);
+
+  /** By restore id. */
+  public static final CatalogMap<Long, RestoreState> RESTORES =
+      new CatalogMap<>(CatalogEntry.RunningRestore.class, CatalogEntry.RunningRestore::new);
+
+  /** The id of the restore that has yet to finish a table, by table id. */
+  public static final CatalogMap<Long, Long> RESTORED_TABLES =
+      new CatalogMap<>(CatalogEntry.RestoredTable.class, CatalogEntry.RestoredTable::new);
+
+  /** How many segments a restore has committed. */
+  public static final CatalogMap<RestoreState.SourceShard, Integer> RESTORED_SEGMENT_COUNTS =
+      new CatalogMap<>(
+          CatalogEntry.RestoredSegmentCount.class, CatalogEntry.RestoredSegmentCount::new);
+
   /** The maps by relation id whose entries are dropped with their relation. */
   static final List<CatalogMap<Long, ?>> RELATION_ATTRIBUTES =
       List.of(

@@ -54,6 +54,7 @@ public record TableDamage(Cause cause, boolean isCopied) {
 
   private static boolean isPossibleIn(CatalogContents contents) {
     return !contents.getMap(CatalogMap.DAMAGED_TABLES).isEmpty()
+        || !contents.getMap(CatalogMap.RESTORED_TABLES).isEmpty()
         || PendingLoss.isInspectionPending(contents);
   }
 
@@ -84,6 +85,7 @@ public record TableDamage(Cause cause, boolean isCopied) {
   }
 
   private static void requireIntactTable(CatalogContents contents, long tableId) {
+    RestoreState.rejectIncompleteTable(contents, tableId);
     rejectMarkedTable(contents, tableId);
     if (PendingLoss.isInspectionPending(contents)) {
       throw new SqlException(

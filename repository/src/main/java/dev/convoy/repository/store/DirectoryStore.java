@@ -1,30 +1,34 @@
 package dev.convoy.repository.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.channels.Channels;
 
-/** Keeps each object in a file. Only the owner can read the files, since they hold rows and password hashes. */
+/**
+ * Keeps each object in a file. Only the owner can read the files, since they hold rows and password
+ * hashes.
+ */
 record DirectoryStore(Path root) implements ObjectStore {
   private interface Publisher {
     void publishFile(Path temporaryFile, Path file) throws IOException;
@@ -33,7 +37,10 @@ record DirectoryStore(Path root) implements ObjectStore {
   @Override
   public void writeObject(String key, byte[] bytes) {
     try {
-      writeFile(key, bytes, (temporary, file) -> Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE));
+      writeFile(
+          key,
+          bytes,
+          (temporary, file) -> Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE));
     } catch (IOException failure) {
       throw createFailure("write", key, failure);
     }
@@ -95,7 +102,10 @@ record DirectoryStore(Path root) implements ObjectStore {
   public Map<String, Long> listObjects(String prefix) {
     Map<String, Long> sizes = new HashMap<>();
     try {
-      Files.walkFileTree(root.resolve(prefix), Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE,
+      Files.walkFileTree(
+          root.resolve(prefix),
+          Set.of(FileVisitOption.FOLLOW_LINKS),
+          Integer.MAX_VALUE,
           new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
@@ -104,8 +114,11 @@ record DirectoryStore(Path root) implements ObjectStore {
             }
 
             @Override
-            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
-              return failure instanceof NoSuchFileException ? FileVisitResult.CONTINUE : super.visitFileFailed(file, failure);
+            public FileVisitResult visitFileFailed(Path file, IOException failure)
+                throws IOException {
+              return failure instanceof NoSuchFileException
+                  ? FileVisitResult.CONTINUE
+                  : super.visitFileFailed(file, failure);
             }
           });
     } catch (IOException failure) {
@@ -124,7 +137,8 @@ record DirectoryStore(Path root) implements ObjectStore {
   }
 
   private SqlException createFailure(String action, String key, IOException cause) {
-    return new SqlException(SqlState.IO_ERROR, "cannot %s %s: %s".formatted(action, root.resolve(key), cause), cause);
+    return new SqlException(
+        SqlState.IO_ERROR, "cannot %s %s: %s".formatted(action, root.resolve(key), cause), cause);
   }
 
   @Override

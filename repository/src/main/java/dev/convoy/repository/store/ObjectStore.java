@@ -2,7 +2,11 @@ package dev.convoy.repository.store;
 
 import java.util.Map;
 import java.util.Optional;
-/** Objects under keys with slashes. A write is atomic, and durable when it returns. Thread-safe. A failure raises 58030. */
+
+/**
+ * Objects under keys with slashes. A write is atomic, and durable when it returns. Thread-safe. A
+ * failure raises 58030.
+ */
 public interface ObjectStore extends AutoCloseable {
   void writeObject(String key, byte[] bytes);
 

@@ -31,7 +31,10 @@ import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
-/** Keeps objects in S3. The region, the keys and the defaults mode are explicit, so that the SDK never asks an instance metadata service. */
+/**
+ * Keeps objects in S3. The region, the keys and the defaults mode are explicit, so that the SDK
+ * never asks an instance metadata service.
+ */
 final class S3Store implements ObjectStore {
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
@@ -45,25 +48,47 @@ final class S3Store implements ObjectStore {
   private final S3Client client;
 
   S3Store(StoreLocation location) {
-    String[] parts = (location.uri().substring(StoreLocation.S3_SCHEME.length()) + "/").split("/", 2);
+    String[] parts =
+        (location.uri().substring(StoreLocation.S3_SCHEME.length()) + "/").split("/", 2);
     bucket = parts[0];
     keyPrefix = parts[1];
-    keys = Optional.ofNullable(location.keys()).or(AccessKeys::readEnvironment)
-        .orElseThrow(() -> new SqlException(SqlState.IO_ERROR,
-            location + " needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"));
-    S3ClientBuilder builder = S3Client.builder()
-        .defaultsMode(DefaultsMode.STANDARD)
-        .region(Region.of(location.region()))
-        .credentialsProvider(StaticCredentialsProvider.create(keys.sessionToken() == null
-            ? AwsBasicCredentials.create(keys.keyId(), keys.secretKey())
-            : AwsSessionCredentials.create(keys.keyId(), keys.secretKey(), keys.sessionToken())))
-        .httpClientBuilder(UrlConnectionHttpClient.builder().connectionTimeout(CONNECT_TIMEOUT).socketTimeout(READ_TIMEOUT))
-        // Several other servers refuse or misread the trailing checksums that the SDK would send.
-        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-        .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
-        .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
-            .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder().maxAttempts(MAX_ATTEMPT_COUNT).circuitBreakerEnabled(false).build()));
+    keys =
+        Optional.ofNullable(location.keys())
+            .or(AccessKeys::readEnvironment)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.IO_ERROR,
+                        location
+                            + " needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"));
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(Region.of(location.region()))
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    keys.sessionToken() == null
+                        ? AwsBasicCredentials.create(keys.keyId(), keys.secretKey())
+                        : AwsSessionCredentials.create(
+                            keys.keyId(), keys.secretKey(), keys.sessionToken())))
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(READ_TIMEOUT))
+            // Several other servers refuse or misread the trailing checksums that the SDK would
+            // send.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
+            .overrideConfiguration(
+                configuration ->
+                    configuration
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .retryStrategy(
+                            AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                .circuitBreakerEnabled(false)
+                                .build()));
     if (location.endpoint() != null) {
       builder.endpointOverride(URI.create(location.endpoint())).forcePathStyle(true);
     }
@@ -77,23 +102,29 @@ final class S3Store implements ObjectStore {
 
   @Override
   public boolean tryCreateObject(String key, byte[] bytes) {
-    return sendRequest("write", key, () -> {
-      try {
-        var _ = putObject(key, bytes, "*");
-        return true;
-      } catch (S3Exception failure) {
-        if (failure.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED && failure.statusCode() != HttpURLConnection.HTTP_CONFLICT) {
-          throw failure;
-        }
-        // An earlier attempt may have succeeded, and lost its reply.
-        return readObject(key).filter(stored -> Arrays.equals(stored, bytes)).isPresent();
-      }
-    });
+    return sendRequest(
+        "write",
+        key,
+        () -> {
+          try {
+            var _ = putObject(key, bytes, "*");
+            return true;
+          } catch (S3Exception failure) {
+            if (failure.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED
+                && failure.statusCode() != HttpURLConnection.HTTP_CONFLICT) {
+              throw failure;
+            }
+            // An earlier attempt may have succeeded, and lost its reply.
+            return readObject(key).filter(stored -> Arrays.equals(stored, bytes)).isPresent();
+          }
+        });
   }
 
   private PutObjectResponse putObject(String key, byte[] bytes, @Nullable String ifNoneMatch) {
-    return client.putObject(request -> request.bucket(bucket).key(keyPrefix + key).ifNoneMatch(ifNoneMatch),
-        RequestBody.fromContentProvider(() -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
+    return client.putObject(
+        request -> request.bucket(bucket).key(keyPrefix + key).ifNoneMatch(ifNoneMatch),
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
   }
 
   @Override
@@ -107,38 +138,67 @@ final class S3Store implements ObjectStore {
   }
 
   private Optional<byte[]> getObject(String key, @Nullable String range) {
-    return sendRequest("read", key, () -> {
-      try {
-        return Optional.of(client.getObjectAsBytes(request -> request.bucket(bucket).key(keyPrefix + key).range(range)).asByteArrayUnsafe());
-      } catch (NoSuchKeyException _) {
-        return Optional.empty();
-      } catch (S3Exception failure) {
-        if (failure.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) {
-          throw failure;
-        }
-        return Optional.of(new byte[0]);
-      }
-    });
+    return sendRequest(
+        "read",
+        key,
+        () -> {
+          try {
+            return Optional.of(
+                client
+                    .getObjectAsBytes(
+                        request -> request.bucket(bucket).key(keyPrefix + key).range(range))
+                    .asByteArrayUnsafe());
+          } catch (NoSuchKeyException _) {
+            return Optional.empty();
+          } catch (S3Exception failure) {
+            if (failure.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) {
+              throw failure;
+            }
+            return Optional.of(new byte[0]);
+          }
+        });
   }
 
   @Override
   public Map<String, Long> listObjects(String prefix) {
-    return sendRequest("list", prefix, () ->
-        client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix + prefix)).contents().stream()
-            .collect(Collectors.toMap(object -> object.key().substring(keyPrefix.length()), S3Object::size, (_, size) -> size)));
+    return sendRequest(
+        "list",
+        prefix,
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(keyPrefix + prefix))
+                .contents()
+                .stream()
+                .collect(
+                    Collectors.toMap(
+                        object -> object.key().substring(keyPrefix.length()),
+                        S3Object::size,
+                        (_, size) -> size)));
   }
 
   @Override
   public void deleteObject(String key) {
-    var _ = sendRequest("delete", key, () -> client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + key)));
+    var _ =
+        sendRequest(
+            "delete",
+            key,
+            () -> client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + key)));
   }
 
   private <T> T sendRequest(String action, String key, Supplier<T> request) {
     try {
       return request.get();
     } catch (SdkException | UncheckedIOException failure) {
-      throw new SqlException(SqlState.IO_ERROR, "cannot %s s3://%s/%s%s: %s".formatted(action, bucket, keyPrefix, key,
-          keys.redactText(String.valueOf(failure.getMessage()))));
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "cannot %s s3://%s/%s%s: %s"
+              .formatted(
+                  action,
+                  bucket,
+                  keyPrefix,
+                  key,
+                  keys.redactText(String.valueOf(failure.getMessage()))));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.repository.store;
 import dev.convoy.types.Tag;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Where an {@link ObjectStore} is.
  *
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param keys null to use the AWS variables of the process that opens the store
  */
 @Tag("StoreLocation")
-public record StoreLocation(String uri, @Nullable String endpoint, String region, @Nullable AccessKeys keys) {
+public record StoreLocation(
+    String uri, @Nullable String endpoint, String region, @Nullable AccessKeys keys) {
   public static final String S3_SCHEME = "s3://";
 
   public ObjectStore openStore() {

@@ -54,6 +54,9 @@ public record NodeMetrics(NodeServices node, TrafficCounters traffic, WarmUp war
             / 1e3);
     MetricSnapshots.Builder snapshots =
         MetricSnapshots.builder().metricSnapshot(createZoneSnapshot());
+    new BackupStatusFormatter(node.cluster().getBackups().listStatuses())
+        .createMetrics()
+        .forEach(snapshots::metricSnapshot);
     values.forEach(
         (name, value) -> snapshots.metricSnapshot(createSnapshot(name, value.doubleValue())));
     return snapshots.build();

@@ -19,6 +19,7 @@ import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.ObjectWriter;
 import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.RemotePlanning;
+import dev.convoy.server.statement.RepositoryRequests;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.SchemaWriter;
@@ -95,6 +96,9 @@ final class DataStatementRunner {
       SelectRunner runner =
           new SelectRunner(parsed, parameters, () -> requestPlan(parsed.sql(), parameters, trace));
       return runRead(trace, runner::runSelect);
+    }
+    if (statement instanceof Statement.CopyFrom && parsed.sql().equals(RepositoryRequests.SQL)) {
+      return RepositoryRequests.runRequest(node.cluster(), activity.getLoginRole(), client);
     }
     if (statement instanceof Statement.CopyTo) {
       return runRead(

@@ -63,29 +63,35 @@ public record NodeServices(
     long replyCacheBytes = HeapShare.PLAN_CACHE.getBytes() / 4;
     long planBytes = (HeapShare.PLAN_CACHE.getBytes() - replyCacheBytes) / 2;
     PlanCache planCache = new PlanCache(planBytes);
-    return new NodeServices(
-        transport.getLocalNodeId(),
-        cluster,
-        resources,
-        coordinator,
-        new ClusterQueryLog(transport, queryLog),
-        new Workload(transport, queryLog),
-        sessions,
-        new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
-        planCache,
-        new PreparedPlans(planBytes),
-        new PlanningService(
-            transport,
-            () -> PlanningService.VersionedCatalog.read(cluster),
+    NodeServices services =
+        new NodeServices(
+            transport.getLocalNodeId(),
+            cluster,
+            resources,
+            coordinator,
+            new ClusterQueryLog(transport, queryLog),
+            new Workload(transport, queryLog),
+            sessions,
+            new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
             planCache,
-            replyCacheBytes,
-            REMOTE_PLANNING_TIMEOUT),
-        new RemotePlanning(transport, cluster::listPlannerNodeIds, REMOTE_PLANNING_TIMEOUT),
-        new SessionMemoryPool(
-            resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR)),
-        new SessionScheduler(resources),
-        new PausedResults(Runtime.getRuntime().maxMemory()),
-        new AdministratorPassword(cluster, transport, config.dataDirectory(), hasJoinedCluster));
+            new PreparedPlans(planBytes),
+            new PlanningService(
+                transport,
+                () -> PlanningService.VersionedCatalog.read(cluster),
+                planCache,
+                replyCacheBytes,
+                REMOTE_PLANNING_TIMEOUT),
+            new RemotePlanning(transport, cluster::listPlannerNodeIds, REMOTE_PLANNING_TIMEOUT),
+            new SessionMemoryPool(
+                resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR)),
+            new SessionScheduler(resources),
+            new PausedResults(Runtime.getRuntime().maxMemory()),
+            new AdministratorPassword(
+                cluster, transport, config.dataDirectory(), hasJoinedCluster));
+    cluster
+        .getBackups()
+        .setDefinitionLister(snapshot -> RepositoryRequests.listDefinitions(services, snapshot));
+    return services;
   }
 
   @Override

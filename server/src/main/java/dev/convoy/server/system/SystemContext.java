@@ -8,6 +8,7 @@ import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.repository.BackupCatalog;
 import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionActivity;
@@ -19,6 +20,7 @@ import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,5 +67,18 @@ public record SystemContext(
 
   public Map<String, String> getComments(RelationDescriptor object) {
     return snapshot.getContents().find(CatalogMap.COMMENTS, object.relationId()).orElse(Map.of());
+  }
+
+  public List<BackupCatalog.Definition> listDefinitions() {
+    return new DefinitionLister(this)
+        .listDefinitions().stream()
+            .map(
+                definition ->
+                    new BackupCatalog.Definition(
+                        definition.kind(),
+                        definition.schema(),
+                        definition.name(),
+                        definition.sql()))
+            .toList();
   }
 }

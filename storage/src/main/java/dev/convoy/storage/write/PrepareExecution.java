@@ -10,7 +10,6 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.SearchKeys;
 import dev.convoy.storage.segment.Segment;
-import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.RangeSearch;
 import dev.convoy.storage.table.RowLocations;
 import dev.convoy.storage.table.SegmentFiles;
@@ -336,16 +335,22 @@ final class PrepareExecution {
 
   private CommandResult insertSegment(StoredTable table, byte[] payload) {
     TableDescriptor descriptor = table.getDescriptor();
-    Segment segment = state.files.create(payload, payload.length - 1);
+    int length = RestoredPayload.getSegmentLength(payload);
+    Segment segment = state.files.create(payload, length);
     CommandResult result =
         checkPrimaryKeys(
             table, payload, ordinals -> TableScan.readSegment(segment, descriptor, ordinals));
     if (result instanceof CommandResult.Accepted) {
-      String checksum = SegmentFiles.computeChecksum(payload, payload.length - 1);
+      String checksum = SegmentFiles.computeChecksum(payload, length);
       long segmentId = state.nextSegmentId++;
       table.addSegment(
           new StoredSegment(
-              segmentId, segment, checksum, stamp, DeleteMarks.NONE, System.nanoTime()));
+              segmentId,
+              segment,
+              checksum,
+              stamp,
+              RestoredPayload.createMarks(payload, stamp),
+              System.nanoTime()));
       transaction.firstSegmentIds.putIfAbsent(descriptor.tableId(), segmentId);
     } else {
       state.files.delete(segment);

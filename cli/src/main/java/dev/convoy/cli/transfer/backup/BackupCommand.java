@@ -1,5 +1,6 @@
 package dev.convoy.cli.transfer.backup;
 
+import com.google.common.base.Strings;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.ParallelTasks;
 import dev.convoy.bench.client.Sql;
@@ -8,6 +9,7 @@ import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.MemoryRetry;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.repository.BackupCatalog;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
@@ -40,6 +42,7 @@ import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -47,7 +50,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description =
-        "Copy one consistent snapshot of all schemas, tables, indexes, views and roles into a new directory.")
+        "Copy one consistent snapshot of all schemas, tables, indexes, views and roles into a new directory, or into a repository.")
 public final class BackupCommand implements Callable<Integer> {
   private static final String LOCK_FILE_NAME = "backup.lock";
   private static final int BUFFER_BYTES = 1 << 16;
@@ -55,7 +58,10 @@ public final class BackupCommand implements Callable<Integer> {
   /** The version in a plan that has only a snapshot id, because its tables are not divided yet. */
   private static final long UNKNOWN_VERSION = -1;
 
-  @Option(names = "--directory", required = true, description = "The directory to create.")
+  @Option(
+      names = "--directory",
+      showDefaultValue = Visibility.NEVER,
+      description = "The directory to create for a logical backup.")
   private Path directory = Path.of("");
 
   @Option(names = "--jobs", description = "The number of parts that a superuser copies at once.")
@@ -67,10 +73,15 @@ public final class BackupCommand implements Callable<Integer> {
   @Option(names = "--resume", description = "Continue the interrupted backup in --directory.")
   private boolean isResumed;
 
+  @Mixin private RepositoryBackup repository = new RepositoryBackup();
+
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
+    if (repository.isSelected(!directory.toString().isEmpty())) {
+      return repository.runBackup(connection);
+    }
     if (jobCount < 1 || partRowCount < 1) {
       throw new IllegalArgumentException(
           "--jobs " + jobCount + " and --part-rows " + partRowCount + " must be positive");
@@ -179,23 +190,17 @@ public final class BackupCommand implements Callable<Integer> {
     List<BackupManifest.Part> parts = new ArrayList<>();
     for (List<String> object : objects) {
       String kind = object.get(0);
-      // An index follows its table.
-      String table =
-          switch (kind) {
-            case "schema" -> object.get(1);
-            case "index" -> definitions.getLast().table();
-            default ->
-                object.get(3).isEmpty()
-                    ? ""
-                    : new TableLabel(object.get(3), object.get(1)).toString();
-          };
+      BackupCatalog.Definition row =
+          new BackupCatalog.Definition(
+              kind, Strings.emptyToNull(object.get(3)), object.get(1), object.get(2));
+      String table = DefinitionLabels.createLabel(row, definitions);
       if (kind.matches("sequence|identity") && !object.get(2).endsWith(")")) {
         throw new SQLException(
             "permission denied: the backup needs the privilege SELECT on the sequence of " + table,
             SqlState.INSUFFICIENT_PRIVILEGE.getCode());
       }
       definitions.add(new BackupManifest.Definition(kind, table, object.get(2)));
-      if (kind.equals("table") || kind.equals(BackupManifest.Definition.REFRESH_KIND)) {
+      if (row.hasRows()) {
         for (String condition : new TableSplitter(client, partRowCount).splitTable(table)) {
           parts.add(
               new BackupManifest.Part(

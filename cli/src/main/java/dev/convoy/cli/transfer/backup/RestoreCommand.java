@@ -35,7 +35,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--directory",
-      required = true,
+      showDefaultValue = Visibility.NEVER,
       description = "The directory that 'convoy backup' wrote.")
   private Path directory = Path.of("");
 
@@ -55,10 +55,26 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Continue an interrupted restore that had the same --table options.")
   private boolean isResumed;
 
+  @Mixin private RepositoryRestore repository = new RepositoryRestore();
+
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
+    RestoreSource source =
+        repository.isSelected(!directory.toString().isEmpty())
+            ? repository.openSource(connection, tableNames)
+            : openDirectory();
+    for (String name : tableNames) {
+      if (!source.tableLabels().contains(name)) {
+        throw new IllegalArgumentException(
+            "--table " + name + " is not one of the backup's tables " + source.tableLabels());
+      }
+    }
+    return restoreSource(source);
+  }
+
+  private RestoreSource openDirectory() throws IOException {
     BackupManifest manifest = loadManifest();
     RestoreProgress progressTable =
         new RestoreProgress(
@@ -72,32 +88,47 @@ public final class RestoreCommand implements Callable<Integer> {
         loads.add(createLoad(part, progressTable));
       }
     }
-    DefinitionRestorer definitions = new DefinitionRestorer(manifest.definitions(), tableNames);
-    ParallelLoader.Connector connector =
-        hostIndex -> {
-          Client client = Client.connectWithFixedSettings(connection, hostIndex);
-          client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
-          client.changeSettingIfAllowed("convoy.allow_large_rows = on");
-          client.execute("SET convoy.restore_materialized_views = on");
-          return client;
-        };
-    try (Client client = connector.openClient(0)) {
+    return new RestoreSource(
+        manifest.snapshotVersion(),
+        manifest.definitions(),
+        manifest.parts().stream().map(BackupManifest.Part::table).distinct().toList(),
+        progressTable,
+        isResumed,
+        () -> {
+          loadRemainingParts(this::openClient, loads, progressTable);
+          return List.of();
+        });
+  }
+
+  private Client openClient(int hostIndex) throws SQLException {
+    Client client = Client.connectWithFixedSettings(connection, hostIndex);
+    client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
+    client.changeSettingIfAllowed("convoy.allow_large_rows = on");
+    client.execute("SET convoy.restore_materialized_views = on");
+    return client;
+  }
+
+  /** Returns the exit status. */
+  private int restoreSource(RestoreSource source)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    RestoreProgress progressTable = source.progressTable();
+    DefinitionRestorer definitions = new DefinitionRestorer(source.definitions(), tableNames);
+    try (Client client = openClient(0)) {
       boolean isInterrupted = progressTable.hasTable(client);
-      if (isInterrupted != isResumed) {
+      if (isInterrupted != source.isResumed()) {
         throw new IOException(
-            isResumed
+            source.isResumed()
                 ? "the cluster has no interrupted restore of this backup and these tables"
                 : "a restore of this backup was interrupted; continue it with --resume");
       }
       client.execute("BEGIN");
-      if (!isResumed) {
+      if (!source.isResumed()) {
         progressTable.createTable(client);
       }
       definitions.createObjects(client, progressTable);
     }
-    loadRemainingParts(connector, loads, progressTable);
-    List<String> omissions = new ArrayList<>();
-    try (Client client = connector.openClient(0)) {
+    List<String> omissions = new ArrayList<>(source.rowLoader().loadRows());
+    try (Client client = openClient(0)) {
       omissions.addAll(progressTable.readOmissions(client));
       client.execute("BEGIN; DROP TABLE " + progressTable.tableName());
       omissions.addAll(definitions.addChecks(client));
@@ -107,12 +138,12 @@ public final class RestoreCommand implements Callable<Integer> {
       client.execute("COMMIT");
     }
     if (omissions.isEmpty()) {
-      System.out.printf("The backup of version %d is restored.%n", manifest.snapshotVersion());
+      System.out.printf("The backup of version %d is restored.%n", source.version());
       return 0;
     }
     System.out.printf(
         "All rows of the backup of version %d are restored. Definitions left out, as listed above: %d.%n",
-        manifest.snapshotVersion(), omissions.size());
+        source.version(), omissions.size());
     return ParallelLoader.INCOMPLETE_EXIT_STATUS;
   }
 
@@ -150,16 +181,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IOException(
           directory + " is not a complete backup: " + BackupManifest.FILE_NAME + " is missing");
     }
-    BackupManifest manifest = BackupMigration.loadManifest(file);
-    List<String> storedNames =
-        manifest.parts().stream().map(BackupManifest.Part::table).distinct().toList();
-    for (String name : tableNames) {
-      if (!storedNames.contains(name)) {
-        throw new IllegalArgumentException(
-            "--table " + name + " is not one of the backup's tables " + storedNames);
-      }
-    }
-    return manifest;
+    return BackupMigration.loadManifest(file);
   }
 
   private ParallelLoader.Load createLoad(BackupManifest.Part part, RestoreProgress progressTable)

@@ -1,0 +1,28 @@
+package dev.convoy.cli.transfer.backup;
+
+import dev.convoy.cli.transfer.manifest.BackupManifest;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * A backup that is ready to be restored.
+ *
+ * @param tableLabels those that --table may name
+ * @param isResumed whether the cluster must already have the progress table
+ */
+record RestoreSource(
+    long version,
+    List<BackupManifest.Definition> definitions,
+    List<String> tableLabels,
+    RestoreProgress progressTable,
+    boolean isResumed,
+    RowLoader rowLoader) {
+  /** Loads the remaining rows, once the objects exist. */
+  interface RowLoader {
+    /** Returns what it has left out, unless the progress table has that. */
+    List<String> loadRows()
+        throws IOException, SQLException, ExecutionException, InterruptedException;
+  }
+}

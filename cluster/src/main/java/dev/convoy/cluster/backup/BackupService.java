@@ -1,0 +1,226 @@
+package dev.convoy.cluster.backup;
+
+import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.BackupSchedule;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.repository.BackupCatalog;
+import dev.convoy.repository.BackupDescriptor;
+import dev.convoy.repository.Repository;
+import dev.convoy.repository.RepositoryPruner;
+import dev.convoy.repository.store.StoreLocation;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in backups and restores. Thread-safe. */
+public final class BackupService implements AutoCloseable {
+  public static final Duration TICK = Duration.ofMillis(250);
+
+  private static final Logger LOG = LoggerFactory.getLogger(BackupService.class);
+  private static final int TICKS_PER_BROADCAST = 20;
+
+  private final Gateway gateway;
+  private final MetadataClient metadata;
+  private final PolledJobs jobs = new PolledJobs();
+  private final RepositoryStatuses statuses;
+  private final BackupScheduler scheduler;
+  private final BackupCoordinator backups;
+  private final RestoreCoordinator restores;
+  private final CompletableFuture<Function<Snapshot, List<BackupCatalog.Definition>>>
+      definitionLister = new CompletableFuture<>();
+  private long tickCount;
+
+  /** Deletes {@code temporaryDirectory}, which must be on the file system of the replicas. */
+  public BackupService(
+      Cluster cluster,
+      Gateway gateway,
+      MetadataClient metadata,
+      Transport transport,
+      NodeResources nodeResources,
+      Path temporaryDirectory)
+      throws IOException {
+    this.gateway = gateway;
+    this.metadata = metadata;
+    TransferResources resources = new TransferResources(nodeResources, temporaryDirectory);
+    TaskRunner tasks =
+        new TaskRunner(
+            transport,
+            jobs,
+            task ->
+                switch (task) {
+                  case ShardTask.Upload upload ->
+                      new ShardUpload(
+                          upload, Futures.await(cluster.openShard(upload.readToken())), resources);
+                  case ShardTask.Load load -> new ShardLoad(load, gateway, resources);
+                });
+    statuses = new RepositoryStatuses(transport, () -> cluster.getKnownMembers().listNodeIds());
+    scheduler =
+        new BackupScheduler(
+            jobs, statuses, schedule -> byteCount -> runSchedule(schedule, byteCount));
+    backups =
+        new BackupCoordinator(
+            gateway, metadata, tasks, snapshot -> Futures.await(definitionLister).apply(snapshot));
+    restores = new RestoreCoordinator(cluster, gateway, metadata, tasks);
+  }
+
+  /**
+   * Backups wait for this call. {@code lister} returns the rows of {@code convoy.definitions} for a
+   * superuser.
+   */
+  public void setDefinitionLister(Function<Snapshot, List<BackupCatalog.Definition>> lister) {
+    definitionLister.complete(lister);
+  }
+
+  /** Returns within a second, and throws the failure of the request's job. */
+  public RepositoryRequest.Reply handleRequest(RepositoryRequest request) {
+    long jobId =
+        switch (request) {
+          case RepositoryRequest.Poll poll -> poll.jobId();
+          case RepositoryRequest.Backup backup ->
+              jobs.startJob(byteCount -> runCommand(backup, byteCount));
+          case RepositoryRequest.EndSchedule(String uri) -> jobs.startJob(_ -> endSchedule(uri));
+          case RepositoryRequest.Restore restore ->
+              jobs.startJob(
+                  byteCount -> new JobStatus.Report(restores.restoreRows(restore, byteCount)));
+        };
+    return new RepositoryRequest.Reply(jobId, Futures.await(jobs.pollJob(jobId)));
+  }
+
+  /**
+   * Returns the repositories that have a schedule, or have had a backup while this node ran. Does
+   * not block.
+   */
+  public List<RepositoryStatus> listStatuses() {
+    return statuses.listStatuses();
+  }
+
+  /**
+   * Call every {@link #TICK}, from one thread. {@code leaderContents} is present on the metadata
+   * leader.
+   */
+  public void runPeriodicTasks(Optional<CatalogContents> leaderContents) {
+    Collection<BackupSchedule> schedules =
+        leaderContents.orElse(CatalogContents.EMPTY).getMap(CatalogMap.BACKUP_SCHEDULES).values();
+    scheduler.startDueBackups(schedules);
+    jobs.cancelExpiredJobs();
+    if (leaderContents.isPresent() && tickCount++ % TICKS_PER_BROADCAST == 0) {
+      statuses.broadcastSchedules(schedules);
+      RestoredTables.removeUnusedEntries(gateway, leaderContents.get());
+    }
+  }
+
+  private JobStatus.Report runCommand(RepositoryRequest.Backup request, AtomicLong byteCount) {
+    String uri = request.location().uri();
+    Repository.initialize(request.location());
+    JobStatus.Report report =
+        backUpAndPrune(request.location(), request.retentionMillis(), byteCount);
+    if (request.intervalMillis() != null) {
+      storeSchedule(
+          uri,
+          new BackupSchedule(
+              request.location(), request.intervalMillis(), request.retentionMillis()));
+    }
+    return report;
+  }
+
+  private JobStatus.Report endSchedule(String uri) {
+    Set<String> uris = gateway.readSchema().getMap(CatalogMap.BACKUP_SCHEDULES).keySet();
+    if (!uris.contains(uri)) {
+      return new JobStatus.Report(
+          List.of("%s has no schedule. The scheduled repositories are: %s".formatted(uri, uris)));
+    }
+    storeSchedule(uri, null);
+    return new JobStatus.Report(
+        List.of("The schedule of " + uri + " has ended. Its backups stay."));
+  }
+
+  private void storeSchedule(String uri, @Nullable BackupSchedule schedule) {
+    gateway.changeSchema(
+        new SchemaChange.Put(CatalogMap.BACKUP_SCHEDULES.createEntry(uri, schedule)));
+    statuses.broadcastSchedules(gateway.readSchema().getMap(CatalogMap.BACKUP_SCHEDULES).values());
+  }
+
+  private JobStatus.Report runSchedule(BackupSchedule schedule, AtomicLong byteCount) {
+    String uri = schedule.location().uri();
+    try {
+      if (statuses.getStatus(uri).lastBackupMillis() == 0) {
+        loadStatus(schedule.location());
+      }
+      return BackupScheduler.isDue(schedule, statuses.getStatus(uri))
+          ? backUpAndPrune(schedule.location(), schedule.retentionMillis(), byteCount)
+          : new JobStatus.Report(List.of());
+    } catch (RuntimeException | OutOfMemoryError cause) {
+      SqlException failure = SqlException.from(cause);
+      if (!Thread.currentThread().isInterrupted()) {
+        LOG.warn("The scheduled backup to {} has failed: {}", uri, failure.getMessage());
+        statuses.changeStatus(
+            uri,
+            status ->
+                status.withInterval(schedule.intervalMillis()).withFailure(failure.getMessage()));
+      }
+      throw failure;
+    }
+  }
+
+  private void loadStatus(StoreLocation location) {
+    try (Repository repository = Repository.open(location)) {
+      Repository.readIfIntact(() -> repository.readBackup(repository.listBackups().lastNumber()))
+          .filter(backup -> backup.clusterId() == metadata.getClusterId())
+          .ifPresent(
+              backup -> statuses.changeStatus(location.uri(), status -> status.withBackup(backup)));
+    }
+  }
+
+  private JobStatus.Report backUpAndPrune(
+      StoreLocation location, @Nullable Long retentionMillis, AtomicLong byteCount) {
+    BackupDescriptor backup = backups.takeBackup(location, byteCount);
+    statuses.changeStatus(location.uri(), status -> status.withBackup(backup));
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Backup %d of version %d at %s is in %s. It holds %d bytes, and has added %d."
+            .formatted(
+                backup.number(),
+                backup.version(),
+                backup.getTime(),
+                location,
+                backup.getSegmentBytes(),
+                backup.addedBytes()));
+    if (retentionMillis != null) {
+      try (Repository repository = Repository.open(location)) {
+        lines.add(
+            new RepositoryPruner(repository)
+                .pruneBackups(Instant.now().minusMillis(retentionMillis), false)
+                .formatText());
+      }
+    }
+    statuses.changeStatus(location.uri(), RepositoryStatus::withoutFailure);
+    LOG.info(String.join(" ", lines));
+    return new JobStatus.Report(lines);
+  }
+
+  @Override
+  public void close() {
+    jobs.close();
+  }
+}
