@@ -1,6 +1,5 @@
 package dev.convoy.cluster;
 
-import dev.convoy.cluster.backup.BackupService;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -118,6 +117,4 @@ public interface Cluster extends AutoCloseable {
 
   @Override
   void close();
-
-  BackupService getBackups();
 }

@@ -483,7 +483,6 @@ public final class ClusterNode implements Cluster {
     return new RetainedSnapshots(gateway);
   }
 
-  @Override
   public BackupService getBackups() {
     return backups;
   }

@@ -54,7 +54,7 @@ public record NodeMetrics(NodeServices node, TrafficCounters traffic, WarmUp war
             / 1e3);
     MetricSnapshots.Builder snapshots =
         MetricSnapshots.builder().metricSnapshot(createZoneSnapshot());
-    new BackupStatusFormatter(node.cluster().getBackups().listStatuses())
+    new BackupStatusFormatter(node.backups().listStatuses())
         .createMetrics()
         .forEach(snapshots::metricSnapshot);
     values.forEach(

@@ -72,7 +72,7 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable RoleIden
             "The statements of these nodes are missing, because they do not answer: "
                 + ranking.unreachableNodeIds()),
         renderReplicaWarnings(status.orElse(observed)),
-        new BackupStatusFormatter(node.cluster().getBackups().listStatuses()).renderTable(),
+        new BackupStatusFormatter(node.backups().listStatuses()).renderTable(),
         renderRunningStatements(observed),
         renderStatements("Slowest statements of the last hour", ranking.statements().stream()),
         renderZones(status.orElse(observed)),

@@ -98,7 +98,7 @@ final class DataStatementRunner {
       return runRead(trace, runner::runSelect);
     }
     if (statement instanceof Statement.CopyFrom && parsed.sql().equals(RepositoryRequests.SQL)) {
-      return RepositoryRequests.runRequest(node.cluster(), activity.getLoginRole(), client);
+      return RepositoryRequests.runRequest(node, activity.getLoginRole(), client);
     }
     if (statement instanceof Statement.CopyTo) {
       return runRead(

@@ -2,6 +2,7 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.backup.BackupService;
 import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.distributed.coordinator.QueryCoordinator;
@@ -25,6 +26,7 @@ import java.time.Duration;
 public record NodeServices(
     int nodeId,
     Cluster cluster,
+    BackupService backups,
     NodeResources resources,
     QueryCoordinator coordinator,
     ClusterQueryLog queryLog,
@@ -67,6 +69,7 @@ public record NodeServices(
         new NodeServices(
             transport.getLocalNodeId(),
             cluster,
+            cluster.getBackups(),
             resources,
             coordinator,
             new ClusterQueryLog(transport, queryLog),

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.backup.RepositoryRequest;
@@ -29,13 +28,14 @@ public final class RepositoryRequests {
 
   private RepositoryRequests() {}
 
-  public static StatementResult runRequest(Cluster cluster, Role loginRole, ClientChannel client) {
-    if (!AccessCatalog.readLatest(cluster).getSessionRole(loginRole).isSuperuser()) {
+  public static StatementResult runRequest(
+      NodeServices node, Role loginRole, ClientChannel client) {
+    if (!AccessCatalog.readLatest(node.cluster()).getSessionRole(loginRole).isSuperuser()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: only a superuser may use a backup repository");
     }
-    RepositoryRequest.Reply reply = cluster.getBackups().handleRequest(readRequest(client));
+    RepositoryRequest.Reply reply = node.backups().handleRequest(readRequest(client));
     client.sendNotice(
         SqlState.SUCCESSFUL_COMPLETION,
         Base64.getEncoder().encodeToString(RecordCodec.encode(reply)));
