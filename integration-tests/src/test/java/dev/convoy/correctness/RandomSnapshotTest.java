@@ -93,6 +93,7 @@ final class RandomSnapshotTest {
             .isPositive();
       }
       assertMechanismsApply(writer.convoy());
+      assertPlanReuseApplies(writer);
     }
   }
 
@@ -188,17 +189,26 @@ final class RandomSnapshotTest {
     assertThat(client.queryRows("EXPLAIN " + sql).toString()).contains("snapshot_sales_by_store");
     assertThat(countScannedRows(client, sql, Set.of(Mechanism.INDEXES, Mechanism.SUMMARIES)))
         .isLessThan(rowCount / 4);
+  }
 
-    // New statistics end a reuse at any time.
-    List<Integer> taskCounts = new ArrayList<>();
-    for (int units = 0; units < 8; units++) {
-      enableMechanisms(client, units == 0 ? Set.of() : Set.of(Mechanism.PLAN_REUSE));
-      client.execute(
-          "SELECT count(*) FROM snapshot_sales s WHERE units <> %d AND price > (SELECT avg(price) FROM snapshot_sales p WHERE p.store = s.store)"
-              .formatted(units));
-      taskCounts.add(readCounter(client, "memo_task_count"));
-    }
-    assertThat(Collections.min(taskCounts)).isLessThan(taskCounts.getFirst());
+  /**
+   * A reuse needs equal statistics and similar estimates: one snapshot, and values that no row has.
+   */
+  private void assertPlanReuseApplies(Session session) throws SQLException {
+    session.renewSnapshot();
+    int fullTaskCount = countMemoTasks(session.convoy(), -1, Set.of(Mechanism.PLAN_REUSE));
+    assertThat(countMemoTasks(session.convoy(), -2, Set.of(Mechanism.PLAN_REUSE)))
+        .isLessThan(fullTaskCount);
+    assertThat(countMemoTasks(session.convoy(), -1, Set.of())).isEqualTo(fullTaskCount);
+  }
+
+  private int countMemoTasks(SqlClient client, int excludedUnits, Set<Mechanism> enabled)
+      throws SQLException {
+    enableMechanisms(client, enabled);
+    client.execute(
+        "SELECT count(*) FROM snapshot_sales s WHERE units <> %d AND price > (SELECT avg(price) FROM snapshot_sales p WHERE p.store = s.store)"
+            .formatted(excludedUnits));
+    return readCounter(client, "memo_task_count");
   }
 
   private long countScannedRows(SqlClient client, String sql, Set<Mechanism> enabled)
