@@ -10,6 +10,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
@@ -193,10 +194,26 @@ public interface Transaction extends AutoCloseable {
   void setRestartPoint(Savepoint savepoint);
 
   /**
-   * Waits, for a limited time, while many of the node's transactions that have called this are
-   * blocked. Call it before the first lock of a transaction that is likely to conflict.
+   * Waits while this node has too many contending transactions on a table, and returns whether it
+   * has waited. Call it before a statement reads a batch of rows to write. Does nothing after the
+   * first write, without a {@linkplain #setRestartPoint restart point}, or with a lock timeout.
    */
-  void awaitAdmission(Runnable cancellationCheck);
+  boolean awaitAdmission(long tableId, Runnable cancellationCheck);
+
+  /**
+   * Moves the current statement's {@code snapshot}, which no query is reading, to the latest
+   * version. It still hides the statement's own writes. Throws 40001 if the schema or the shard map
+   * has changed.
+   */
+  void advanceSnapshot(Snapshot snapshot);
+
+  /**
+   * Sends the current statement's writes to {@code table}. After a conflict, it discards those of
+   * some shards and returns their indexes, so that the caller can repeat these rows in an
+   * {@linkplain #advanceSnapshot advanced snapshot}. If the writes cannot be discarded by shard, it
+   * returns none, and a conflict is thrown as usual.
+   */
+  BitSet prepareWrites(TableDescriptor table);
 
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);

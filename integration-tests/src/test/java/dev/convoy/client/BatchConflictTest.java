@@ -169,6 +169,41 @@ class BatchConflictTest {
     }
   }
 
+  /** Only the rows of some shards are repeated: a frequent key costs the statement no retry. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      UPDATE batch_loads t SET n = n + 1 FROM generate_series(2, 41) s WHERE id = s AND n <> 7 RETURNING id, n | 38 | 102
+      DELETE FROM batch_loads t USING generate_series(2, 41) s WHERE id = s AND n <> 7 RETURNING id, n | 38 | 7
+      INSERT INTO batch_loads AS t (id) SELECT generate_series(2, 43) ON CONFLICT (id) DO UPDATE SET n = t.n + 1 WHERE t.n <> 7 RETURNING id, n | 41 | 105
+      """)
+  void repeatsOnlyTheRejectedRowsOfAWriteByKey(String sql, int expectedRowCount, String expectedSum)
+      throws Exception {
+    client.execute("CREATE INDEX batch_loads_by_n ON batch_loads (n)");
+    client.execute("INSERT INTO batch_loads (id) SELECT generate_series(3, 41)");
+    client.execute("UPDATE batch_loads SET n = 7 WHERE id = 30");
+    other.execute(
+        "BEGIN; DELETE FROM batch_loads WHERE id = 4; UPDATE batch_loads SET n = CASE id WHEN 2 THEN 20 WHEN 3 THEN 7 ELSE 1 END WHERE id IN (2, 3, 30)");
+    double retryCount = cluster.readMetric(1, "convoy_statement_retries_total");
+    FutureTask<List<String>> write = new FutureTask<>(() -> client.queryRows(sql));
+    Thread.startVirtualThread(write);
+    assertThatThrownBy(() -> write.get(500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    other.execute("COMMIT");
+    assertThat(write.get().stream().map(row -> Integer.parseInt(row.replaceFirst("\\D.*", ""))))
+        .hasSize(expectedRowCount)
+        .isSorted()
+        .contains(2, 30)
+        .doesNotContain(3);
+    assertThat(write.get().getFirst()).containsPattern("2[01]$");
+    for (String relation : List.of("batch_loads WHERE id > 0", "convoy_index.batch_loads_by_n")) {
+      assertThat(client.queryValue("SELECT sum(n) FROM " + relation)).isEqualTo(expectedSum);
+    }
+    assertThat(cluster.readMetric(1, "convoy_statement_retries_total")).isEqualTo(retryCount);
+  }
+
   /** Each statement can lock some shards before the other. PostgreSQL would have no deadlock. */
   @Test
   void commitsConcurrentMultiRowStatementsAfterOtherWrites() throws Exception {

@@ -5,9 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that is run again ends, and stores its rows once. */
 class WriteRetryTest {
@@ -40,6 +49,56 @@ class WriteRetryTest {
       assertThat(update).succeedsWithin(TIMEOUT).isEqualTo(10L);
       assertThat(first.queryValue("SELECT sum(total) FROM retried_jobs")).isEqualTo("15");
       first.execute("DROP TABLE retried_jobs");
+    }
+  }
+
+  /** Each small transaction has already written to the table when it meets the reservation. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE busy_jobs SET total = total + 1 WHERE day < '2026-01-02'",
+        "DELETE FROM busy_jobs WHERE day < '2026-01-02'"
+      })
+  void commitsLargeWriteBesideSmallTransactions(String sql) throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    int rowCount = 300_000;
+    try (SqlClient large = new SqlClient(cluster.connect(1));
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      large.execute(
+          "CREATE TABLE busy_jobs (id int PRIMARY KEY, day date, total int) WITH (sort_key = 'day')");
+      large.execute(
+          "INSERT INTO busy_jobs SELECT id, DATE '2026-01-01' + (id <= 0)::int, 0 FROM generate_series(-3, "
+              + rowCount
+              + ") id");
+      AtomicBoolean isDone = new AtomicBoolean();
+      CountDownLatch commits = new CountDownLatch(50);
+      List<Future<Boolean>> writers =
+          IntStream.range(0, 4)
+              .mapToObj(
+                  index ->
+                      executor.submit(
+                          () -> {
+                            try (SqlClient small = new SqlClient(cluster.connect(2))) {
+                              for (int id = index + 1; !isDone.get(); id += 4) {
+                                small.execute(
+                                    "BEGIN; UPDATE busy_jobs SET total = 1 WHERE id = %d; UPDATE busy_jobs SET total = total + 2 WHERE id = %d; COMMIT"
+                                        .formatted(-index, id));
+                                commits.countDown();
+                              }
+                            }
+                            return true;
+                          }))
+              .toList();
+      try {
+        assertThat(commits.await(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(large.execute(sql)).isEqualTo(rowCount);
+      } finally {
+        isDone.set(true);
+      }
+      writers.forEach(writer -> assertThat(writer).succeedsWithin(TIMEOUT));
+      assertThat(large.queryValue("SELECT count(*) FROM busy_jobs WHERE id > 0 AND total % 2 = 0"))
+          .isEqualTo("0");
+      large.execute("DROP TABLE busy_jobs");
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.PredicateBinder;
@@ -26,6 +30,7 @@ import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.transport.Transport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +63,10 @@ public final class Gateway {
   private final LockClient lockClient;
   private final RowReservations reservations;
   private final ProvisionalReplies provisionalReplies;
-  private final WriteAdmission writeAdmission = new WriteAdmission();
+  private final LoadingCache<Long, WriteAdmission> admissionsByTableId =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .build(CacheLoader.from(() -> new WriteAdmission(Ticker.systemTicker())));
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
   private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
   private final LongAdder commitCount = new LongAdder();
@@ -233,8 +241,8 @@ public final class Gateway {
     return predicateBinder;
   }
 
-  WriteAdmission getWriteAdmission() {
-    return writeAdmission;
+  WriteAdmission getWriteAdmission(long tableId) {
+    return admissionsByTableId.getUnchecked(tableId);
   }
 
   ShardChannel getChannel(int shardId) {

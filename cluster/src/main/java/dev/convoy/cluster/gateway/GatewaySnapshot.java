@@ -8,6 +8,7 @@ import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.util.Collection;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class GatewaySnapshot implements Snapshot {
   private final Gateway gateway;
   private final MetadataReader.PinnedMetadata pinned;
-  private final MetadataSnapshot metadata;
+  private volatile MetadataSnapshot metadata;
+  private volatile long privateVersion;
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
@@ -45,6 +47,7 @@ final class GatewaySnapshot implements Snapshot {
     this.pinned = pinned;
     this.metadata = pinned.metadata();
     this.ownWrites = ownWrites;
+    privateVersion = ownWrites == null ? 0 : ownWrites.privateVersion();
     if (ownWrites == null
         || (ownWrites.contents().equals(metadata.catalog().schema())
             && ownWrites.unusableIndexIds().isEmpty())) {
@@ -56,6 +59,18 @@ final class GatewaySnapshot implements Snapshot {
               ownWrites.contents().withUnreadyIndexes(ownWrites.unusableIndexIds()),
               metadata.catalog().statistics());
       catalogVersion = ownWrites.privateVersion();
+    }
+  }
+
+  /** See {@link dev.convoy.cluster.Transaction#advanceSnapshot}. */
+  void advanceTo(MetadataSnapshot latest) {
+    if (!latest.catalog().schema().equals(metadata.catalog().schema())
+        || !latest.shardMap().equals(metadata.shardMap())) {
+      throw SqlException.createConcurrentUpdate(null);
+    }
+    metadata = latest;
+    if (ownWrites != null) {
+      privateVersion = -gateway.allocateIds(1);
     }
   }
 
@@ -128,7 +143,7 @@ final class GatewaySnapshot implements Snapshot {
   @Override
   public long getTableVersion(long tableId) {
     return ownWrites != null && ownWrites.tableIds().contains(tableId)
-        ? ownWrites.privateVersion()
+        ? privateVersion
         : metadata.tableVersions().getOrDefault(tableId, 0L);
   }
 

@@ -5,6 +5,8 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogKey;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -17,12 +19,14 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction, which delegates to one class for each of its jobs. It gets an id, and becomes
@@ -38,6 +42,7 @@ final class GatewayTransaction implements Transaction {
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final TransactionLocks locks;
   private final TransactionReads reads;
+  private WriteAdmission.@Nullable Permit permit;
 
   private record SavedState(
       int statementNumber,
@@ -109,7 +114,7 @@ final class GatewayTransaction implements Transaction {
     return new GatewaySnapshot.OwnWrites(
         -gateway.allocateIds(1),
         participants,
-        context.getStatementNumber(),
+        participants.getFirstHiddenStatement(context.getStatementNumber()),
         writes.getChangedTableIds(),
         schema.getSchema(),
         maintainedIndexes.listUnusableIds(context.getCommittedSchema(), gateway.getLatestSchema()));
@@ -282,8 +287,32 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void awaitAdmission(Runnable cancellationCheck) {
-    gateway.getWriteAdmission().awaitAdmission(context.getLockWaits(), cancellationCheck);
+  public boolean awaitAdmission(long tableId, Runnable cancellationCheck) {
+    LockWaits waits = context.getLockWaits();
+    if (permit != null
+        || !waits.canRestart()
+        || waits.hasLockTimeout()
+        || writes.getShardMapVersion() != null) {
+      return false;
+    }
+    permit = gateway.getWriteAdmission(tableId).acquirePermit(cancellationCheck);
+    waits.startAttempt();
+    return permit.isDelayed();
+  }
+
+  @Override
+  public void advanceSnapshot(Snapshot snapshot) {
+    MetadataSnapshot latest = Futures.await(gateway.readMetadata());
+    ((GatewaySnapshot) snapshot).advanceTo(latest);
+    context.setMetadata(latest);
+  }
+
+  @Override
+  public BitSet prepareWrites(TableDescriptor table) {
+    LockWaits waits = context.getLockWaits();
+    BitSet discardedShards = waits.canRestart() ? writes.prepareWrites(table) : new BitSet();
+    waits.recordPrepare(!discardedShards.isEmpty());
+    return discardedShards;
   }
 
   @Override
@@ -329,6 +358,7 @@ final class GatewayTransaction implements Transaction {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
     writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges(), retainsWrites);
+    context.getLockWaits().failAttempt();
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
     context.advanceStatementNumber();
     schema.retainSchemaChanges(savepoint.schemaChangeCount());
@@ -376,7 +406,9 @@ final class GatewayTransaction implements Transaction {
   public void close() {
     if (!context.isClosed()) {
       context.close();
-      gateway.getWriteAdmission().release(context.getLockWaits());
+      if (permit != null) {
+        permit.release(context.getLockWaits().getConflictNanos());
+      }
       writes.close();
       try {
         commit.abortUnlessCommitted();

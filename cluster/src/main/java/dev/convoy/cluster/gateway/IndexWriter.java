@@ -24,6 +24,7 @@ import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -71,6 +72,7 @@ final class IndexWriter {
   private final int indexCount;
   private long rowCount;
   private long heldBytes;
+  private int acceptedBatchCount;
   private boolean isHolding = true;
 
   private record ShardRows(Batch rows, int tableShardIndex) {}
@@ -181,6 +183,29 @@ final class IndexWriter {
     }
     long[] rowIds = ((LongVector) tableRows.getVector(tableRows.getColumnCount() - 1)).getValues();
     return AddressedRows.filterBatch(tableRows, row -> !unchangedRowIds.remove(rowIds[row]));
+  }
+
+  /**
+   * Returns whether {@link #discardRows} is possible. The rows of a unique index may depend on each
+   * other.
+   */
+  synchronized boolean canDiscardRows() {
+    return isHolding
+        && projection.index().hasKnownRows()
+        && projection.index().storage().primaryKey().isEmpty();
+  }
+
+  /**
+   * Undoes the deletes of {@code sortedIds}, and the inserts from {@code tableShards} since the
+   * last call.
+   */
+  synchronized void discardRows(BitSet tableShards, long[] sortedIds) {
+    heldRows
+        .subList(acceptedBatchCount, heldRows.size())
+        .removeIf(rows -> tableShards.get(rows.tableShardIndex()));
+    acceptedBatchCount = heldRows.size();
+    unchangedRowIds.clear();
+    deletes.removeRows(sortedIds);
   }
 
   synchronized boolean isDeleteBufferFull() {

@@ -9,11 +9,15 @@ import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +125,43 @@ final class IndexedTableWriter {
 
   boolean tryAdoptWrites(RetainedWrites retained) {
     return table.tryAdoptWrites(retained);
+  }
+
+  /** Returns whether {@link #prepareTableRows} may be called. */
+  boolean canDiscardShards() {
+    return hasDeletes
+        && table.hasOnlyBufferedRows()
+        && indexes.stream().allMatch(IndexWriter::canDiscardRows);
+  }
+
+  /**
+   * Sends the table's rows. After a conflict, discards those of the shards that have not accepted
+   * them, with their index rows, and returns these shards.
+   */
+  BitSet prepareTableRows(boolean usesBackgroundWrites) {
+    Participants participants = context.participants();
+    BitSet rejectedShards = new BitSet();
+    PrepareSender.combineWrites(
+        () -> table.sendLastBuffers(usesBackgroundWrites ? MAX_PIPELINED_ROW_COUNT : 0));
+    try {
+      participants.await(participants.drain());
+    } catch (SqlException failure) {
+      if (failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE) {
+        throw failure;
+      }
+      Map<Integer, long[]> deletedIdsByShard = table.removeRejectedWrites();
+      if (deletedIdsByShard.isEmpty() || !indexes.stream().allMatch(IndexWriter::canDiscardRows)) {
+        throw failure;
+      }
+      deletedIdsByShard.keySet().forEach(rejectedShards::set);
+      long[] deletedIds =
+          deletedIdsByShard.values().stream().flatMapToLong(Arrays::stream).sorted().toArray();
+      indexes.forEach(index -> index.discardRows(rejectedShards, deletedIds));
+      participants.discardRejectedWrites(
+          rejectedShards.stream().mapToObj(context.getShardMap()::getGroupId).toList(),
+          context.statementNumber().getAsInt());
+    }
+    return rejectedShards;
   }
 
   /** Queues the check that no other transaction has deleted these rows. */

@@ -16,6 +16,12 @@ final class LockWaits {
   private final Map<Object, LockStatus.Wait> waits = new HashMap<>();
 
   private volatile Duration lockTimeout = Duration.ZERO;
+  private long retryNanos;
+
+  /** On a clock that stops during waits. */
+  private long attemptStartNanos;
+
+  private boolean isRepeatingRows;
   private long totalNanos;
   private long firstWaitNanos;
   private volatile int restartStatement = Integer.MAX_VALUE;
@@ -41,8 +47,44 @@ final class LockWaits {
     return lockTimeout.isZero() && System.nanoTime() - startNanos > defaultTimeout.toNanos();
   }
 
+  boolean hasLockTimeout() {
+    return lockTimeout.isPositive();
+  }
+
   void setRestartStatement(int statementNumber) {
     restartStatement = statementNumber;
+    startAttempt();
+  }
+
+  boolean canRestart() {
+    return restartStatement != Integer.MAX_VALUE;
+  }
+
+  synchronized void startAttempt() {
+    attemptStartNanos = System.nanoTime() - totalNanos;
+    isRepeatingRows = false;
+  }
+
+  /** Counts the time of the current attempt as lost to a conflict. */
+  synchronized void failAttempt() {
+    if (canRestart()) {
+      retryNanos += System.nanoTime() - totalNanos - attemptStartNanos;
+    }
+  }
+
+  /** After a conflict, the time until the next call is that of repeating rows. */
+  synchronized void recordPrepare(boolean hasConflict) {
+    if (isRepeatingRows) {
+      failAttempt();
+    }
+    if (isRepeatingRows || hasConflict) {
+      startAttempt();
+    }
+    isRepeatingRows = hasConflict;
+  }
+
+  synchronized long getConflictNanos() {
+    return totalNanos + retryNanos;
   }
 
   /** Returns the first statement whose row locks a restart would release. */
@@ -72,10 +114,6 @@ final class LockWaits {
         heldLocks,
         waits.values().stream().distinct().toList(),
         System.nanoTime() - firstWaitNanos);
-  }
-
-  synchronized boolean hasWaitShorterThan(Duration limit) {
-    return !waits.isEmpty() && System.nanoTime() - firstWaitNanos < limit.toNanos();
   }
 
   synchronized long getTotalNanos() {

@@ -49,10 +49,15 @@ final class Participants {
   private final PrepareSender sender;
   private final DeferredIndexWrites deferredWrites;
   private int lastDeferringStatement;
+  private CompletableFuture<Void> allRollbacks = CompletableFuture.allOf();
 
   private static final class Shard {
     final Map<Long, CompletableFuture<?>> lastWritesByTable = new HashMap<>();
     final Map<Long, CompletableFuture<?>> backgroundWritesByTable = new HashMap<>();
+
+    /** The rollbacks of {@link #discardRejectedWrites}. Completes normally. */
+    CompletableFuture<Void> rollbacks = CompletableFuture.allOf();
+
     LogPosition position = LogPosition.START;
 
     /** The fingerprint of the accepted writes through each statement that has some. */
@@ -202,20 +207,20 @@ final class Participants {
   /** The result completes normally, after a failure of {@code request} has been recorded. */
   private synchronized CompletableFuture<Void> addBackgroundWrite(
       Shard shard, EncodedWrite write, PendingRequests.Request request) {
-    CompletableFuture<Void> done = new CompletableFuture<>();
+    CompletableFuture<Void> done = watchBackgroundRequest(request);
     shard.backgroundWritesByTable.merge(
         write.table().tableId(), done, (earlier, later) -> CompletableFuture.allOf(earlier, later));
-    var _ =
-        request
-            .getResult()
-            .whenComplete(
-                (_, cause) -> {
-                  if (cause != null) {
-                    failPermanently(SqlException.from(cause));
-                  }
-                  done.complete(null);
-                });
     return done;
+  }
+
+  private CompletableFuture<Void> watchBackgroundRequest(PendingRequests.Request request) {
+    return request
+        .getResult()
+        .exceptionallyCompose(
+            cause -> {
+              failPermanently(SqlException.from(cause));
+              return CompletableFuture.allOf();
+            });
   }
 
   private void failPermanently(SqlException cause) {
@@ -320,9 +325,7 @@ final class Participants {
   synchronized ReadToken createReadToken(
       MetadataSnapshot metadata, int shardId, int readingStatement) {
     requireUnchangedEras();
-    RetainedWrites retained = retainedWrites;
-    int statementNumber =
-        retained == null ? readingStatement : Math.min(readingStatement, retained.firstStatement());
+    int statementNumber = getFirstHiddenStatement(readingStatement);
     Shard shard = shards.get(shardId);
     Map.Entry<Integer, Long> fingerprint =
         shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);
@@ -362,6 +365,35 @@ final class Participants {
         firstStatement,
         lastStatement,
         Maps.filterKeys(copyShards(), shardId -> !retained.containsKey(shardId)));
+  }
+
+  /**
+   * Clears a conflict, and rolls a statement back on {@code shardIds}, which have accepted none of
+   * its writes. That only guards against a delayed duplicate, so further writes do not wait for it.
+   * The next statement must call {@link #awaitRollbacks}.
+   */
+  void discardRejectedWrites(List<Integer> shardIds, int statementNumber) {
+    requests.clearFailure();
+    List<ShardCommand> rollback =
+        List.of(new ShardCommand.Rollback(transaction, statementNumber, statementNumber));
+    for (int shardId : shardIds) {
+      PendingRequests.Request request = backgroundRequests.startRequest();
+      CompletableFuture<Void> done = watchBackgroundRequest(request);
+      Shard shard;
+      synchronized (this) {
+        shard = Objects.requireNonNull(shards.get(shardId));
+        shard.rollbacks = CompletableFuture.allOf(shard.rollbacks, done);
+        allRollbacks = CompletableFuture.allOf(allRollbacks, done);
+      }
+      completeRequest(
+          shard,
+          request,
+          gateway.getChannel(shardId).sendCommands(rollback, List.of(), 0, request.getResult()));
+    }
+  }
+
+  void awaitRollbacks() {
+    await(watchFuture(allRollbacks));
   }
 
   /** Finds none if the statements have also written to an index, as a set of several tables may. */
@@ -453,7 +485,8 @@ final class Participants {
   }
 
   private synchronized CompletableFuture<Void> getIdleFuture(Shard shard) {
-    return CompletableFuture.allOf(shard.getIdleFuture(), shard.getBackgroundFuture());
+    return CompletableFuture.allOf(
+        shard.getIdleFuture(), shard.getBackgroundFuture(), shard.rollbacks);
   }
 
   private static SqlException createRollbackFailure() {
@@ -485,6 +518,11 @@ final class Participants {
     }
     PendingRequests.Request request = backgroundRequests.startRequest();
     var _ = addBackgroundWrite(shard, write, request);
+    completeRequest(shard, request, reply);
+  }
+
+  private void completeRequest(
+      Shard shard, PendingRequests.Request request, CompletableFuture<ShardReply.Applied> reply) {
     var _ =
         reply.whenComplete(
             (entry, cause) -> {
@@ -499,11 +537,19 @@ final class Participants {
   private synchronized void recordRollback(Collection<Shard> targets, int firstStatement) {
     for (Shard shard : targets) {
       shard.fingerprints.tailMap(firstStatement).clear();
+      shard.retainableWrite = null;
       shard.lastSentStatement = Math.min(shard.lastSentStatement, firstStatement - 1);
     }
   }
 
   private synchronized void recordPosition(Shard shard, ShardReply.Applied entry) {
     shard.advanceTo(entry);
+  }
+
+  int getFirstHiddenStatement(int readingStatement) {
+    RetainedWrites retained = retainedWrites;
+    return retained == null
+        ? readingStatement
+        : Math.min(readingStatement, retained.firstStatement());
   }
 }

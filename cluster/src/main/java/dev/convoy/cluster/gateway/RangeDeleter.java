@@ -76,7 +76,7 @@ record RangeDeleter(WriteContext context, long minimum, long maximum, Runnable b
         EncodedWrite write =
             EncodedWrite.createRangeDelete(
                 storage,
-                context.statementNumber(),
+                context.statementNumber().getAsInt(),
                 context.lastWriteNumber().incrementAndGet(),
                 range);
         var _ =
@@ -85,7 +85,7 @@ record RangeDeleter(WriteContext context, long minimum, long maximum, Runnable b
                 .enqueue(
                     entry.getKey(),
                     storage,
-                    context.statementNumber(),
+                    context.statementNumber().getAsInt(),
                     CompletableFuture.completedFuture(write));
       }
       totalCount += rowCount.get();

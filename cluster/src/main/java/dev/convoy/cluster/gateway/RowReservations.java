@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +56,7 @@ final class RowReservations {
   private final AtomicLong availableBytes = new AtomicLong(MAX_BYTES);
 
   @Tag("Check")
-  record Check(long tableId, int[] keyHashes) {}
+  record Check(long tableId, int @Nullable [] keyHashes) {}
 
   @Tag("CheckReply")
   record CheckReply(List<TransactionId> holders) {}
@@ -76,13 +76,13 @@ final class RowReservations {
 
   /**
    * Waits while one of {@code shardKeys} is reserved, until {@code writer} fails or the wait closes
-   * a deadlock, for which it returns false.
+   * a deadlock, for which it returns false. Null stands for all keys.
    */
   boolean awaitRelease(
-      CatalogContents schema, long tableId, Supplier<Vector> shardKeys, Participants writer) {
+      CatalogContents schema, long tableId, @Nullable Vector shardKeys, Participants writer) {
     Integer nodeId = schema.getMap(CatalogMap.ROW_RESERVATIONS).get(tableId);
     if (nodeId != null) {
-      Check check = new Check(tableId, hashKeys(shardKeys.get()));
+      Check check = new Check(tableId, shardKeys == null ? null : hashKeys(shardKeys));
       long startNanos = System.nanoTime();
       try {
         for (List<TransactionId> holders = listHolders(nodeId, check);
@@ -169,7 +169,8 @@ final class RowReservations {
     }
 
     boolean containsAny(Check check) {
-      return check.tableId() == tableId && keys.containsAny(check.keyHashes());
+      int[] hashes = check.keyHashes();
+      return check.tableId() == tableId && (hashes == null || keys.containsAny(hashes));
     }
 
     @Override

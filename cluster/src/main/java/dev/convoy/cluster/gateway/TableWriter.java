@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -65,7 +66,7 @@ final class TableWriter {
   private final WriteMemory.Account memory;
   private final AtomicInteger lastWriteNumber;
   private final TableDescriptor table;
-  private final int statementNumber;
+  private final IntSupplier statementNumber;
   private final ShardMap shardMap;
   private final Executor encodingExecutor;
   private final List<SqlType> rowTypes;
@@ -194,6 +195,33 @@ final class TableWriter {
     return true;
   }
 
+  /**
+   * Returns whether each shard would get all rows since {@link #removeRejectedWrites} as one write.
+   */
+  boolean hasOnlyBufferedRows() {
+    return !hasSentRows && !isReplicated();
+  }
+
+  /**
+   * Forgets the last writes that have failed, and returns their deleted row ids by shard index. No
+   * write may be in flight.
+   */
+  Map<Integer, long[]> removeRejectedWrites() {
+    Map<Integer, long[]> deletedIdsByShard = new HashMap<>();
+    for (Buffer buffer : buffers.values()) {
+      SentWrite sent = buffer.lastWrite;
+      if (sent != null && sent.result().handle((_, failure) -> failure != null).join()) {
+        insertedRowCount.add(-sent.insertedRowCount());
+        deletedRowCount.add(-sent.deletedIds().length);
+        deletedIdsByShard.put(buffer.shardIndex, sent.deletedIds());
+      }
+    }
+    buffers.clear();
+    encodings.set(CompletableFuture.allOf());
+    hasSentRows = false;
+    return deletedIdsByShard;
+  }
+
   /** Encodes and removes the buffered writes, if they are all of the statement's, and small. */
   List<DeferredIndexWrites.ShardWrite> takeSmallWrites() {
     if (hasSentRows
@@ -221,6 +249,8 @@ final class TableWriter {
     return new CommitRequest.TableChange(
         table.tableId(), insertedRowCount.sum(), deletedRowCount.sum());
   }
+
+  private record SentWrite(int insertedRowCount, long[] deletedIds, CompletableFuture<?> result) {}
 
   private interface RowConsumer {
     void accept(Buffer buffer, int[] indexes, int offset, int count);
@@ -277,7 +307,8 @@ final class TableWriter {
 
   private CompletableFuture<?> enqueue(int shardIndex, CompletableFuture<EncodedWrite> write) {
     CompletableFuture<EncodedWrite> prepared =
-        participants.enqueue(shardMap.getGroupId(shardIndex), table, statementNumber, write);
+        participants.enqueue(
+            shardMap.getGroupId(shardIndex), table, statementNumber.getAsInt(), write);
     if (!isReplicated()) {
       return prepared;
     }
@@ -289,7 +320,10 @@ final class TableWriter {
                     other == 0
                         ? prepared
                         : participants.enqueue(
-                            shardMap.getGroupId(other), table, statementNumber, prepared))
+                            shardMap.getGroupId(other),
+                            table,
+                            statementNumber.getAsInt(),
+                            prepared))
             .toList());
   }
 
@@ -301,6 +335,7 @@ final class TableWriter {
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
     private long byteCount;
     private @Nullable LongVector replacedIds;
+    private volatile @Nullable SentWrite lastWrite;
 
     Buffer(int shardIndex) {
       this.shardIndex = shardIndex;
@@ -392,6 +427,11 @@ final class TableWriter {
       AtomicLong heldBytes = new AtomicLong(byteCount);
       Executor executor = byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor;
       memory.addInFlightBytes(byteCount);
+      int rowCount = rows.getRowCount();
+      long[] deletedIds =
+          isFull
+              ? new long[0]
+              : Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
       Supplier<EncodedWrite> encoder = takeWrite(isFull, isPipelined);
       CompletableFuture<EncodedWrite> write =
           CompletableFuture.supplyAsync(
@@ -405,9 +445,10 @@ final class TableWriter {
               },
               executor);
       var _ = encodings.updateAndGet(earlier -> CompletableFuture.allOf(earlier, write));
-      var _ =
+      CompletableFuture<?> result =
           CompletableFuture.allOf(write, enqueue(shardIndex, write))
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
+      lastWrite = isFull ? null : new SentWrite(rowCount, deletedIds, result);
     }
 
     /** Empties this buffer. The result encodes what it had. */
@@ -424,6 +465,7 @@ final class TableWriter {
       int writeNumber =
           lastWriteNumber.incrementAndGet()
               + (table.isIndexStorage() ? ReadSnapshot.FIRST_INDEX_WRITE_NUMBER : 0);
+      int writingStatement = statementNumber.getAsInt();
       clear();
       return () -> {
         participants.checkFailure();
@@ -437,7 +479,7 @@ final class TableWriter {
                 encoded -> rowListener.accept(encoded, shardIndex));
         return new EncodedWrite(
             table,
-            statementNumber,
+            writingStatement,
             writeNumber,
             rowIds,
             payload,

@@ -109,6 +109,11 @@ final class TransactionContext {
     return metadata;
   }
 
+  /** The pin of the statement's earlier snapshot covers {@code later}. */
+  void setMetadata(MetadataSnapshot later) {
+    metadata = later;
+  }
+
   /** Returns the schema of the current statement, without the transaction's own changes. */
   CatalogContents getCommittedSchema() {
     return getMetadata().catalog().schema();

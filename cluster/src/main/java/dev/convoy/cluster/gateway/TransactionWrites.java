@@ -9,6 +9,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,19 +97,38 @@ final class TransactionWrites {
   /** See {@link IndexedTableWriter#replaceRows}. */
   void replaceRows(TableDescriptor table, Batch keys, @Nullable Batch newRows) {
     if (keys.getRowCount() > 0) {
-      if (!reservedTableIds.contains(table.tableId())
-          && !gateway
-              .getReservations()
-              .awaitRelease(
-                  context.getCommittedSchema(),
-                  table.tableId(),
-                  () -> keys.getVector(1),
-                  context.getParticipants())) {
-        // The holder waits for this transaction, so each further wait would be a deadlock too.
-        reservedTableIds.add(table.tableId());
-      }
+      awaitReservations(table, keys.getVector(1));
       getWriter(table).replaceRows(keys, newRows);
     }
+  }
+
+  private void awaitReservations(TableDescriptor table, @Nullable Vector shardKeys) {
+    if (!reservedTableIds.contains(table.tableId())
+        && !gateway
+            .getReservations()
+            .awaitRelease(
+                context.getCommittedSchema(),
+                table.tableId(),
+                shardKeys,
+                context.getParticipants())) {
+      // The holder waits for this transaction, so each further wait would be a deadlock too.
+      reservedTableIds.add(table.tableId());
+    }
+  }
+
+  /** See {@link Transaction#prepareWrites}. */
+  BitSet prepareWrites(TableDescriptor table) {
+    IndexedTableWriter writer = writers.get(table.tableId());
+    if (writer == null || writers.size() > 1 || !writer.canDiscardShards()) {
+      return new BitSet();
+    }
+    Participants participants = context.getParticipants();
+    participants.resolveRetainedWrites(writer::tryAdoptWrites);
+    // These writes get a statement number of their own, which a shard can roll back.
+    context.advanceStatementNumber();
+    BitSet discardedShards = writer.prepareTableRows(usesBackgroundWrites);
+    context.advanceStatementNumber();
+    return discardedShards;
   }
 
   void checkRows(TableDescriptor table, Batch keys) {
@@ -127,6 +147,7 @@ final class TransactionWrites {
         || !RangeDeleter.isApplicable(table, ordinal, indexes)) {
       return OptionalLong.empty();
     }
+    awaitReservations(table, null);
     Runnable beforeWrite =
         () -> {
           checkReads.run();
@@ -177,7 +198,7 @@ final class TransactionWrites {
         context.getParticipants(),
         memory,
         lastWriteNumber,
-        context.getStatementNumber(),
+        context::getStatementNumber,
         context.getMetadata(),
         this::spreadKeys,
         encoder);
@@ -228,6 +249,7 @@ final class TransactionWrites {
       writers.clear();
       participants.await(participants.drain());
       if (hasWriters) {
+        participants.awaitRollbacks();
         participants.releaseRetainableWrites();
       }
       memory.releaseShare();

@@ -7,6 +7,7 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ record WriteContext(
     Participants participants,
     WriteMemory.Account memory,
     AtomicInteger lastWriteNumber,
-    int statementNumber,
+    IntSupplier statementNumber,
     MetadataSnapshot metadata,
     KeySpreader keySpreader,
     Executor encoder) {
@@ -37,7 +38,7 @@ record WriteContext(
   /** Returns the token for what the statement reads: its snapshot and the earlier statements. */
   ReadToken createReadToken(int groupId) {
     participants.awaitAllBackgroundWrites();
-    return participants.createReadToken(metadata, groupId, statementNumber);
+    return participants.createReadToken(metadata, groupId, statementNumber.getAsInt());
   }
 
   /** Waits until the transaction has memory for more rows. */

@@ -112,6 +112,23 @@ final class WriteWaitTest {
     }
   }
 
+  @Test
+  void delaysRangeDeleteBesideReservation() {
+    cluster = new TestCluster(directory, 1, 1, 1);
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    accounts.commitInsert(1, 0, 2);
+    try (Transaction holder = accounts.begin(1);
+        Transaction writer = accounts.begin(1);
+        RowReservation reservation = cluster.getNode(1).reserveRows(accounts.table())) {
+      reservation.addRows(FlatVector.of(SqlType.BIGINT, List.of(0L)));
+      reservation.publish(holder);
+      writer.setLockTimeout(Duration.ofMillis(200));
+      assertThat(start(() -> writer.tryDeleteRange(accounts.table(), 0, 0, 1)))
+          .succeedsWithin(TIMEOUT)
+          .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+    }
+  }
+
   /** The holder of a reservation waits for a key of the transaction that waits for it. */
   @Test
   void ignoresReservationThatClosesCycle() {

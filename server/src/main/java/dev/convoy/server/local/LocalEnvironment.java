@@ -1,5 +1,6 @@
 package dev.convoy.server.local;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.vector.Batch;
 import java.util.function.Consumer;
@@ -13,6 +14,9 @@ public interface LocalEnvironment {
    * the key columns. May block.
    */
   void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer);
+
+  /** Is called before the run reads a stored row. May block, and advance the snapshot. */
+  void prepareFirstLookup(TableDescriptor table, int keyCount);
 
   ResidentRows getResidentRows();
 

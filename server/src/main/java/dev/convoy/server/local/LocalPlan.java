@@ -9,11 +9,11 @@ import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled local plan. It can be run repeatedly, by one thread at a time. */
@@ -30,11 +30,20 @@ public final class LocalPlan {
 
   private final Function<LocalRun, BatchSource> source;
   private final List<Step> steps;
+
+  /** The index of the last lookup, or the step count. */
+  private final int lookupIndex;
+
   private boolean isSmall = true;
 
   LocalPlan(Function<LocalRun, BatchSource> source, List<Step> steps) {
     this.source = source;
     this.steps = steps;
+    lookupIndex =
+        IntStream.range(0, steps.size())
+            .filter(index -> steps.get(index) instanceof LookupJoin)
+            .max()
+            .orElse(steps.size());
   }
 
   /** Returns null if {@code plan}, which may read {@code parameters}, needs the optimizer. */
@@ -57,15 +66,15 @@ public final class LocalPlan {
    *
    * @param parameters a vector of one row for each parameter
    */
-  public @Nullable List<Batch> tryRun(
+  public @Nullable LocalResult tryRun(
       LocalEnvironment environment, List<FlatVector> parameters, MemoryReservation reservation) {
     boolean wasSmall = isSmall;
     isSmall = false;
     try {
       LocalRun run = new LocalRun(environment, parameters, reservation);
-      List<Batch> batches = collectRows(run);
+      LocalResult result = collectRows(run);
       isSmall = wasSmall && run.getByteCount() <= MAX_SMALL_BYTES;
-      return batches;
+      return result;
     } catch (LocalRun.DeclinedException _) {
       reservation.resize(0);
       return null;
@@ -80,22 +89,28 @@ public final class LocalPlan {
     return isSmall;
   }
 
-  List<Batch> collectRows(LocalRun run) {
-    List<Batch> batches = new ArrayList<>();
+  static Batch applySteps(List<Step> steps, Batch input, LocalRun run) {
+    Batch rows = input;
+    for (int index = 0; index < steps.size() && rows.getRowCount() > 0; index++) {
+      rows = steps.get(index).apply(rows, run);
+    }
+    return rows;
+  }
+
+  LocalResult collectRows(LocalRun run) {
+    LocalResult result = new LocalResult(run, steps.subList(lookupIndex, steps.size()));
     try (BatchSource input = source.apply(run)) {
       for (int sourceRowCount = 0; ; ) {
         Batch rows = run.compute(() -> Optional.ofNullable(input.readBatch())).orElse(null);
         if (rows == null) {
-          return batches;
+          return result;
         }
         sourceRowCount += rows.getRowCount();
         LocalRun.declineUnless(sourceRowCount <= MAX_SOURCE_ROW_COUNT);
-        for (int index = 0; index < steps.size() && rows.getRowCount() > 0; index++) {
-          rows = steps.get(index).apply(rows, run);
-        }
+        run.setInputRows(new int[rows.getRowCount()]);
+        rows = applySteps(steps.subList(0, lookupIndex), rows, run);
         if (rows.getRowCount() > 0) {
-          run.reserveRows(rows);
-          batches.add(rows.copy());
+          result.addInput(rows);
         }
       }
     }

@@ -68,6 +68,7 @@ final class LocalPlanBuilder {
     steps.add(
         (rows, run) -> {
           int[] selected = condition.selectRows(rows, run);
+          run.retainRows(selected);
           return selected.length == rows.getRowCount()
               ? rows
               : selector.selectRows(rows, selected, selected.length);

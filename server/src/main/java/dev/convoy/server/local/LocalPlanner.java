@@ -136,7 +136,7 @@ record LocalPlanner(List<Column> parameters, EvaluationContext evaluation) {
                 (Expand)
                     NodeExpressions.mapExpressions(
                         expand, argument -> run.fillParameters(argument, parameters)),
-                BatchSource.of(input.collectRows(run)),
+                BatchSource.of(input.collectRows(run).listBatches()),
                 evaluation));
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.server.local;
 
+import com.google.common.collect.Sets;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -33,13 +34,15 @@ final class LocalRun {
     }
   }
 
-  private static final long MAX_BYTE_COUNT = 16 << 20;
+  private static final long MAX_BYTE_COUNT = 24 << 20;
   private static final long UNRESERVED_BYTE_COUNT = 256 << 10;
 
   private final LocalEnvironment environment;
   private final List<FlatVector> parameters;
   private final MemoryReservation reservation;
   private final Map<Object, Set<Long>> hashesByStep = new HashMap<>();
+  private final Set<LookupJoin> lookups = Sets.newIdentityHashSet();
+  private int[] inputRows = new int[0];
   private long byteCount;
 
   LocalRun(
@@ -112,5 +115,35 @@ final class LocalRun {
    */
   Set<Long> getSeenHashes(Object step) {
     return hashesByStep.computeIfAbsent(step, _ -> new HashSet<>());
+  }
+
+  void clearSeenHashes() {
+    hashesByStep.clear();
+  }
+
+  void startLookup(LookupJoin lookup, int keyCount) {
+    if (lookups.isEmpty()) {
+      environment.prepareFirstLookup(lookup.scan().table(), keyCount);
+    }
+    lookups.add(lookup);
+  }
+
+  int getLookupCount() {
+    return lookups.size();
+  }
+
+  /** Numbers the rows that enter the next step. */
+  void setInputRows(int[] indexes) {
+    inputRows = indexes;
+  }
+
+  /** Returns the numbers of the rows that have left the last step. */
+  int[] getInputRows() {
+    return inputRows;
+  }
+
+  /** Call when a step keeps only {@code rows} of its input. */
+  void retainRows(int[] rows) {
+    inputRows = LookupJoin.selectElements(inputRows, rows);
   }
 }

@@ -31,6 +31,7 @@ record LookupJoin(
 
   @Override
   public Batch apply(Batch rows, LocalRun run) {
+    run.startLookup(this, rows.getRowCount());
     Batch rowKeys = keys.apply(rows, run);
     List<SqlType> types = ColumnLayout.getTypes(scan.columns());
     int[] keyedRows = selectRows(rows.getRowCount(), row -> !hasNull(rowKeys, row));
@@ -53,6 +54,7 @@ record LookupJoin(
               residual.selectRows(createPairs(rows, matchedRows, found.toBatch(), matches), run));
     }
     if (!isOuter || matchedRows.length == matches.length) {
+      run.retainRows(matchedRows);
       return createPairs(rows, matchedRows, found.toBatch(), matches);
     }
     int[] paddedMatches = new int[matches.length];
@@ -128,7 +130,7 @@ record LookupJoin(
     return Arrays.copyOf(rows, count);
   }
 
-  private static int[] selectElements(int[] values, int[] indexes) {
+  static int[] selectElements(int[] values, int[] indexes) {
     int[] selected = new int[indexes.length];
     Arrays.setAll(selected, index -> values[indexes[index]]);
     return selected;

@@ -25,15 +25,10 @@ final class WriteRetrier {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;
-  private static final int MIN_BATCH_ROW_COUNT = 8;
-
-  /** How long after the conflict of a batch the session's transactions need admission. */
-  private static final Duration CONTENTION_PERIOD = Duration.ofSeconds(30);
 
   private final SessionActivity activity;
   private final TransactionState transactions;
   private final StatementContexts contexts;
-  private long contentionEndNanos = System.nanoTime();
 
   WriteRetrier(
       SessionActivity activity, TransactionState transactions, StatementContexts contexts) {
@@ -63,12 +58,7 @@ final class WriteRetrier {
         canRetry && !transactions.isRepeatableRead()
             ? transactions.getTransaction().createSavepoint()
             : null;
-    if (savepoint != null
-        && !savepoint.holdsLocks()
-        && System.nanoTime() - contentionEndNanos < 0
-        && transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT) == 0) {
-      transactions.getTransaction().awaitAdmission(activity.getCanceller()::checkCancellation);
-    }
+
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
 
     long lockWaitNanos = 0;
@@ -85,9 +75,7 @@ final class WriteRetrier {
         return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
       } catch (SqlException failure) {
         reason = failure.getConflictReason();
-        if (reason != null && trace.getRowCount() >= MIN_BATCH_ROW_COUNT) {
-          contentionEndNanos = System.nanoTime() + CONTENTION_PERIOD.toNanos();
-        }
+
         lockWaitNanos += context.transaction().getLockWaitNanos() - previousLockWaitNanos;
         long rowWaitNanos = Math.max(0, lockWaitNanos - trace.getTableWaitNanos());
 
@@ -121,7 +109,7 @@ final class WriteRetrier {
       LockSupport.parkNanos(
           TimeUnit.MICROSECONDS.toNanos(
               computeBackoffMicroseconds(reason, trace.getRowCount(), retryCount)));
-      trace.startRetry(retryCount + 1);
+      trace.startRetry(trace.getRetryCount() + 1);
       activity.getCanceller().checkCancellation();
     }
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.execution.ColumnLayout;
-import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -26,8 +25,10 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Values;
 import dev.convoy.runtime.QueryResources;
+import dev.convoy.server.activity.Phase;
 import dev.convoy.server.local.LocalEnvironment;
 import dev.convoy.server.local.LocalPlan;
+import dev.convoy.server.local.LocalResult;
 import dev.convoy.server.local.ResidentRows;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
@@ -63,22 +64,39 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
   /** A query can choose another replica than one that lags for longer. */
   private static final Duration REPLICA_TIMEOUT = Duration.ofMillis(50);
 
+  private static final int MIN_BATCH_KEY_COUNT = 8;
+
   /** See {@link LocalPlan#tryRun}. */
-  @Nullable BatchSource tryRunPlan(LocalPlan plan, List<FlatVector> parameters) {
+  @Nullable LocalWrite tryRunPlan(LocalPlan plan, List<FlatVector> parameters) {
     QueryResources resources = context.node().resources().openQuery(0);
-    List<Batch> batches = null;
+    LocalResult result = null;
     try {
-      batches = plan.tryRun(this, parameters, resources.createReservation());
+      result = plan.tryRun(this, parameters, resources.createReservation());
     } finally {
-      if (batches == null) {
+      if (result == null) {
         resources.close();
       }
     }
-    if (batches == null) {
-      return null;
+    return result == null ? null : new LocalWrite(context, result, resources);
+  }
+
+  @Override
+  public void prepareFirstLookup(TableDescriptor table, int keyCount) {
+    long startNanos = System.nanoTime();
+    if (keyCount >= MIN_BATCH_KEY_COUNT
+        && context
+            .transaction()
+            .awaitAdmission(table.tableId(), context.session().getCanceller()::checkCancellation)) {
+      long waitNanos = System.nanoTime() - startNanos;
+      context.trace().addNanos(Phase.LOCK_WAIT, waitNanos);
+      context.trace().addTableWaitNanos(waitNanos);
+      advanceSnapshot();
     }
-    BatchSource rows = BatchSource.of(batches);
-    return Concatenation.defer(() -> rows, resources::close);
+  }
+
+  void advanceSnapshot() {
+    context.transaction().advanceSnapshot(context.snapshot());
+    context.trace().setSnapshotVersion(context.snapshot().getVersion());
   }
 
   @Override

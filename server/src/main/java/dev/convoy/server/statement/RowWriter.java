@@ -1,7 +1,6 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.RowReservation;
-import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableConstraint;
@@ -24,12 +23,10 @@ import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
@@ -44,8 +41,6 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
 
   private static final Set<SqlState> NODE_LOSS_STATES =
       Set.of(SqlState.CONNECTION_FAILURE, SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN);
-
-  private static final long MAX_RETURNING_BYTES = 64 << 20;
 
   public RowWriter(StatementContext context) {
     this(context, null);
@@ -72,7 +67,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
 
   /** {@code resources} covers the rows of RETURNING until their source is closed. */
   private StatementResult runWrite(BoundStatement.Write write, QueryResources resources) {
-    MemoryReservation reservation = resources.createReservation();
+    ReturningBuffer returning = new ReturningBuffer(write, resources.createReservation());
     DeferredRows updatedRows = new DeferredRows(resources);
     TableDescriptor table = write.table();
     WriteTarget target = WriteTarget.open(context, table);
@@ -84,14 +79,11 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     int rowEnd =
         keyCount + (write.kind() == BoundStatement.WriteKind.DELETE ? 0 : table.columns().size());
     int[] rowColumns = IntStream.range(keyCount, rowEnd).toArray();
-    int columnCount = write.query().getColumnTypes().size();
-    int[] returningColumns =
-        IntStream.range(columnCount - write.returningNames().size(), columnCount).toArray();
-    List<Batch> returning = new ArrayList<>();
-    AtomicLong returningBytes = new AtomicLong();
+
     long rowCount =
         consumeWrittenRows(
             write,
+            returning,
             target,
             resources,
             batch -> {
@@ -128,30 +120,19 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
               } else if (write.kind() != BoundStatement.WriteKind.DELETE) {
                 insertRows(target, batch.selectColumns(rowColumns));
               }
-              if (returningColumns.length > 0) {
-                // The rows are sent only after the write has succeeded.
-                returning.add(batch.selectColumns(returningColumns).copy());
-                if (returningBytes.addAndGet(returning.getLast().getRetainedBytes())
-                    > MAX_RETURNING_BYTES) {
-                  throw new SqlException(
-                      SqlState.PROGRAM_LIMIT_EXCEEDED,
-                      "the rows of RETURNING exceed " + MAX_RETURNING_BYTES + " bytes");
-                }
-                reservation.resize(returningBytes.get());
-              }
             });
     updatedRows.drainBatches(rows -> insertRows(target, rows));
     target.finish();
     String tagPrefix =
         write.kind() + (write.kind() == BoundStatement.WriteKind.INSERT ? " 0 " : " ");
-    return returningColumns.length == 0
+    return write.returningNames().isEmpty()
         ? new StatementResult.Command(tagPrefix + rowCount)
         : new StatementResult.Rows(
             new ResultColumns(
                 write.returningNames(),
                 write.getReturningTypes(),
                 write.getDeclaredReturningTypes()),
-            Concatenation.defer(() -> BatchSource.of(returning), reservation::close),
+            returning.openRows(),
             context.getObjectNames(),
             sentCount -> tagPrefix + sentCount);
   }
@@ -207,11 +188,12 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
 
   private long consumeWrittenRows(
       BoundStatement.Write write,
+      ReturningBuffer returning,
       WriteTarget target,
       QueryResources resources,
       Consumer<Batch> consumer) {
     if (!write.hasConflictClause()) {
-      return consumeRows(write.query(), consumer);
+      return writeRows(write, returning, UnaryOperator.identity(), consumer);
     }
     try (MemoryReservation reservation =
         write.mayRepeatKeys() ? resources.createReservation() : null) {
@@ -223,8 +205,9 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
               reservation == null ? null : new WrittenKeys(write.conflictKeys(), reservation));
       return checks.detectConflicts(
           () ->
-              consumeRows(
-                  write.query(),
+              writeRows(
+                  write,
+                  returning,
                   batch -> {
                     prepareToWrite();
                     return checks.removeSkippedRows(batch);
@@ -234,21 +217,41 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   private long consumeRows(BoundQuery query, Consumer<Batch> consumer) {
-    return consumeRows(query, UnaryOperator.identity(), consumer);
+    try (BatchSource source = openQuery(query)) {
+      return consumeRows(source, UnaryOperator.identity(), consumer);
+    }
+  }
+
+  private long writeRows(
+      BoundStatement.Write write,
+      ReturningBuffer returning,
+      UnaryOperator<Batch> selector,
+      Consumer<Batch> writer) {
+    try (BatchSource source = openQuery(write.query())) {
+      long rowCount = consumeRows(source, selector, writer.andThen(returning::addRows));
+      List<Batch> finalRows =
+          source instanceof LocalWrite local
+              ? local.resolveConflicts(write, batch -> writer.accept(selector.apply(batch)))
+              : null;
+      if (finalRows != null) {
+        returning.replaceRows(finalRows);
+        rowCount = finalRows.stream().mapToLong(Batch::getRowCount).sum();
+        context.trace().setRowCount(rowCount);
+      }
+      return rowCount;
+    }
   }
 
   /** Passes on and counts the rows that {@code selector} returns for each batch. */
   private long consumeRows(
-      BoundQuery query, UnaryOperator<Batch> selector, Consumer<Batch> consumer) {
+      BatchSource source, UnaryOperator<Batch> selector, Consumer<Batch> consumer) {
     long rowCount = 0;
-    try (BatchSource source = openQuery(query)) {
-      for (Batch batch = source.readBatch(); batch != null; batch = readLaterBatch(source)) {
-        Batch selected = selector.apply(batch);
-        if (selected.getRowCount() > 0) {
-          rowCount += selected.getRowCount();
-          context.trace().setRowCount(rowCount);
-          consumer.accept(selected);
-        }
+    for (Batch batch = source.readBatch(); batch != null; batch = readLaterBatch(source)) {
+      Batch selected = selector.apply(batch);
+      if (selected.getRowCount() > 0) {
+        rowCount += selected.getRowCount();
+        context.trace().setRowCount(rowCount);
+        consumer.accept(selected);
       }
     }
     context.trace().setRowCount(rowCount);
