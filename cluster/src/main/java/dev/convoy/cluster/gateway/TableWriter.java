@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -72,6 +73,8 @@ final class TableWriter {
   private final List<SqlType> rowTypes;
   // The encoder stores a NULL for each dropped column.
   private final long droppedRowBytes;
+  // See ChangedColumns.
+  private final LongUnaryOperator columnMasks;
   private final ObjIntConsumer<Batch> rowListener;
   private final AtomicReference<CompletableFuture<Void>> encodings =
       new AtomicReference<>(CompletableFuture.allOf());
@@ -88,7 +91,12 @@ final class TableWriter {
    * @param table if it is the storage of an index, the inserted rows end with their ids
    * @param rowListener gets the inserted rows of a shard, followed by the ids that they were given
    */
-  TableWriter(WriteContext context, TableDescriptor table, ObjIntConsumer<Batch> rowListener) {
+  TableWriter(
+      WriteContext context,
+      TableDescriptor table,
+      LongUnaryOperator columnMasks,
+      ObjIntConsumer<Batch> rowListener) {
+    this.columnMasks = columnMasks;
     gateway = context.gateway();
     participants = context.participants();
     memory = context.memory();
@@ -406,7 +414,9 @@ final class TableWriter {
         return new byte[0];
       }
       if (table.isIndexStorage()) {
-        return PayloadEncoder.encodeIndexRows(table, batch, isFull);
+        return addColumnMasks(
+            PayloadEncoder.encodeIndexRows(table, batch, isFull),
+            (LongVector) batch.getVector(batch.getColumnCount() - 1).flatten());
       }
       LongVector rowIds = new LongVector(SqlType.BIGINT);
       byte[] payload = PayloadEncoder.encodeRows(table, batch, firstRowId, rowIds, isFull);
@@ -414,7 +424,16 @@ final class TableWriter {
           batch
               .selectColumns(IntStream.range(0, rowTypes.size()).toArray())
               .appendColumns(new Batch(batch.getRowCount(), rowIds)));
-      return payload;
+      return addColumnMasks(payload, rowIds);
+    }
+
+    private byte[] addColumnMasks(byte[] payload, LongVector rowIds) {
+      return PayloadEncoder.addColumnMasks(
+          payload,
+          () ->
+              Arrays.stream(rowIds.getValues(), 0, rowIds.getRowCount())
+                  .map(columnMasks)
+                  .toArray());
     }
 
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */

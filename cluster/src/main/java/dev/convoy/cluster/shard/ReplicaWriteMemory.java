@@ -46,6 +46,8 @@ final class ReplicaWriteMemory {
             store.setRecentByteLimit(
                 Math.min(
                     ReplicaStore.MAX_RECENT_BYTES, pool.getRecentRowLimitBytes() / stores.size())));
+    stores.forEach(
+        store -> store.setPatchByteLimit(pool.getReplicaWriteLimitBytes() / 2 / stores.size()));
     measureUsage();
   }
 

@@ -11,6 +11,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.SplittableScan;
+import dev.convoy.storage.segment.PatchSelection;
 import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.types.SqlType;
@@ -62,7 +63,8 @@ class ScanDigesterTest {
   private record TransientSegment(Batch rows) implements SplittableScan, SplittableScan.Part {
     @Override
     public PartKey getKey() {
-      return new PartKey(1, Long.MAX_VALUE, PositionSet.EMPTY, Map.of(), List.of());
+      return new PartKey(
+          1, Long.MAX_VALUE, PositionSet.EMPTY, PatchSelection.NONE, Map.of(), List.of());
     }
 
     @Override
@@ -81,8 +83,13 @@ class ScanDigesterTest {
     }
 
     @Override
-    public boolean hasDeleteMarks() {
+    public boolean hasChanges() {
       return false;
+    }
+
+    @Override
+    public Difference findDifference(PartKey earlier) {
+      return null;
     }
 
     @Override

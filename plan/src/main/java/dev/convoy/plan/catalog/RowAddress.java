@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The layout of the values that name a row to delete or update: its id, its shard key (NULL in a
@@ -16,12 +17,13 @@ public final class RowAddress {
   private RowAddress() {}
 
   /**
-   * Returns the table columns that locate a row in {@code indexes}. For an update, their other
-   * columns follow, which tell whether an index changes.
+   * Returns the table columns that locate a row in {@code indexes}. For an update, all others
+   * follow, which tell what it changes.
    *
    * @param predicateOrdinals the columns of an index's predicate, ascending
    */
   public static List<Integer> listOrdinals(
+      TableDescriptor table,
       List<IndexDescriptor> indexes,
       Function<IndexDescriptor, List<Integer>> predicateOrdinals,
       boolean isUpdate) {
@@ -33,7 +35,7 @@ public final class RowAddress {
       }
     }
     if (isUpdate) {
-      indexes.forEach(index -> ordinals.addAll(index.tableOrdinals()));
+      IntStream.range(0, table.columns().size()).forEach(ordinals::add);
     }
     return List.copyOf(ordinals);
   }

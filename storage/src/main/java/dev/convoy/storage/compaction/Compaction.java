@@ -2,6 +2,7 @@ package dev.convoy.storage.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.RowLayout;
@@ -10,8 +11,10 @@ import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.DeleteFilter;
 import dev.convoy.storage.table.DeleteMarks;
+import dev.convoy.storage.table.MovedPatches;
 import dev.convoy.storage.table.RecentRows;
 import dev.convoy.storage.table.RecentValues;
+import dev.convoy.storage.table.RowPatches;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
@@ -30,7 +33,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +112,18 @@ public final class Compaction implements AutoCloseable {
     LongVector versions = new LongVector(SqlType.BIGINT);
     Arrays.stream(taken)
         .forEach(row -> versions.appendLong(recent.getInsertStamp(row).getVersion()));
-    rows.appendAll(PayloadEncoder.appendColumns(values.readRows(taken), versions));
+    rows.appendAll(
+        PayloadEncoder.appendColumns(
+            recent
+                .copyPatchedRows(
+                    IntStream.concat(
+                            IntStream.range(0, descriptor.columns().size()),
+                            IntStream.of(Segment.ROW_ID_ORDINAL))
+                        .toArray(),
+                    taken,
+                    recent.getPatches().selectPatches(DeleteFilter.selectThrough(job.horizon())))
+                .readRange(0, count),
+            versions));
     return taken;
   }
 
@@ -252,7 +267,7 @@ public final class Compaction implements AutoCloseable {
   private boolean tryAppendSurvivors(StoredSegment input) {
     Batch batch =
         TableScan.readSegment(
-            input.segment(),
+            input.createView(DeleteFilter.selectThrough(job.horizon())),
             descriptor,
             IntStream.concat(
                     IntStream.range(0, descriptor.columns().size()),
@@ -294,7 +309,9 @@ public final class Compaction implements AutoCloseable {
     RecentRows recent = table.getRecentRows();
     List<StoredSegment> added = new ArrayList<>();
     if (!outputs.isEmpty()) {
-      @Nullable WriteStamp[] stampsByRow = collectDeleteStamps(recent);
+      Map<Long, StoredSegment> currentInputs = Maps.uniqueIndex(findInputs(), StoredSegment::id);
+      @Nullable WriteStamp[] stampsByRow = collectDeleteStamps(recent, currentInputs);
+      List<MovedPatches> patches = movePatches(recent, currentInputs);
       for (Output output : outputs) {
         @Nullable WriteStamp[] stamps = new WriteStamp[output.sourceRows().length];
         for (int position = 0; position < stamps.length; position++) {
@@ -307,6 +324,7 @@ public final class Compaction implements AutoCloseable {
                 output.checksum(),
                 WriteStamp.MERGED,
                 DeleteMarks.collect(stamps),
+                patches.get(added.size()).buildPatches(),
                 System.nanoTime()));
       }
     }
@@ -320,16 +338,17 @@ public final class Compaction implements AutoCloseable {
     outputs.clear();
   }
 
-  private @Nullable WriteStamp[] collectDeleteStamps(RecentRows recent) {
+  private @Nullable WriteStamp[] collectDeleteStamps(
+      RecentRows recent, Map<Long, StoredSegment> currentInputs) {
     @Nullable WriteStamp[] stampsByRow = new WriteStamp[rows.getRowCount()];
     for (int i = 0; i < recentRows.length; i++) {
       stampsByRow[i] = recent.findDeleteStamp(recentRows[i]);
     }
-    Map<Long, DeleteMarks> currentMarks =
-        findInputs().stream().collect(Collectors.toMap(StoredSegment::id, StoredSegment::marks));
+
     for (int input = 0; input < inputs.size(); input++) {
       int[] inputRows = rowsByPosition.get(input);
-      requireNonNull(currentMarks.get(inputs.get(input).id()))
+      requireNonNull(currentInputs.get(inputs.get(input).id()))
+          .marks()
           .forEachMark(
               (stamp, position) -> {
                 if (inputRows[position] != DROPPED) {
@@ -338,6 +357,42 @@ public final class Compaction implements AutoCloseable {
               });
     }
     return stampsByRow;
+  }
+
+  /** Returns, for each output, the patches that it has not absorbed. */
+  private List<MovedPatches> movePatches(
+      RecentRows recent, Map<Long, StoredSegment> currentInputs) {
+    // For each of the rows, its output and its position there.
+    long[] targets = new long[rows.getRowCount()];
+    List<MovedPatches> moved = new ArrayList<>();
+    for (Output output : outputs) {
+      for (int position = 0; position < output.sourceRows().length; position++) {
+        targets[output.sourceRows()[position]] = ((long) moved.size() << Integer.SIZE) | position;
+      }
+      moved.add(new MovedPatches());
+    }
+    BiConsumer<RowPatches, IntUnaryOperator> moveAll =
+        (patches, rowOfPosition) -> {
+          for (int entry = 0; entry < patches.getCount(); entry++) {
+            int row =
+                patches.getStamp(entry).isCommittedThrough(job.horizon())
+                    ? DROPPED
+                    : rowOfPosition.applyAsInt(patches.getLog().getPosition(entry));
+            if (row >= 0) {
+              moved
+                  .get((int) (targets[row] >>> Integer.SIZE))
+                  .addPatch((int) targets[row], patches, entry);
+            }
+          }
+        };
+    moveAll.accept(recent.getPatches(), row -> Arrays.binarySearch(recentRows, row));
+    for (int input = 0; input < inputs.size(); input++) {
+      int[] inputRows = rowsByPosition.get(input);
+      moveAll.accept(
+          requireNonNull(currentInputs.get(inputs.get(input).id())).patches(),
+          position -> inputRows[position]);
+    }
+    return moved;
   }
 
   @Override

@@ -102,11 +102,12 @@ abstract sealed class BlockFilter {
       }
       long minimum = reader.getMinimum(block);
       long maximum = reader.getMaximum(block);
-      if (selection.isWholeBlock() && codes.containsAll(minimum, maximum)) {
+      boolean hasStoredNulls = selection.isWholeBlock() && !reader.isPatched();
+      if (hasStoredNulls && codes.containsAll(minimum, maximum)) {
         selection.removeRows(scratch, reader.readNullRows(block, scratch));
         return;
       }
-      if (selection.isWholeBlock() && codes.containsNull() && !codes.overlaps(minimum, maximum)) {
+      if (hasStoredNulls && codes.containsNull() && !codes.overlaps(minimum, maximum)) {
         selection.retainRows(scratch, reader.readNullRows(block, scratch));
         return;
       }

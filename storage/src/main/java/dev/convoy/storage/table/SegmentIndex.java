@@ -34,7 +34,7 @@ public final class SegmentIndex {
   private @Nullable ColumnRanges ranges;
   private @Nullable ValueSet rowIds;
 
-  /** {@code markBytes} is the heap that the delete marks take. */
+  /** {@code markBytes} is the heap that the delete marks and patches take. */
   public record Totals(
       int segmentCount, long byteCount, long markBytes, long minimumId, long maximumId) {
     static final Totals NONE = new Totals(0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE);
@@ -43,7 +43,7 @@ public final class SegmentIndex {
       return new Totals(
           1,
           stored.segment().getByteCount(),
-          stored.marks().estimateHeapBytes(),
+          stored.estimateChangeBytes(),
           stored.id(),
           stored.id());
     }
@@ -71,16 +71,17 @@ public final class SegmentIndex {
     totals = sum;
   }
 
-  /** Creates a node that differs from {@code original} only in delete marks. */
+  /** Creates a node that differs from {@code original} only in delete marks and patches. */
   private SegmentIndex(
       SegmentIndex original,
       List<StoredSegment> members,
       List<SegmentIndex> children,
-      long addedMarkBytes) {
+      long addedMarkBytes,
+      boolean keepsRanges) {
     this.members = members;
     this.children = children;
     totals = original.totals.add(new Totals(0, 0, addedMarkBytes, Long.MAX_VALUE, Long.MIN_VALUE));
-    ranges = original.ranges;
+    ranges = keepsRanges ? original.ranges : null;
     rowIds = original.rowIds;
   }
 
@@ -98,7 +99,7 @@ public final class SegmentIndex {
     if (current == null) {
       current =
           Stream.concat(
-                  members.stream().map(member -> ColumnRanges.of(member.segment())),
+                  members.stream().map(ColumnRanges::of),
                   children.stream().map(SegmentIndex::getRanges))
               .reduce(ColumnRanges::union)
               .orElseThrow();
@@ -177,14 +178,16 @@ public final class SegmentIndex {
 
   private SegmentIndex replaceSortedMarks(List<StoredSegment> marked) {
     long addedBytes = 0;
+    boolean keepsRanges = true;
     if (children.isEmpty()) {
       List<StoredSegment> changed = new ArrayList<>(members);
       for (StoredSegment stored : marked) {
         StoredSegment replaced =
             changed.set(Collections.binarySearch(changed, stored, ORDER), stored);
-        addedBytes += stored.marks().estimateHeapBytes() - replaced.marks().estimateHeapBytes();
+        addedBytes += stored.estimateChangeBytes() - replaced.estimateChangeBytes();
+        keepsRanges &= stored.patches().getLog().hasSameColumns(replaced.patches().getLog());
       }
-      return new SegmentIndex(this, changed, children, addedBytes);
+      return new SegmentIndex(this, changed, children, addedBytes, keepsRanges);
     }
     List<SegmentIndex> changed = new ArrayList<>(children);
     for (int index = children.size() - 1, end = marked.size(); end > 0; index--) {
@@ -197,10 +200,11 @@ public final class SegmentIndex {
       if (start < end) {
         changed.set(index, child.replaceSortedMarks(marked.subList(start, end)));
         addedBytes += changed.get(index).totals.markBytes() - child.totals.markBytes();
+        keepsRanges &= changed.get(index).ranges != null;
       }
       end = start;
     }
-    return new SegmentIndex(this, members, changed, addedBytes);
+    return new SegmentIndex(this, members, changed, addedBytes, keepsRanges);
   }
 
   /** Returns the nodes that replace this one: none, one or two. */

@@ -14,4 +14,5 @@ public record UnreadableSegment(
     String checksum,
     WriteStamp stamp,
     DeleteMarks marks,
+    RowPatches patches,
     String failureMessage) {}

@@ -13,20 +13,29 @@ import org.jspecify.annotations.Nullable;
  * Decides which inserts and deletes a scan sees.
  *
  * @param version the newest visible version of rows in merged segments
- * @param selectsDeletedRows whether the scan returns the rows whose delete it sees, instead of the
- *     others
+ * @param changes null unless the scan returns only changed rows
  */
 public record Visibility(
     long version,
     Predicate<WriteStamp> seesInsert,
     DeleteFilter seesDelete,
-    boolean selectsDeletedRows) {
+    DeleteFilter seesPatch,
+    @Nullable RowChanges changes) {
   /** Sees the rows that exist if every pending transaction commits. */
   public static final Visibility PROBABLE_ROWS =
-      new Visibility(WriteStamp.PENDING, stamp -> !stamp.isAborted(), DeleteFilter.NOT_ABORTED);
+      new Visibility(WriteStamp.PENDING, DeleteFilter.NOT_ABORTED, DeleteFilter.NOT_ABORTED);
 
-  Visibility(long version, Predicate<WriteStamp> seesInsert, DeleteFilter seesDelete) {
-    this(version, seesInsert, seesDelete, false);
+  Visibility(long version, DeleteFilter seesInsert, DeleteFilter seesDelete) {
+    this(version, seesInsert, seesDelete, seesInsert, null);
+  }
+
+  boolean selectsChanges() {
+    return changes != null;
+  }
+
+  /** Returns whether the scan returns the rows whose delete it sees, instead of the others. */
+  public boolean selectsDeletedRows() {
+    return changes instanceof RowChanges.DeletesAfter;
   }
 
   /**
@@ -47,7 +56,9 @@ public record Visibility(
           new Visibility(
               snapshot.version(),
               isVisible.and(stamp -> stamp.getTransaction().equals(snapshot.transaction())),
-              isVisible);
+              isVisible,
+              isVisible,
+              snapshot.changes());
       case RowChanges.DeletesAfter(long baseVersion) -> {
         Set<TransactionId> baseCommits =
             snapshot.outcomes().stream()
@@ -61,7 +72,7 @@ public record Visibility(
                 isVisible
                     .includesPending()
                     .and(stamp -> !baseCommits.contains(stamp.getTransaction())));
-        yield new Visibility(snapshot.version(), isVisible, isNew, true);
+        yield new Visibility(snapshot.version(), isVisible, isNew, isVisible, snapshot.changes());
       }
     };
   }
@@ -73,7 +84,7 @@ public record Visibility(
   public static Visibility forKeyCheck(TransactionId transaction) {
     return new Visibility(
         WriteStamp.PENDING,
-        stamp -> !stamp.isAborted(),
+        DeleteFilter.NOT_ABORTED,
         DeleteFilter.selectThrough(
             WriteStamp.PENDING, stamp -> stamp.getTransaction().equals(transaction)));
   }
@@ -84,11 +95,12 @@ public record Visibility(
         version,
         seesInsert.and(stamp -> !stamp.isPending() || stamp.isPendingElsewhere(transaction)),
         seesDelete,
-        selectsDeletedRows);
+        seesPatch,
+        changes);
   }
 
   boolean seesRow(WriteStamp insert, @Nullable WriteStamp delete) {
     return seesInsert.test(insert)
-        && (delete != null && seesDelete.test(delete)) == selectsDeletedRows;
+        && (delete != null && seesDelete.test(delete)) == selectsDeletedRows();
   }
 }

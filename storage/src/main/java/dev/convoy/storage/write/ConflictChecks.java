@@ -25,7 +25,6 @@ import dev.convoy.types.vector.KeyIndex;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -47,7 +46,7 @@ final class ConflictChecks {
       RowLocations locations,
       TransactionId transaction,
       Function<WriteStamp, CommandResult> onLock) {
-    if (locations.rowCount() < rowIds.length) {
+    if (locations.matches().size() < rowIds.length) {
       return Arrays.stream(rowIds).distinct().count() < rowIds.length
           ? rejectRepeatedDelete(table)
           : new CommandResult.Conflict();
@@ -62,9 +61,7 @@ final class ConflictChecks {
       TransactionId transaction,
       Function<WriteStamp, CommandResult> onLock) {
     CommandResult result = CommandResult.ACCEPTED;
-    for (Iterator<RowLocations.RowStamps> rows = locations.streamStamps(table).iterator();
-        rows.hasNext(); ) {
-      RowLocations.RowStamps row = rows.next();
+    for (RowLocations.Match row : locations.matches()) {
       WriteStamp delete = row.delete();
       if (delete != null) {
         if (delete.isCommitted()) {
@@ -87,13 +84,12 @@ final class ConflictChecks {
    */
   static CommandResult checkRowsExist(StoredTable table, long[] rowIds, TransactionId transaction) {
     RowLocations locations = RowLocations.find(table, rowIds, transaction);
-    List<RowLocations.RowStamps> rows =
-        locations
-            .streamStamps(table)
+    List<RowLocations.Match> rows =
+        locations.matches().stream()
             .filter(row -> !row.insert().isPendingElsewhere(transaction))
             .toList();
     boolean hasConflict = rows.size() < rowIds.length;
-    for (RowLocations.RowStamps row : rows) {
+    for (RowLocations.Match row : rows) {
       WriteStamp delete = row.delete();
       if (delete != null && delete.isPendingElsewhere(transaction)) {
         return new CommandResult.Blocked(delete.getTransaction(), delete.getStatementNumber());
@@ -174,9 +170,8 @@ final class ConflictChecks {
         (Long)
             requireNonNull(
                 keysAndRowIds.getVector(keysAndRowIds.getColumnCount() - 1).getValue(row));
-    RowLocations.RowStamps stamps =
-        RowLocations.find(table, new long[] {rowId}, transaction)
-            .streamStamps(table)
+    RowLocations.Match stamps =
+        RowLocations.find(table, new long[] {rowId}, transaction).matches().stream()
             .findFirst()
             .orElseThrow();
     if (stamps.insert().isPendingElsewhere(transaction)) {

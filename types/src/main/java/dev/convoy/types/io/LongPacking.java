@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * widens one block. Wide values that are all multiples of 1,000 or 1,000,000, such as most
  * timestamps, are divided first.
  */
-final class LongPacking {
+public final class LongPacking {
   private static final int BLOCK_SIZE = 64;
   // One unaligned 8-byte access covers a value of up to 56 bits at any bit offset.
   private static final int MAX_PACKED_WIDTH = 56;
@@ -16,7 +16,8 @@ final class LongPacking {
 
   private LongPacking() {}
 
-  static void write(long[] values, boolean @Nullable [] nulls, int count, ByteWriter output) {
+  public static void write(
+      long[] values, boolean @Nullable [] nulls, int count, ByteWriter output) {
     long[] source = nulls == null ? values : fillNulls(values, nulls, count);
     long divisor = 1;
     while (divisor < 1_000_000
@@ -50,7 +51,7 @@ final class LongPacking {
     output.writeLong(0);
   }
 
-  static void read(ByteReader input, long[] values, int count) {
+  public static void read(ByteReader input, long[] values, int count) {
     long divisor = input.readVarLong();
     long minimum = 0;
     for (int start = 0; start < count; start += BLOCK_SIZE) {
