@@ -43,16 +43,6 @@ public final class RowIds {
     return isSuccessor(rowId) ? rowId & (GENERATION_STEP - 1) : rowId;
   }
 
-  /** Returns 0 for an original id, 1 for its successor, and so on. */
-  public static int getGeneration(long rowId) {
-    return isSuccessor(rowId) ? (int) -(rowId >> ORIGINAL_BITS) : 0;
-  }
-
-  /** The resulting generation must exist. */
-  public static long addGenerations(long rowId, int count) {
-    return rowId - count * GENERATION_STEP;
-  }
-
   /** Returns {@code rowId} and its predecessors: the ids that its row may have in an index. */
   public static LongStream streamGenerations(long rowId) {
     return LongStream.concat(

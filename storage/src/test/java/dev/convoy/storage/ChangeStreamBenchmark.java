@@ -42,8 +42,7 @@ import java.util.stream.IntStream;
  * Measures one replica of a table and two indexes under a stream of changes by key. Arguments: an
  * empty directory, a {@link KeyLookupTest.KeyKind}, the number of key columns (1 or 2), the number
  * of columns (from 13), the day count and the number of planning rounds. With {@code
- * -Dsuccessors=false}, updated rows get original ids. With {@code -Dpatches=false}, they are
- * deleted and inserted.
+ * -Dsuccessors=false}, updated rows get original ids.
  */
 public final class ChangeStreamBenchmark {
   private static final int ROWS_PER_DAY = 83_000;
@@ -54,8 +53,6 @@ public final class ChangeStreamBenchmark {
   private static final int HORIZON_LAG_ROUNDS = Integer.getInteger("horizonLag", 3);
   private static final boolean USES_SUCCESSORS = !"false".equals(System.getProperty("successors"));
   private static final long SECOND_MICROS = 1_000_000;
-  private static final boolean USES_PATCHES = !"false".equals(System.getProperty("patches"));
-  private static final long[] PATCH_MASKS = {0b1_1000_0000, 0b1_0000_0000, 0b10_1000_0000};
   private static final int[][] INDEX_ORDINALS = {
     {1, 5, 0, 4, 2, 9, 11, 6, 7}, {3, 5, 0, 4, 1, 9, 11, 8, 6, 7}
   };
@@ -288,22 +285,6 @@ public final class ChangeStreamBenchmark {
               relations.get(payloads.size()),
               PayloadEncoder.appendColumns(rows.selectColumns(ordinals), rowIds),
               false));
-    }
-    // One update in ten changes a column that is not patched.
-    for (int i = 0; i < payloads.size() && USES_PATCHES; i++) {
-      long mask = PATCH_MASKS[i];
-      payloads.set(
-          i,
-          PayloadEncoder.addColumnMasks(
-              payloads.get(i),
-              () ->
-                  IntStream.range(0, rows.getRowCount())
-                      .mapToLong(
-                          row ->
-                              row % 10 < 9 && RowIds.isSuccessor(rowIds.getValues()[row])
-                                  ? mask
-                                  : -1)
-                      .toArray()));
     }
     start = finishPhase(Phase.ENCODE, start);
     TransactionId transaction = shard.begin();

@@ -8,8 +8,6 @@ import static dev.convoy.storage.TestShard.requestAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.table.StoredTable;
-import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,30 +52,6 @@ final class PreservedRowsTest {
 
     assertSameRows(readPreservedRows(LossFinding.UNKNOWN_OUTCOME), createValues(11, 709));
     assertSameRows(shard.scan(requestAll(TABLE)), createValues(0, 10));
-  }
-
-  @Test
-  void keepsTheWholeRowsOfPendingPatches() throws IOException {
-    TableDescriptor table =
-        createTable(List.of(0), List.of(), SqlType.BIGINT, SqlType.BIGINT).withTableId(2);
-    shard.write(table, TestShard.createRows(0, 600, key -> createRow((long) key, 0L)));
-    TransactionId pending = shard.begin();
-    shard.prepare(pending, table, List.of(createRow(600L, 0L)));
-    // The row with the key n has the id n + 11.
-    List<List<Object>> rows =
-        List.of(
-            createRow(5L, 1L, RowIds.getSuccessor(16)),
-            createRow(600L, 2L, RowIds.getSuccessor(611)));
-    byte[] payload =
-        PayloadEncoder.addColumnMasks(
-            PayloadEncoder.encodeIndexRows(
-                table, TestShard.createBatch(StoredTable.getTypesWithRowId(table), rows), false),
-            () -> new long[] {2, 2});
-    shard.apply(new ShardCommand.Prepare(pending, 1, 99, table, new long[] {16, 611}, 0, payload));
-    acceptLoss(TABLE.tableId(), table.tableId());
-    assertSameRows(
-        readPreservedRows(LossFinding.UNKNOWN_OUTCOME),
-        List.of(createRow(5L, 1L), createRow(600L, 2L)));
   }
 
   @Test

@@ -13,7 +13,6 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.scan.SplittableScan;
-import dev.convoy.storage.segment.PatchSelection;
 import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -98,7 +97,6 @@ final class WideRowTest {
             1,
             1,
             PositionSet.EMPTY,
-            PatchSelection.NONE,
             Map.of(),
             List.of(new InList(new Column(0, "note", SqlType.TEXT), values)));
     assertThat(key.estimateBytes()).isGreaterThan(100_000);

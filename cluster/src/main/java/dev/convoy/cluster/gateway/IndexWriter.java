@@ -77,17 +77,14 @@ final class IndexWriter {
 
   private record ShardRows(Batch rows, int tableShardIndex) {}
 
-  /**
-   * {@code indexCount} writers share the memory of the statement. Without {@code changedColumns},
-   * updates replace every index row.
-   */
+  /** {@code indexCount} writers share the memory of the statement. */
   IndexWriter(
       WriteContext context,
       TableDescriptor table,
       IndexState state,
       int indexCount,
-      @Nullable ChangedColumns changedColumns) {
-    mayKeepRows = changedColumns != null;
+      boolean mayKeepRows) {
+    this.mayKeepRows = mayKeepRows;
     this.indexCount = indexCount;
     this.context = context;
     IndexDescriptor index = state.descriptor();
@@ -96,14 +93,7 @@ final class IndexWriter {
         Ints.concat(
             Ints.toArray(index.tableOrdinals().reversed()),
             index.hasCurrentPredicate() ? projection.listPredicateOrdinals() : new int[0]);
-    storage =
-        new TableWriter(
-            context,
-            index.storage(),
-            changedColumns != null && index.hasKnownRows()
-                ? changedColumns.createMaskFunction(index.storage(), index.tableOrdinals()::get)
-                : _ -> ChangedColumns.NO_PATCH,
-            (_, _) -> {});
+    storage = new TableWriter(context, index.storage(), (_, _) -> {});
     // The newest spread keys cover the rows that this transaction wrote under an older snapshot.
     router =
         getRouter(

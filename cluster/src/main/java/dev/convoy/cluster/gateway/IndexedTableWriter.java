@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,6 @@ final class IndexedTableWriter {
   private final Supplier<List<Integer>> addressOrdinals;
 
   private final List<IndexDescriptor> uniqueIndexes = new ArrayList<>();
-  private final ChangedColumns changedColumns = new ChangedColumns();
   private volatile boolean hasDeletes;
 
   /** {@code allIndexes} are those of the statement's catalog, in its order. */
@@ -54,7 +52,7 @@ final class IndexedTableWriter {
                         descriptor,
                         index,
                         allIndexes.size(),
-                        maintainedIndexes.wasReadyAtFirstWrite(index) ? changedColumns : null)));
+                        maintainedIndexes.wasReadyAtFirstWrite(index))));
     for (IndexState index : allIndexes) {
       if (index.descriptor().isUnique()) {
         uniqueIndexes.add(index.descriptor());
@@ -64,7 +62,6 @@ final class IndexedTableWriter {
         Suppliers.memoize(
             () ->
                 RowAddress.listOrdinals(
-                    descriptor,
                     Lists.transform(allIndexes, IndexState::descriptor),
                     index ->
                         Ints.asList(
@@ -78,7 +75,6 @@ final class IndexedTableWriter {
         new TableWriter(
             context,
             descriptor,
-            changedColumns.createMaskFunction(descriptor, IntUnaryOperator.identity()),
             (rows, shardIndex) ->
                 indexes.forEach(index -> index.insertTableRows(rows, shardIndex)));
   }
@@ -97,13 +93,14 @@ final class IndexedTableWriter {
     hasDeletes = true;
     int[] shardIndexes = table.computeShardIndexes(addresses, 1);
     table.deleteRows(addresses.getVector(0), shardIndexes);
-    AddressedRows oldRows =
-        new AddressedRows(
-            AddressedRows.appendShards(addresses, shardIndexes), addressOrdinals.get());
-    indexes.forEach(index -> index.deleteRows(oldRows, newRows));
+    if (!indexes.isEmpty()) {
+      AddressedRows oldRows =
+          new AddressedRows(
+              AddressedRows.appendShards(addresses, shardIndexes), addressOrdinals.get());
+      indexes.forEach(index -> index.deleteRows(oldRows, newRows));
+    }
     if (newRows != null) {
       prepareUniqueIndexes();
-      changedColumns.addRows(oldRows, newRows);
       table.insertRows(newRows, shardIndexes, addresses.getVector(0));
     }
     if (indexes.stream().anyMatch(IndexWriter::isDeleteBufferFull)) {

@@ -34,7 +34,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.LongUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -73,8 +72,6 @@ final class TableWriter {
   private final List<SqlType> rowTypes;
   // The encoder stores a NULL for each dropped column.
   private final long droppedRowBytes;
-  // See ChangedColumns.
-  private final LongUnaryOperator columnMasks;
   private final ObjIntConsumer<Batch> rowListener;
   private final AtomicReference<CompletableFuture<Void>> encodings =
       new AtomicReference<>(CompletableFuture.allOf());
@@ -91,12 +88,7 @@ final class TableWriter {
    * @param table if it is the storage of an index, the inserted rows end with their ids
    * @param rowListener gets the inserted rows of a shard, followed by the ids that they were given
    */
-  TableWriter(
-      WriteContext context,
-      TableDescriptor table,
-      LongUnaryOperator columnMasks,
-      ObjIntConsumer<Batch> rowListener) {
-    this.columnMasks = columnMasks;
+  TableWriter(WriteContext context, TableDescriptor table, ObjIntConsumer<Batch> rowListener) {
     gateway = context.gateway();
     participants = context.participants();
     memory = context.memory();
@@ -414,9 +406,7 @@ final class TableWriter {
         return new byte[0];
       }
       if (table.isIndexStorage()) {
-        return addColumnMasks(
-            PayloadEncoder.encodeIndexRows(table, batch, isFull),
-            (LongVector) batch.getVector(batch.getColumnCount() - 1).flatten());
+        return PayloadEncoder.encodeIndexRows(table, batch, isFull);
       }
       LongVector rowIds = new LongVector(SqlType.BIGINT);
       byte[] payload = PayloadEncoder.encodeRows(table, batch, firstRowId, rowIds, isFull);
@@ -424,16 +414,7 @@ final class TableWriter {
           batch
               .selectColumns(IntStream.range(0, rowTypes.size()).toArray())
               .appendColumns(new Batch(batch.getRowCount(), rowIds)));
-      return addColumnMasks(payload, rowIds);
-    }
-
-    private byte[] addColumnMasks(byte[] payload, LongVector rowIds) {
-      return PayloadEncoder.addColumnMasks(
-          payload,
-          () ->
-              Arrays.stream(rowIds.getValues(), 0, rowIds.getRowCount())
-                  .map(columnMasks)
-                  .toArray());
+      return payload;
     }
 
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */

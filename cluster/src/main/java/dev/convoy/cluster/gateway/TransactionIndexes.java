@@ -27,7 +27,7 @@ record TransactionIndexes(
                 contents.findTable(index.descriptor().tableId()).orElseThrow(),
                 index,
                 1,
-                null);
+                false);
         statement.accept(writer);
         writes.recordChange(writer.finish());
         writes.flush();

@@ -46,8 +46,6 @@ final class ReplicaWriteMemory {
             store.setRecentByteLimit(
                 Math.min(
                     ReplicaStore.MAX_RECENT_BYTES, pool.getRecentRowLimitBytes() / stores.size())));
-    stores.forEach(
-        store -> store.setPatchByteLimit(pool.getReplicaWriteLimitBytes() / 2 / stores.size()));
     measureUsage();
   }
 

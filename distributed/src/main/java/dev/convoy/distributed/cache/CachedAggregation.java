@@ -121,15 +121,15 @@ public final class CachedAggregation {
     private @Nullable RecordedRows tryCorrectEntry(NodeCache.Entry entry) {
       Map<SplittableScan.Part, PositionSet> deleted = new LinkedHashMap<>();
       Map<SplittableScan.Part, PositionSet> restored = new LinkedHashMap<>();
-      boolean isLater = true;
       for (int i = 0; i < parts.size(); i++) {
-        SplittableScan.Difference difference = parts.get(i).findDifference(entry.version().get(i));
-        if (difference == null) {
+        SplittableScan.PartKey cached = entry.version().get(i);
+        if (cached.version() != version.get(i).version()) {
           return null;
         }
-        deleted.put(difference.earlierPart(), difference.removed());
-        restored.put(parts.get(i), difference.added());
-        isLater &= version.get(i).patches().getEnd() >= entry.version().get(i).patches().getEnd();
+        deleted.put(
+            parts.get(i), version.get(i).deletedPositions().subtract(cached.deletedPositions()));
+        restored.put(
+            parts.get(i), cached.deletedPositions().subtract(version.get(i).deletedPositions()));
       }
       long deletedCount = deleted.values().stream().mapToLong(PositionSet::getSize).sum();
       long restoredCount = restored.values().stream().mapToLong(PositionSet::getSize).sum();
@@ -158,7 +158,7 @@ public final class CachedAggregation {
         return null;
       }
       cache.countAggregateCorrection();
-      if (isLater && deletedCount >= restoredCount) {
+      if (deletedCount >= restoredCount) {
         cache.putEntry(key, version, corrected);
       }
       return corrected;
@@ -273,7 +273,8 @@ public final class CachedAggregation {
       if (shardScan instanceof SplittableScan splittable && !splittable.searchesJoinKeys()) {
         splittable.detachParts(MIN_SEGMENT_ROW_COUNT).stream()
             .collect(
-                Collectors.groupingBy(part -> part.isTransient() ? 2 : part.hasChanges() ? 1 : 0))
+                Collectors.groupingBy(
+                    part -> part.isTransient() ? 2 : part.hasDeleteMarks() ? 1 : 0))
             .values()
             .forEach(parts -> coverList(new Span(splittable, parts), cover));
       }

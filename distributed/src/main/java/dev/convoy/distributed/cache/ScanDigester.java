@@ -81,7 +81,7 @@ final class ScanDigester {
 
   private Digest digestPart(SplittableScan.Part part, SplittableScan shardScan, Scan scan) {
     boolean countsByValues = part.isTransient() || part.hasLaterRows();
-    if (!countsByValues && !part.hasChanges()) {
+    if (!countsByValues && !part.hasDeleteMarks()) {
       return digestIdentity(part);
     }
     SplittableScan.PartKey rows = part.getKey();
@@ -99,18 +99,21 @@ final class ScanDigester {
     if (cached != null && cached.rows().equals(rows)) {
       return cached.digest();
     }
-    SplittableScan.Difference difference =
-        cached == null ? null : part.findDifference(cached.rows());
-    Digest base = cached != null && difference != null ? cached.digest() : digestIdentity(part);
-    if (difference == null && !countsByValues) {
-      difference = part.findDifference(key.rows());
+    SegmentDigest base =
+        cached != null && cached.rows().version() == rows.version()
+            ? cached
+            : countsByValues ? null : new SegmentDigest(key.rows(), digestIdentity(part));
+    Digest digest;
+    if (base == null) {
+      digest = rowDigester.digestRows(shardScan.openParts(List.of(part), false));
+    } else {
+      PositionSet before = base.rows().deletedPositions();
+      PositionSet after = rows.deletedPositions();
+      digest =
+          base.digest()
+              .add(digestPositions(shardScan, part, before.subtract(after)))
+              .subtract(digestPositions(shardScan, part, after.subtract(before)));
     }
-    Digest digest =
-        difference == null
-            ? rowDigester.digestRows(shardScan.openParts(List.of(part), false))
-            : base.add(digestPositions(shardScan, part, difference.added()))
-                .subtract(
-                    digestPositions(shardScan, difference.earlierPart(), difference.removed()));
     segmentDigests.put(key, new SegmentDigest(rows, digest));
     return digest;
   }

@@ -11,7 +11,6 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.SplittableScan;
-import dev.convoy.storage.segment.PatchSelection;
 import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.types.SqlType;
@@ -63,8 +62,7 @@ class ScanDigesterTest {
   private record TransientSegment(Batch rows) implements SplittableScan, SplittableScan.Part {
     @Override
     public PartKey getKey() {
-      return new PartKey(
-          1, Long.MAX_VALUE, PositionSet.EMPTY, PatchSelection.NONE, Map.of(), List.of());
+      return new PartKey(1, Long.MAX_VALUE, PositionSet.EMPTY, Map.of(), List.of());
     }
 
     @Override
@@ -83,13 +81,8 @@ class ScanDigesterTest {
     }
 
     @Override
-    public boolean hasChanges() {
+    public boolean hasDeleteMarks() {
       return false;
-    }
-
-    @Override
-    public Difference findDifference(PartKey earlier) {
-      return null;
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * The layout of the values that name a row to delete or update: its id, its shard key (NULL in a
@@ -17,13 +16,12 @@ public final class RowAddress {
   private RowAddress() {}
 
   /**
-   * Returns the table columns that locate a row in {@code indexes}. For an update, all others
-   * follow, which tell what it changes.
+   * Returns the table columns that locate a row in {@code indexes}. For an update, their other
+   * columns follow, which tell whether an index changes.
    *
    * @param predicateOrdinals the columns of an index's predicate, ascending
    */
   public static List<Integer> listOrdinals(
-      TableDescriptor table,
       List<IndexDescriptor> indexes,
       Function<IndexDescriptor, List<Integer>> predicateOrdinals,
       boolean isUpdate) {
@@ -35,7 +33,7 @@ public final class RowAddress {
       }
     }
     if (isUpdate) {
-      IntStream.range(0, table.columns().size()).forEach(ordinals::add);
+      indexes.forEach(index -> ordinals.addAll(index.tableOrdinals()));
     }
     return List.copyOf(ordinals);
   }

@@ -6,7 +6,6 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.RecentRows;
-import dev.convoy.storage.table.RowPatches;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.SegmentIndex;
 import dev.convoy.storage.table.SketchCache;
@@ -42,7 +41,6 @@ public final class Checkpoint implements AutoCloseable {
   private final List<TableCapture> tables;
   private final SegmentFiles.Pin pin;
   private final boolean needsLogReplay;
-  private final long markHorizon;
 
   /** A file of a checkpoint. Files with equal names and checksums are identical, on any replica. */
   public record File(String name, String checksum) {}
@@ -57,7 +55,6 @@ public final class Checkpoint implements AutoCloseable {
       List<UnreadableSegment> unreadableSegments,
       SegmentIndex segments,
       RecentRows recentRows,
-      RowPatches recentPatches,
       List<@Nullable WriteStamp> deleteStamps) {}
 
   public Checkpoint(ReplicaState state) {
@@ -87,11 +84,9 @@ public final class Checkpoint implements AutoCloseable {
                         table.getUnreadableSegments(),
                         table.getSegmentIndex(),
                         table.getRecentRows(),
-                        table.getRecentRows().getPatches(),
                         table.getRecentRows().copyDeleteStamps()))
             .toList();
     needsLogReplay = state.needsLogReplay();
-    markHorizon = state.getMarkHorizon();
     pin = state.files.pin();
   }
 
@@ -166,7 +161,6 @@ public final class Checkpoint implements AutoCloseable {
         stored.segment().sync(path -> hasChecksum(path, file.checksum()));
         Files.createLink(directory.resolve(file.name()), stored.segment().getPath());
         files.add(file);
-        writePatches(stored.patches(), false, manifest);
         manifest.writeEntry(
             encodeSegment(stored.id(), stored.checksum(), stored.stamp(), stored.marks()));
       }
@@ -174,7 +168,6 @@ public final class Checkpoint implements AutoCloseable {
         File file = new File(getSegmentFileName(kept.id()), kept.checksum());
         Files.createLink(directory.resolve(file.name()), kept.path());
         files.add(file);
-        writePatches(kept.patches(), false, manifest);
         manifest.writeEntry(encodeSegment(kept.id(), kept.checksum(), kept.stamp(), kept.marks()));
       }
       for (int start = 0; start < table.deleteStamps().size(); ) {
@@ -182,7 +175,6 @@ public final class Checkpoint implements AutoCloseable {
         manifest.writeEntry(rows);
         start += rows.insertStamps().length;
       }
-      writePatches(table.recentPatches(), true, manifest);
       if (table.segments().getTotals().segmentCount() > SketchCache.MAX_REBUILT_SEGMENT_COUNT) {
         SketchCache.Merged merged =
             table
@@ -205,24 +197,6 @@ public final class Checkpoint implements AutoCloseable {
     return stamp.getTransaction().equals(WriteStamp.MERGED.getTransaction())
         ? stamp.getVersion()
         : pendingReferences.getOrDefault(stamp, stamp.getVersion());
-  }
-
-  private void writePatches(RowPatches patches, boolean areOfRecentRows, ManifestFiles manifest)
-      throws IOException {
-    if (!patches.isEmpty()) {
-      long[] stamps = new long[patches.getCount()];
-      // No snapshot or job tells the versions of these patches apart, so their stamps need not be
-      // read.
-      int settledCount = patches.countLeadingPatches(markHorizon);
-      for (int entry = 0; entry < stamps.length; entry++) {
-        stamps[entry] =
-            entry >= settledCount
-                ? getReference(patches.getStamp(entry))
-                : patches.isCleared(entry) ? Outcome.ABORTED : WriteStamp.MERGED.getVersion();
-      }
-      manifest.writeEntry(
-          new ManifestEntry.Patches(areOfRecentRows, patches.getLog().toByteArray(), stamps));
-    }
   }
 
   private ManifestEntry encodeSegment(

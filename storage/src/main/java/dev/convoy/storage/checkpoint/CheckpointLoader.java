@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
-import dev.convoy.storage.segment.PatchLog;
 import dev.convoy.storage.table.DeleteMarks;
-import dev.convoy.storage.table.MovedPatches;
-import dev.convoy.storage.table.RowPatches;
 import dev.convoy.storage.table.SketchCache;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
@@ -26,7 +23,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,13 +50,8 @@ public final class CheckpointLoader {
   private final Map<StoredTable, List<UnopenedSegment>> segmentsByTable = new LinkedHashMap<>();
   private @Nullable StoredTable currentTable;
   private WriteStamp lastDecidedStamp = WriteStamp.MERGED;
-  private RowPatches nextPatches = RowPatches.NONE;
-  // For each recent row in the manifest of the current table, its index among the loaded ones, or
-  // -1.
-  private final List<Integer> recentIndexes = new ArrayList<>();
 
-  private record UnopenedSegment(
-      long id, String checksum, WriteStamp stamp, DeleteMarks marks, RowPatches patches) {}
+  private record UnopenedSegment(long id, String checksum, WriteStamp stamp, DeleteMarks marks) {}
 
   public CheckpointLoader(Path directory, ReplicaState state) {
     this.directory = directory;
@@ -138,25 +129,17 @@ public final class CheckpointLoader {
               long lastCommitVersion,
               int droppedColumnCount) -> {
         currentTable = new StoredTable(descriptor, state.files);
-        recentIndexes.clear();
         currentTable.widenTo(descriptor);
         currentTable.recordCommit(lastCommitVersion);
         currentTable.recordDroppedColumns(droppedColumnCount);
         state.tables.put(descriptor.tableId(), currentTable);
         segmentsByTable.put(currentTable, new ArrayList<>());
       }
-      case ManifestEntry.Patches patches -> loadPatches(patches);
-      case ManifestEntry.SegmentFile file -> {
-        requireNonNull(segmentsByTable.get(currentTable))
-            .add(
-                new UnopenedSegment(
-                    file.id(),
-                    file.checksum(),
-                    getStamp(file.stamp()),
-                    decodeMarks(file),
-                    nextPatches));
-        nextPatches = RowPatches.NONE;
-      }
+      case ManifestEntry.SegmentFile file ->
+          requireNonNull(segmentsByTable.get(currentTable))
+              .add(
+                  new UnopenedSegment(
+                      file.id(), file.checksum(), getStamp(file.stamp()), decodeMarks(file)));
       case ManifestEntry.Rows rows -> loadRows(requireNonNull(currentTable), rows);
       case ManifestEntry.Sketches sketches ->
           requireNonNull(currentTable)
@@ -202,9 +185,7 @@ public final class CheckpointLoader {
             : StoredColumns.describe(table.getDescriptor(), entry.columnCount());
     Batch rows = PayloadEncoder.readRowList(entry.rows(), StoredTable.getTypesWithRowId(columns));
     for (int row = 0; row < rows.getRowCount(); row++) {
-      boolean isAborted = entry.insertStamps()[row] == Outcome.ABORTED;
-      recentIndexes.add(isAborted ? -1 : table.getRecentRows().getRowCount());
-      if (isAborted) {
+      if (entry.insertStamps()[row] == Outcome.ABORTED) {
         continue;
       }
       long deleteStamp = entry.deleteStamps()[row];
@@ -217,20 +198,6 @@ public final class CheckpointLoader {
               getStamp(entry.insertStamps()[row]),
               deleteStamp == Outcome.ABORTED ? null : getStamp(deleteStamp));
     }
-  }
-
-  private void loadPatches(ManifestEntry.Patches stored) {
-    RowPatches patches =
-        RowPatches.of(
-            PatchLog.decode(stored.log()),
-            Arrays.stream(stored.stamps()).mapToObj(this::getStamp).toArray(WriteStamp[]::new));
-    if (!stored.areOfRecentRows()) {
-      nextPatches = patches;
-      return;
-    }
-    requireNonNull(currentTable)
-        .getRecentRows()
-        .setPatches(MovedPatches.movePatches(patches, recentIndexes::get));
   }
 
   private void openSegments(StoredTable table, List<UnopenedSegment> segments, Executor executor) {
@@ -276,7 +243,6 @@ public final class CheckpointLoader {
               entry.checksum(),
               entry.stamp(),
               entry.marks(),
-              entry.patches(),
               System.nanoTime()));
     } catch (SqlException e) {
       if (!state.files.isPermanentCorruption(e)) {
@@ -290,7 +256,6 @@ public final class CheckpointLoader {
                 entry.checksum(),
                 entry.stamp(),
                 entry.marks(),
-                entry.patches(),
                 e.getMessage()));
       }
       return Optional.empty();

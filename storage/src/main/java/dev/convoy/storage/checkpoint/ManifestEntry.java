@@ -3,7 +3,6 @@ package dev.convoy.storage.checkpoint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
-import dev.convoy.storage.segment.PatchLog;
 import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.RejectedWrite;
@@ -110,14 +109,6 @@ public sealed interface ManifestEntry {
   @Tag("Rows")
   record Rows(byte[] rows, long[] insertStamps, long[] deleteStamps, int columnCount)
       implements ManifestEntry {}
-
-  /**
-   * The patches of the next segment or, after the last {@link Rows}, of the recent rows.
-   *
-   * @param log see {@link PatchLog#toByteArray}
-   */
-  @Tag("Patches")
-  record Patches(boolean areOfRecentRows, byte[] log, long[] stamps) implements ManifestEntry {}
 
   /** The merged distinct-count sketches of the segments before {@code nextSegmentId}. */
   @Tag("Sketches")

@@ -2,7 +2,6 @@ package dev.convoy.storage.compaction;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.RowLayout;
@@ -11,10 +10,8 @@ import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.DeleteFilter;
 import dev.convoy.storage.table.DeleteMarks;
-import dev.convoy.storage.table.MovedPatches;
 import dev.convoy.storage.table.RecentRows;
 import dev.convoy.storage.table.RecentValues;
-import dev.convoy.storage.table.RowPatches;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
@@ -33,8 +30,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,18 +108,7 @@ public final class Compaction implements AutoCloseable {
     LongVector versions = new LongVector(SqlType.BIGINT);
     Arrays.stream(taken)
         .forEach(row -> versions.appendLong(recent.getInsertStamp(row).getVersion()));
-    rows.appendAll(
-        PayloadEncoder.appendColumns(
-            recent
-                .copyPatchedRows(
-                    IntStream.concat(
-                            IntStream.range(0, descriptor.columns().size()),
-                            IntStream.of(Segment.ROW_ID_ORDINAL))
-                        .toArray(),
-                    taken,
-                    recent.getPatches().selectPatches(DeleteFilter.selectThrough(job.horizon())))
-                .readRange(0, count),
-            versions));
+    rows.appendAll(PayloadEncoder.appendColumns(values.readRows(taken), versions));
     return taken;
   }
 
@@ -267,7 +252,7 @@ public final class Compaction implements AutoCloseable {
   private boolean tryAppendSurvivors(StoredSegment input) {
     Batch batch =
         TableScan.readSegment(
-            input.createView(DeleteFilter.selectThrough(job.horizon())),
+            input.segment(),
             descriptor,
             IntStream.concat(
                     IntStream.range(0, descriptor.columns().size()),
@@ -309,9 +294,7 @@ public final class Compaction implements AutoCloseable {
     RecentRows recent = table.getRecentRows();
     List<StoredSegment> added = new ArrayList<>();
     if (!outputs.isEmpty()) {
-      Map<Long, StoredSegment> currentInputs = Maps.uniqueIndex(findInputs(), StoredSegment::id);
-      @Nullable WriteStamp[] stampsByRow = collectDeleteStamps(recent, currentInputs);
-      List<MovedPatches> patches = movePatches(recent, currentInputs);
+      @Nullable WriteStamp[] stampsByRow = collectDeleteStamps(recent);
       for (Output output : outputs) {
         @Nullable WriteStamp[] stamps = new WriteStamp[output.sourceRows().length];
         for (int position = 0; position < stamps.length; position++) {
@@ -324,7 +307,6 @@ public final class Compaction implements AutoCloseable {
                 output.checksum(),
                 WriteStamp.MERGED,
                 DeleteMarks.collect(stamps),
-                patches.get(added.size()).buildPatches(),
                 System.nanoTime()));
       }
     }
@@ -338,17 +320,16 @@ public final class Compaction implements AutoCloseable {
     outputs.clear();
   }
 
-  private @Nullable WriteStamp[] collectDeleteStamps(
-      RecentRows recent, Map<Long, StoredSegment> currentInputs) {
+  private @Nullable WriteStamp[] collectDeleteStamps(RecentRows recent) {
     @Nullable WriteStamp[] stampsByRow = new WriteStamp[rows.getRowCount()];
     for (int i = 0; i < recentRows.length; i++) {
       stampsByRow[i] = recent.findDeleteStamp(recentRows[i]);
     }
-
+    Map<Long, DeleteMarks> currentMarks =
+        findInputs().stream().collect(Collectors.toMap(StoredSegment::id, StoredSegment::marks));
     for (int input = 0; input < inputs.size(); input++) {
       int[] inputRows = rowsByPosition.get(input);
-      requireNonNull(currentInputs.get(inputs.get(input).id()))
-          .marks()
+      requireNonNull(currentMarks.get(inputs.get(input).id()))
           .forEachMark(
               (stamp, position) -> {
                 if (inputRows[position] != DROPPED) {
@@ -357,42 +338,6 @@ public final class Compaction implements AutoCloseable {
               });
     }
     return stampsByRow;
-  }
-
-  /** Returns, for each output, the patches that it has not absorbed. */
-  private List<MovedPatches> movePatches(
-      RecentRows recent, Map<Long, StoredSegment> currentInputs) {
-    // For each of the rows, its output and its position there.
-    long[] targets = new long[rows.getRowCount()];
-    List<MovedPatches> moved = new ArrayList<>();
-    for (Output output : outputs) {
-      for (int position = 0; position < output.sourceRows().length; position++) {
-        targets[output.sourceRows()[position]] = ((long) moved.size() << Integer.SIZE) | position;
-      }
-      moved.add(new MovedPatches());
-    }
-    BiConsumer<RowPatches, IntUnaryOperator> moveAll =
-        (patches, rowOfPosition) -> {
-          for (int entry = 0; entry < patches.getCount(); entry++) {
-            int row =
-                patches.getStamp(entry).isCommittedThrough(job.horizon())
-                    ? DROPPED
-                    : rowOfPosition.applyAsInt(patches.getLog().getPosition(entry));
-            if (row >= 0) {
-              moved
-                  .get((int) (targets[row] >>> Integer.SIZE))
-                  .addPatch((int) targets[row], patches, entry);
-            }
-          }
-        };
-    moveAll.accept(recent.getPatches(), row -> Arrays.binarySearch(recentRows, row));
-    for (int input = 0; input < inputs.size(); input++) {
-      int[] inputRows = rowsByPosition.get(input);
-      moveAll.accept(
-          requireNonNull(currentInputs.get(inputs.get(input).id())).patches(),
-          position -> inputRows[position]);
-    }
-    return moved;
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
-import dev.convoy.storage.table.DeleteFilter;
 import dev.convoy.storage.table.RecentRows;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
@@ -52,9 +51,6 @@ public final class CompactionPlanner {
 
   // A segment is rewritten when this share of its rows can be dropped, at 4 rows for each of them.
   private static final int REQUIRED_REWRITE_PERCENT = 20;
-  // A segment is also rewritten when it can absorb a patch for this many rows.
-  private static final int ROWS_PER_FOLDED_PATCH = 3;
-  private static final int MIN_FOLDED_PATCH_COUNT = 2048;
   // Scans gain from this share on, but a rewrite costs up to 49 rows for each, so its rate is
   // fixed.
   private static final int OPTIONAL_REWRITE_PERCENT = 2;
@@ -190,13 +186,7 @@ public final class CompactionPlanner {
         (group, members) ->
             planGroupMerge(group, members)
                 .ifPresentOrElse(merges::add, () -> rewrites.addAll(members)));
-    rewrites.removeIf(
-        candidate ->
-            !candidate.hasCollectablePercent(REQUIRED_REWRITE_PERCENT)
-                && candidate.foldablePatchCount()
-                    < Math.max(
-                        MIN_FOLDED_PATCH_COUNT,
-                        candidate.stored().segment().getRowCount() / ROWS_PER_FOLDED_PATCH));
+    rewrites.removeIf(candidate -> !candidate.hasCollectablePercent(REQUIRED_REWRITE_PERCENT));
     rewrites.sort(Comparator.comparingInt(MergeCandidate::collectableRowCount).reversed());
     Set<Long> plannedIds = new HashSet<>();
     double plannedFill = 0;
@@ -264,25 +254,6 @@ public final class CompactionPlanner {
   /** Returns the rewrite that drops the most rows, of those that speed up scans. */
   public Optional<ShardCommand.Compact> planOptionalRewrite() {
     return findRewrite(_ -> true).map(candidate -> createRewrite(candidate, Set.of()));
-  }
-
-  /** Returns the most patches that one rewrite can absorb. */
-  public int countFoldablePatches() {
-    return candidates.stream().mapToInt(MergeCandidate::foldablePatchCount).max().orElse(0);
-  }
-
-  /**
-   * Returns the rewrite that absorbs the most patches, of a segment that has had none since {@code
-   * idleSinceNanos}.
-   */
-  public Optional<ShardCommand.Compact> planFold(long idleSinceNanos) {
-    return candidates.stream()
-        .filter(
-            candidate ->
-                candidate.foldablePatchCount() > 0
-                    && candidate.stored().patches().getCreationNanos() - idleSinceNanos <= 0)
-        .max(Comparator.comparingInt(MergeCandidate::foldablePatchCount))
-        .map(candidate -> createRewrite(candidate, Set.of()));
   }
 
   private Optional<MergeCandidate> findRewrite(Predicate<StoredSegment> isIncluded) {
@@ -382,8 +353,7 @@ public final class CompactionPlanner {
         fill,
         Math.floorDiv(segment.getOrderMinimum(), unit),
         Math.floorDiv(segment.getOrderMaximum(), unit),
-        stored.countDeletesThrough(state.horizon),
-        stored.patches().selectPatches(DeleteFilter.selectThrough(state.horizon)).getSize());
+        stored.countDeletesThrough(state.horizon));
   }
 
   /**

@@ -9,15 +9,9 @@ import dev.convoy.storage.table.StoredSegment;
  * @param firstDay with {@code lastDay}, the range of the column that it is ordered by, in days if
  *     that is a time
  * @param collectableRowCount its rows that no snapshot sees
- * @param foldablePatchCount about the number of its patches that every snapshot sees
  */
 record MergeCandidate(
-    StoredSegment stored,
-    double fill,
-    long firstDay,
-    long lastDay,
-    int collectableRowCount,
-    int foldablePatchCount) {
+    StoredSegment stored, double fill, long firstDay, long lastDay, int collectableRowCount) {
   static final double SMALL_FILL = 0.33;
   private static final int MIN_COLLECTABLE_ROW_COUNT = 64;
 

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Decides in each round which of the jobs that the {@link CompactionPlanner}s offer a leader logs.
@@ -35,9 +34,6 @@ final class CompactionPolicy {
   // While rounds flush, only one in this many plans an optional rewrite.
   private static final int OPTIONAL_REWRITE_ROUND_COUNT = 60;
   private static final int MAX_CLEANUP_COUNT = 8;
-  // A patched segment is rewritten after this many settling times without a patch, which restores
-  // its summaries.
-  private static final int IDLE_FOLD_FACTOR = 6;
   static final int MAX_QUEUED_MERGE_COUNT = 64;
 
   private final Object commandLock;
@@ -63,7 +59,6 @@ final class CompactionPolicy {
       Duration settlingTime,
       Duration coldMergeInterval,
       long recentByteLimit,
-      long patchByteLimit,
       boolean hasFullPeer) {
     long now = System.nanoTime();
     ReplicaState current;
@@ -116,24 +111,12 @@ final class CompactionPolicy {
               .flatMap(planner -> planner.planRequiredMerges().stream())
               .limit(Math.max(0, MAX_QUEUED_MERGE_COUNT - mergedTableIds.size()))
               .toList();
-      if (current.getMarkBytes() > patchByteLimit) {
-        merges = addFolds(merges, planners, now);
-      }
       if (merges.isEmpty() && mergedTableIds.isEmpty()) {
         merges = planFirst(planners, planner -> planner.planNeighbourMerge(false));
         if (merges.isEmpty()
             && (!isStreaming || round - optionalRewriteRound >= OPTIONAL_REWRITE_ROUND_COUNT)) {
           optionalRewriteRound = round;
-          merges =
-              planFirst(
-                  planners,
-                  planner ->
-                      planner
-                          .planOptionalRewrite()
-                          .or(
-                              () ->
-                                  planner.planFold(
-                                      now - IDLE_FOLD_FACTOR * settlingTime.toNanos())));
+          merges = planFirst(planners, CompactionPlanner::planOptionalRewrite);
         }
         isFruitless = merges.isEmpty() && !isStreaming;
         if (merges.isEmpty() && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
@@ -161,24 +144,6 @@ final class CompactionPolicy {
     return planners.stream()
         .flatMap(planner -> planner.planCleanup(maxBytes, queuedIds).stream())
         .limit(MAX_CLEANUP_COUNT)
-        .toList();
-  }
-
-  /**
-   * Adds a rewrite for each table without a merge, if it absorbs at least half as many patches as
-   * the best.
-   */
-  private static List<ShardCommand.Compact> addFolds(
-      List<ShardCommand.Compact> merges, List<CompactionPlanner> planners, long nowNanos) {
-    int maxCount =
-        planners.stream().mapToInt(CompactionPlanner::countFoldablePatches).max().orElse(0);
-    return Stream.concat(
-            merges.stream(),
-            planners.stream()
-                .filter(planner -> 2 * planner.countFoldablePatches() >= maxCount)
-                .flatMap(planner -> planner.planFold(nowNanos).stream())
-                .filter(
-                    fold -> merges.stream().noneMatch(merge -> merge.tableId() == fold.tableId())))
         .toList();
   }
 

@@ -58,7 +58,6 @@ public final class ReplicaStore implements AutoCloseable {
   private final Object commandLock = new Object();
   private final WriteThrottle throttle = new WriteThrottle();
   private volatile long recentByteLimit = MAX_RECENT_BYTES;
-  private volatile long patchByteLimit = 8 * MAX_RECENT_BYTES;
   private volatile boolean hasFullPeer;
   private volatile ReplicaState state;
   private boolean isClosed;
@@ -212,11 +211,6 @@ public final class ReplicaStore implements AutoCloseable {
     recentByteLimit = byteCount;
   }
 
-  /** Sets the heap of delete marks and patches beyond which patched segments are rewritten. */
-  public void setPatchByteLimit(long byteCount) {
-    patchByteLimit = byteCount;
-  }
-
   /** Sets whether the disk of another member of the shard is nearly full. */
   public void setFullPeer(boolean isPresent) {
     hasFullPeer = isPresent;
@@ -224,7 +218,8 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Returns the heap that recent rows and delete marks take. */
   public long estimateWriteHeapBytes() {
-    return state.getRecentBytes() + state.getMarkBytes();
+    return state.getRecentBytes()
+        + sumOverTables(table -> table.getSegmentIndex().getTotals().markBytes());
   }
 
   /** Returns the heap that unresolved writes take besides their rows, marks and chunks. */
@@ -315,8 +310,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   public List<ShardCommand.Compact> planCompactions(
       Duration settlingTime, Duration coldMergeInterval) {
-    return policy.planCompactions(
-        settlingTime, coldMergeInterval, recentByteLimit, patchByteLimit, hasFullPeer);
+    return policy.planCompactions(settlingTime, coldMergeInterval, recentByteLimit, hasFullPeer);
   }
 
   /** Returns the removals of empty tables for the leader to log. */

@@ -102,12 +102,11 @@ abstract sealed class BlockFilter {
       }
       long minimum = reader.getMinimum(block);
       long maximum = reader.getMaximum(block);
-      boolean hasStoredNulls = selection.isWholeBlock() && !reader.isPatched();
-      if (hasStoredNulls && codes.containsAll(minimum, maximum)) {
+      if (selection.isWholeBlock() && codes.containsAll(minimum, maximum)) {
         selection.removeRows(scratch, reader.readNullRows(block, scratch));
         return;
       }
-      if (hasStoredNulls && codes.containsNull() && !codes.overlaps(minimum, maximum)) {
+      if (selection.isWholeBlock() && codes.containsNull() && !codes.overlaps(minimum, maximum)) {
         selection.retainRows(scratch, reader.readNullRows(block, scratch));
         return;
       }

@@ -29,8 +29,6 @@ final class CopiedRowReader {
   private final RowSelector selector;
   private final int[] selectedRows = new int[Batch.MAX_ROW_COUNT];
   private final int[] matchingRows = new int[Batch.MAX_ROW_COUNT];
-  private Batch furtherRows = new Batch(0);
-  private int nextFurtherRow;
   private int pageStart;
   private int entryCount;
 
@@ -55,12 +53,8 @@ final class CopiedRowReader {
     return true;
   }
 
-  /**
-   * Moves to the segment that the inversion reader has opened. {@code furtherRows} follow its rows.
-   */
-  void open(Segment segment, Inversions stored, Batch furtherRows) {
-    this.furtherRows = furtherRows;
-    nextFurtherRow = 0;
+  /** Moves to the segment that the inversion reader has opened. */
+  void open(Segment segment, Inversions stored) {
     pageStart = 0;
     entryCount = stored.rowCount();
     for (int column = 0; column < pages.length; column++) {
@@ -80,11 +74,7 @@ final class CopiedRowReader {
         return count == page.getRowCount() ? page : selector.selectRows(page, selectedRows, count);
       }
     }
-    int count = Math.min(Batch.MAX_ROW_COUNT, furtherRows.getRowCount() - nextFurtherRow);
-    for (int i = 0; i < count; i++) {
-      selectedRows[i] = nextFurtherRow++;
-    }
-    return count == 0 ? null : selector.selectRows(furtherRows, selectedRows, count);
+    return null;
   }
 
   private Batch readPage() {

@@ -4,9 +4,6 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.storage.segment.ColumnHeader;
-import dev.convoy.storage.segment.PatchOverlay;
-import dev.convoy.storage.segment.PatchSelection;
-import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.StoredSegment;
@@ -45,12 +42,9 @@ final class SegmentPart implements SplittableScan.Part {
         .forEach(
             (columnIndex, values) -> {
               ColumnHeader column = segment.getColumn(storedOrdinals[columnIndex]);
-              // The range of a patched column may grow with every patch.
               ValueSet present =
-                  segment.isPatched(storedOrdinals[columnIndex])
-                      ? ValueSet.EMPTY.complement()
-                      : ValueSet.ofRange(column.minimum(), column.maximum())
-                          .union(column.hasNulls() ? ValueSet.NULL : ValueSet.EMPTY);
+                  ValueSet.ofRange(column.minimum(), column.maximum())
+                      .union(column.hasNulls() ? ValueSet.NULL : ValueSet.EMPTY);
               ValueSet selected = values.intersect(present);
               if (!selected.equals(present)) {
                 valueSets.merge(storedOrdinals[columnIndex], selected, ValueSet::intersect);
@@ -72,12 +66,10 @@ final class SegmentPart implements SplittableScan.Part {
                                 : node))
             .toList();
 
-    PatchOverlay overlay = segment.findOverlay();
     return new SplittableScan.PartKey(
         segment.getInstanceId(),
         hasLaterRows() ? visibility.version() : WriteStamp.PENDING,
         VisibleDeletes.collectPositions(stored, visibility.seesDelete()),
-        overlay == null ? PatchSelection.NONE : overlay.selection(),
         valueSets,
         residuals);
   }
@@ -98,37 +90,8 @@ final class SegmentPart implements SplittableScan.Part {
   }
 
   @Override
-  public boolean hasChanges() {
-    return !stored.marks().isEmpty() || stored.segment().findOverlay() != null;
-  }
-
-  @Override
-  public SplittableScan.@Nullable Difference findDifference(SplittableScan.PartKey earlier) {
-    PatchOverlay overlay = stored.segment().findOverlay();
-    if (earlier.version() != getKey().version()
-        || earlier.patches().getEnd() > (overlay == null ? 0 : overlay.log().getEntryCount())) {
-      return null;
-    }
-    PositionSet before = earlier.deletedPositions();
-    PositionSet after = getKey().deletedPositions();
-    if (overlay == null) {
-      return new SplittableScan.Difference(this, after.subtract(before), before.subtract(after));
-    }
-    PositionSet.Builder removed = new PositionSet.Builder(after.subtract(before));
-    PositionSet.Builder added = new PositionSet.Builder(before.subtract(after));
-    overlay.forEachChangedPosition(
-        earlier.patches(),
-        filter.getStoredOrdinals(),
-        position -> {
-          if (!before.contains(position) && !after.contains(position)) {
-            removed.addPosition(position);
-            added.addPosition(position);
-          }
-        });
-    StoredSegment earlierView =
-        stored.withView(stored.segment().withPatches(overlay.log(), earlier::patches));
-    return new SplittableScan.Difference(
-        new SegmentPart(earlierView, filter, visibility), removed.buildSet(), added.buildSet());
+  public boolean hasDeleteMarks() {
+    return !stored.marks().isEmpty();
   }
 
   @Override

@@ -201,7 +201,7 @@ final class SegmentScanner {
     pureFilters.addAll(keyFilters);
     // Only one list of positions can start a block's selection.
     InversionFilter inversions =
-        selectsDeletedRows || positions != null ? null : findInversions(segment);
+        selectsDeletedRows || positions != null ? null : InversionFilter.find(filter, segment);
     inversions = inversions != null && hasFewMatchingBlocks(segment) ? null : inversions;
     readsInversions = inversions != null;
     for (BlockFilter.Conjunct conjunct : conjuncts) {
@@ -224,39 +224,14 @@ final class SegmentScanner {
     return remainingCount >= 0;
   }
 
-  private @Nullable InversionFilter findInversions(Segment segment) {
-    InversionFilter found = InversionFilter.find(filter, segment.getOrigin());
-    return found != null
-            && (segment.getInversions().contains(found.stored())
-                || (PatchedInversions.isApplicable(segment, found.stored())
-                    && CopiedRowReader.canRead(filter, found.stored())))
-        ? found
-        : null;
-  }
-
   private @Nullable CopiedRowReader openInversions(StoredSegment next, InversionFilter inversions) {
     Segment segment = next.segment();
-    boolean isPatched = segment.isPatched(inversions.stored().earlierOrdinal());
     inversionReader.open(
         segment, inversions.stored(), inversions.includesGreater(), inversions.includesEqual());
-    if (CopiedRowReader.canRead(filter, inversions.stored()) && tryExcludeBlocks(next)) {
-      PatchedInversions.Result patched =
-          isPatched
-              ? PatchedInversions.findRows(
-                  segment, filter, inversions, getDeletedPositions(), this::mayMatchBlock)
-              : new PatchedInversions.Result(getDeletedPositions(), new Batch(0));
-      inversionReader.excludeRows(patched.replacedPositions());
+    if (CopiedRowReader.canRead(filter, inversions.stored()) && tryExcludeInversions(next)) {
       copiedRows = copiedRows == null ? new CopiedRowReader(filter, inversionReader) : copiedRows;
-      copiedRows.open(segment, inversions.stored(), patched.matches());
+      copiedRows.open(segment, inversions.stored());
       return copiedRows;
-    }
-    if (isPatched) {
-      readsInversions = false;
-      conjuncts.stream()
-          .filter(conjunct -> inversions.residual().equals(conjunct.getResidual()))
-          .forEach(conjunct -> addConjunct(conjunct, segment));
-      sortFilters();
-      return null;
     }
     for (ColumnReader reader : readers) {
       reader.restrictTo(inversionReader);
@@ -264,8 +239,11 @@ final class SegmentScanner {
     return null;
   }
 
-  /** Excludes the blocks without a match. Returns false if a condition divides a block. */
-  private boolean tryExcludeBlocks(StoredSegment current) {
+  /**
+   * Excludes the deleted rows and the blocks without a match. Returns false if a condition divides
+   * a block.
+   */
+  private boolean tryExcludeInversions(StoredSegment current) {
     if (selectsDeletedRows || !orderedFilters.isEmpty()) {
       return false;
     }
@@ -280,7 +258,7 @@ final class SegmentScanner {
         }
       }
     }
-
+    inversionReader.excludeRows(getDeletedPositions());
     return true;
   }
 

@@ -3,7 +3,6 @@ package dev.convoy.storage.scan;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.InList;
-import dev.convoy.storage.segment.PatchSelection;
 import dev.convoy.storage.segment.PositionSet;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.storage.segment.ValueSet;
@@ -12,7 +11,6 @@ import dev.convoy.types.BoxedValues;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A scan from which whole segments can be detached, so that results can be cached per segment. */
 public interface SplittableScan extends BatchSource {
@@ -32,17 +30,8 @@ public interface SplittableScan extends BatchSource {
 
     int getStoredRowCount();
 
-    /**
-     * Returns whether any row has a delete mark, or a patch of a column of the scan, visible or
-     * not.
-     */
-    boolean hasChanges();
-
-    /**
-     * Returns how the rows differ from those of {@code earlier}, another key of this segment and
-     * filter, or null if that is unknown.
-     */
-    @Nullable Difference findDifference(PartKey earlier);
+    /** Returns whether any row has a delete mark, visible or not. */
+    boolean hasDeleteMarks();
 
     /** Returns whether the segment holds rows that were inserted after the snapshot. */
     boolean hasLaterRows();
@@ -55,12 +44,6 @@ public interface SplittableScan extends BatchSource {
   }
 
   /**
-   * A part has the rows of {@code earlierPart}, less those at {@code removed}, plus its own at
-   * {@code added}.
-   */
-  record Difference(Part earlierPart, PositionSet removed, PositionSet added) {}
-
-  /**
    * See {@link Part#getKey}. Columns are identified by their ordinal.
    *
    * @param version the snapshot's version if the segment has later rows, else the largest long
@@ -69,7 +52,6 @@ public interface SplittableScan extends BatchSource {
       long segmentInstanceId,
       long version,
       PositionSet deletedPositions,
-      PatchSelection patches,
       Map<Integer, ValueSet> valueSets,
       List<Expression> residuals) {
     private static final int FIXED_BYTES = 256;
@@ -77,18 +59,12 @@ public interface SplittableScan extends BatchSource {
     /** Returns the key of the same segment and filter, with all rows visible. */
     public PartKey removeVisibility() {
       return new PartKey(
-          segmentInstanceId,
-          WriteStamp.PENDING,
-          PositionSet.EMPTY,
-          PatchSelection.NONE,
-          valueSets,
-          residuals);
+          segmentInstanceId, WriteStamp.PENDING, PositionSet.EMPTY, valueSets, residuals);
     }
 
     public long estimateBytes() {
       return FIXED_BYTES
           + deletedPositions.estimateBytes()
-          + patches.laterEntries().size() / Byte.SIZE
           + valueSets.values().stream().mapToLong(ValueSet::getByteCount).sum()
           + residuals.stream().mapToLong(PartKey::estimateConstantBytes).sum();
     }

@@ -51,22 +51,6 @@ public record ColumnHeader(
     return minimum == maximum && !hasNulls;
   }
 
-  /** Returns a header of the same chunks, without the Bloom filter. */
-  ColumnHeader withStatistics(
-      ColumnFormat newFormat, long newMinimum, long newMaximum, boolean mayHaveNulls) {
-    return new ColumnHeader(
-        newFormat,
-        newMinimum,
-        newMaximum,
-        mayHaveNulls,
-        offset,
-        directory,
-        symbols,
-        distinctSketch,
-        0,
-        0);
-  }
-
   /** Returns the code of NULL in summaries and in the copies of inversions. */
   public long getNullCode() {
     return maximum + 1;

@@ -55,9 +55,6 @@ public final class ColumnReader {
   private @Nullable InversionReader inversions;
   private @Nullable TextVector dictionary;
   private @Nullable DigitPattern pattern;
-  private @Nullable ColumnPatcher patcher;
-  // Whether the patches are applied to decoded text, because the codes cannot express them.
-  private boolean patchesValues;
 
   /** Creates a reader of a column that every segment has. */
   public ColumnReader(SqlType type, int storedOrdinal) {
@@ -86,12 +83,7 @@ public final class ColumnReader {
     segment = newSegment;
     header = newSegment.getColumn(storedOrdinal);
     isAbsent = storedOrdinal >= newSegment.getColumnCount();
-    patcher = newSegment.createPatcher(storedOrdinal);
-    patchesValues = patcher != null && header.format() == ColumnFormat.BOXED;
-    format =
-        isAbsent && values instanceof LongVector
-            ? ColumnFormat.LONG
-            : newSegment.getStoredFormat(storedOrdinal);
+    format = isAbsent && values instanceof LongVector ? ColumnFormat.LONG : header.format();
     isDirectoryLoaded = false;
     loadedBlock = -1;
     decodedBlock = -1;
@@ -136,7 +128,7 @@ public final class ColumnReader {
 
   /** See {@link ColumnFormat#storesCodes}. */
   public boolean storesCodes() {
-    return format.storesCodes() && !patchesValues;
+    return format.storesCodes();
   }
 
   /** Returns about the mean size of a value of the open segment in a flat vector. */
@@ -163,34 +155,15 @@ public final class ColumnReader {
 
   /** Returns the smallest code of a block. It is above the maximum if every row is NULL. */
   public long getMinimum(int block) {
-    if (patcher != null) {
-      return getHeader().minimum();
-    }
     return (long) PackedLongs.LONGS.get(getDirectory(), block * ColumnHeader.DIRECTORY_ENTRY_BYTES);
   }
 
   public long getMaximum(int block) {
-    if (patcher != null) {
-      return getHeader().maximum();
-    }
     return (long)
         PackedLongs.LONGS.get(getDirectory(), block * ColumnHeader.DIRECTORY_ENTRY_BYTES + 8);
   }
 
-  /** Of a patched column, this is 0 only if the block has no NULL, and otherwise means nothing. */
   public int getNullCount(int block) {
-    return patcher != null && getHeader().hasNulls() ? 1 : getStoredNullCount(block);
-  }
-
-  /**
-   * If so, a block's statistics are those of the whole column, and {@link #readNullRows} is
-   * unavailable.
-   */
-  public boolean isPatched() {
-    return patcher != null;
-  }
-
-  private int getStoredNullCount(int block) {
     return getDirectoryInt(block, 24);
   }
 
@@ -200,9 +173,8 @@ public final class ColumnReader {
    */
   public int readNullRows(int block, int[] rows) {
     var _ = loadBlock(block);
-    NullRows.readIndexes(
-        chunk, getStoredNullCount(block), getSegment().getBlockRowCount(block), rows);
-    return getStoredNullCount(block);
+    NullRows.readIndexes(chunk, getNullCount(block), getSegment().getBlockRowCount(block), rows);
+    return getNullCount(block);
   }
 
   private int getDirectoryInt(int block, int offset) {
@@ -247,9 +219,6 @@ public final class ColumnReader {
         int length = input.readVarInt();
         entries.appendBytes(input.getBuffer(), input.skip(length), length);
       }
-      if (patcher != null && !patchesValues) {
-        patcher.extendDictionary(entries);
-      }
       if (getHeader().hasNulls()) {
         entries.appendNull();
       }
@@ -268,11 +237,6 @@ public final class ColumnReader {
 
   /** Returns the values of {@code selection}, valid until the next read. */
   public Vector read(RowSelection selection) {
-    Vector decoded = decode(selection);
-    return patchesValues ? requireNonNull(patcher).patchValues(selection, decoded) : decoded;
-  }
-
-  private Vector decode(RowSelection selection) {
     if (isAbsent) {
       return ConstantVector.of(type, initialValue, selection.getRowCount());
     }
@@ -370,10 +334,7 @@ public final class ColumnReader {
   }
 
   private boolean isStoredBlockWithoutNulls(RowSelection selection) {
-    return !isAbsent
-        && patcher == null
-        && selection.isWholeBlock()
-        && getStoredNullCount(selection.getBlock(0)) == 0;
+    return !isAbsent && selection.isWholeBlock() && getNullCount(selection.getBlock(0)) == 0;
   }
 
   private void appendCodes(int block, int[] rows, int start, int count) {
@@ -392,21 +353,17 @@ public final class ColumnReader {
           start,
           count,
           selectedCodes.getValues());
-      if (getStoredNullCount(block) > 0) {
+      if (getNullCount(block) > 0) {
         nullScratch = nullScratch.length == 0 ? new boolean[Batch.MAX_ROW_COUNT] : nullScratch;
         NullRows.readSelected(
             chunk,
-            getStoredNullCount(block),
+            getNullCount(block),
             getSegment().getBlockRowCount(block),
             rows,
             start,
             count,
             selectedCodes.getWritableNulls(),
             nullScratch);
-      }
-      ColumnPatcher codePatcher = findCodePatcher();
-      if (codePatcher != null) {
-        codePatcher.patchRows(block, rows, start, start + count, selectedCodes);
       }
       return;
     }
@@ -422,36 +379,22 @@ public final class ColumnReader {
       loadedBlock = block;
     }
     int nullBytes =
-        NullRows.getByteCount(getStoredNullCount(block), getSegment().getBlockRowCount(block));
+        NullRows.getByteCount(getNullCount(block), getSegment().getBlockRowCount(block));
     return new ByteReader(chunk, nullBytes, length - nullBytes);
   }
 
   private void decodeCodes(int block, ByteReader input) {
     resetToBlock(blockCodes, block);
     codec.read(input, blockCodes.getValues(), blockCodes.getRowCount());
-    ColumnPatcher codePatcher = findCodePatcher();
-    if (codePatcher != null) {
-      codePatcher.patchBlock(block, blockCodes);
-    }
     decodedBlock = block;
-  }
-
-  private @Nullable ColumnPatcher findCodePatcher() {
-    if (patcher == null || patchesValues) {
-      return null;
-    }
-    if (format == ColumnFormat.DICTIONARY) {
-      var _ = getDictionary();
-    }
-    return patcher;
   }
 
   /** Gives {@code vector} the row count and the NULLs of the loaded block. */
   private void resetToBlock(FlatVector vector, int block) {
     int rowCount = getSegment().getBlockRowCount(block);
     vector.reset(rowCount);
-    if (getStoredNullCount(block) > 0) {
-      NullRows.read(chunk, getStoredNullCount(block), rowCount, vector.getWritableNulls());
+    if (getNullCount(block) > 0) {
+      NullRows.read(chunk, getNullCount(block), rowCount, vector.getWritableNulls());
     }
   }
 
@@ -510,7 +453,7 @@ public final class ColumnReader {
       int block = selection.getBlock(piece);
       int blockRowCount = getSegment().getBlockRowCount(block);
       boolean readsSingleRows =
-          getStoredNullCount(block) == 0
+          getNullCount(block) == 0
               && count * RANDOM_READ_COST < blockRowCount
               && decodedValuesBlock != block;
       if (readsSingleRows && values instanceof BytesVector text) {

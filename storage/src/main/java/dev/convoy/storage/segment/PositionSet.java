@@ -48,13 +48,6 @@ public final class PositionSet {
       }
     }
 
-    /** Returns false if {@code position} is present. */
-    public boolean tryAddPosition(int position) {
-      int previousSize = size;
-      addPosition(position);
-      return size > previousSize;
-    }
-
     public void removePosition(int position) {
       setWord(position >>> 6, getWord(pages, position >>> 6) & ~(1L << position));
     }

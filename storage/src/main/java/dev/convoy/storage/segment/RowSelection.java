@@ -71,20 +71,6 @@ public final class RowSelection {
   }
 
   /**
-   * Selects one row of {@code segment}, and returns its block, which does not precede {@code
-   * firstBlock}.
-   */
-  public int selectPosition(Segment segment, int firstBlock, int position) {
-    int block = firstBlock;
-    while (segment.getBlockStart(block + 1) <= position) {
-      block++;
-    }
-    selectBlock(block, segment.getBlockRowCount(block));
-    retainRows(new int[] {position - segment.getBlockStart(block)}, 1);
-    return block;
-  }
-
-  /**
    * Keeps the rows at the ascending {@code indexes[0, count)} of this selection, which has one
    * piece.
    */

@@ -2,7 +2,6 @@ package dev.convoy.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +41,7 @@ public final class Segment implements AutoCloseable {
 
   private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
 
-  // This object, unless it is a view of another with an overlay.
-  private final Segment origin;
-  private final @Nullable Supplier<PatchOverlay> overlay;
-  private final PatchLog patches;
-  private final long instanceId;
+  private final long instanceId = INSTANCE_COUNT.incrementAndGet();
   private final Path directory;
   private final long fileNumber;
   private final int byteCount;
@@ -79,10 +73,6 @@ public final class Segment implements AutoCloseable {
    */
   public Segment(Path directory, long fileNumber, Consumer<SqlException> corruptionListener)
       throws IOException {
-    origin = this;
-    overlay = null;
-    patches = PatchLog.EMPTY;
-    instanceId = INSTANCE_COUNT.incrementAndGet();
     this.directory = directory;
     this.fileNumber = fileNumber;
     this.corruptionListener = corruptionListener;
@@ -115,65 +105,6 @@ public final class Segment implements AutoCloseable {
             && decoded.getColumn(ROW_ID_ORDINAL).maximum() - minimumRowId == rowCount - 1L
             && decoded.positionIndexes().stream()
                 .noneMatch(index -> index.storedOrdinal() == ROW_ID_ORDINAL);
-  }
-
-  private Segment(
-      Segment origin, long instanceId, PatchLog patches, Supplier<PatchSelection> selection) {
-    this.origin = origin;
-    this.instanceId = instanceId;
-    this.patches = patches;
-    overlay = Suppliers.memoize(() -> new PatchOverlay(patches, selection.get()));
-    directory = origin.directory;
-    fileNumber = origin.fileNumber;
-    byteCount = origin.byteCount;
-    encodedHeader = origin.encodedHeader;
-    corruptionListener = origin.corruptionListener;
-    decodedByteCount = origin.decodedByteCount;
-    rowCount = origin.rowCount;
-    columnCount = origin.columnCount;
-    blockCount = origin.blockCount;
-    orderOrdinal = origin.orderOrdinal;
-    orderMinimum = origin.orderMinimum;
-    orderMaximum = origin.orderMaximum;
-    rowIdRanges = origin.rowIdRanges;
-    bankedKeys = origin.bankedKeys;
-    minimumRowId = origin.minimumRowId;
-    hasConsecutiveRowIds = origin.hasConsecutiveRowIds;
-  }
-
-  /**
-   * Returns a <em>view</em> of this file with some patches. It has the same instance id, no
-   * summaries, and must not be synced or closed.
-   */
-  public Segment withPatches(PatchLog log, Supplier<PatchSelection> selection) {
-    return new Segment(origin, instanceId, log, selection);
-  }
-
-  /**
-   * As {@link #withPatches}, with a new instance id, for a scan that gives the view other delete
-   * marks.
-   */
-  public Segment createDetachedView(PatchLog log, PatchSelection selection) {
-    return new Segment(origin, INSTANCE_COUNT.incrementAndGet(), log, () -> selection);
-  }
-
-  /** Returns null unless this is a view. */
-  public @Nullable PatchOverlay findOverlay() {
-    return overlay == null ? null : overlay.get();
-  }
-
-  public boolean isPatched(int storedOrdinal) {
-    return patches.findColumn(storedOrdinal) != null;
-  }
-
-  /** Returns the file without the patches of this view. */
-  public Segment getOrigin() {
-    return origin;
-  }
-
-  @Nullable ColumnPatcher createPatcher(int storedOrdinal) {
-    PatchedColumn column = patches.findColumn(storedOrdinal);
-    return column == null ? null : new ColumnPatcher(this, requireNonNull(findOverlay()), column);
   }
 
   /**
@@ -225,10 +156,6 @@ public final class Segment implements AutoCloseable {
   }
 
   private SegmentHeader getHeader() {
-    return origin.loadHeader();
-  }
-
-  private SegmentHeader loadHeader() {
     SegmentHeader current = header;
     if (current == null) {
       current = SegmentHeader.decode(encodedHeader);
@@ -240,13 +167,13 @@ public final class Segment implements AutoCloseable {
 
   /** Another thread may close the result. */
   private SegmentMapping getMapping() {
-    SegmentMapping current = origin.mapping;
+    SegmentMapping current = mapping;
     return current != null ? current : openMapping();
   }
 
   private SegmentMapping openMapping() {
-    SegmentMapping opened = origin.mapFile();
-    OpenSegments.PROCESS.add(origin);
+    SegmentMapping opened = mapFile();
+    OpenSegments.PROCESS.add(this);
     return opened;
   }
 
@@ -349,11 +276,11 @@ public final class Segment implements AutoCloseable {
   }
 
   public void recordScan() {
-    origin.scanCount += origin.scanCount < Integer.MAX_VALUE ? 1 : 0;
+    scanCount += scanCount < Integer.MAX_VALUE ? 1 : 0;
   }
 
   public long getScanCount() {
-    return origin.scanCount;
+    return scanCount;
   }
 
   public int getBlockCount() {
@@ -399,18 +326,12 @@ public final class Segment implements AutoCloseable {
 
   /** Returns a table column, or one of the two hidden columns. */
   public ColumnHeader getColumn(int storedOrdinal) {
-    ColumnHeader stored = getHeader().getColumn(storedOrdinal);
-    PatchedColumn patched = patches.findColumn(storedOrdinal);
-    return patched == null ? stored : patched.widenHeader(stored);
-  }
-
-  ColumnFormat getStoredFormat(int storedOrdinal) {
-    return getHeader().getColumn(storedOrdinal).format();
+    return getHeader().getColumn(storedOrdinal);
   }
 
   @Nullable PositionIndex findPositionIndex(int storedOrdinal) {
     for (PositionIndex index : getHeader().positionIndexes()) {
-      if (index.storedOrdinal() == storedOrdinal && !isPatched(storedOrdinal)) {
+      if (index.storedOrdinal() == storedOrdinal) {
         return index;
       }
     }
@@ -423,15 +344,7 @@ public final class Segment implements AutoCloseable {
   }
 
   public List<Inversions> getInversions() {
-    return overlay == null
-        ? getHeader().inversions()
-        : getHeader().inversions().stream().filter(this::isUnpatched).toList();
-  }
-
-  private boolean isUnpatched(Inversions inversions) {
-    return !isPatched(inversions.earlierOrdinal())
-        && !isPatched(inversions.laterOrdinal())
-        && inversions.copies().keySet().stream().noneMatch(this::isPatched);
+    return getHeader().inversions();
   }
 
   /** See {@link RowLayout#clusteringOrdinal}. */
@@ -441,7 +354,7 @@ public final class Segment implements AutoCloseable {
 
   /** Returns the summary by the clustering key, which may have no runs, and those by subkeys. */
   public List<KeySummary> getSummaries() {
-    return overlay == null ? getHeader().summaries() : List.of();
+    return getHeader().summaries();
   }
 
   /**
@@ -537,7 +450,7 @@ public final class Segment implements AutoCloseable {
   }
 
   private SqlException reportCorruption(String reason) {
-    origin.isCorrupt = true;
+    isCorrupt = true;
     SqlException failure =
         new SqlException(
             SqlState.DATA_CORRUPTED, "segment " + getPath() + " is corrupt: " + reason);

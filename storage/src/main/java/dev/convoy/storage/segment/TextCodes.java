@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Codes for text columns. */
 public final class TextCodes {
   // With its NULL entry, a dictionary fits one batch.
-  static final int MAX_DICTIONARY_SIZE = 2047;
+  private static final int MAX_DICTIONARY_SIZE = 2047;
   private static final int MIN_ROWS_PER_ENTRY = 4;
 
   private TextCodes() {}

@@ -12,14 +12,11 @@ public final class ColumnRanges {
     this.bounds = bounds;
   }
 
-  /** A patched column is unbounded. */
-  static ColumnRanges of(StoredSegment stored) {
-    Segment segment = stored.segment();
+  static ColumnRanges of(Segment segment) {
     long[] bounds = new long[2 * segment.getColumnCount()];
     for (int i = 0; i < bounds.length; i += 2) {
-      boolean isPatched = stored.patches().getLog().findColumn(i / 2) != null;
-      bounds[i] = isPatched ? Long.MIN_VALUE : segment.getColumn(i / 2).minimum();
-      bounds[i + 1] = isPatched ? Long.MAX_VALUE : segment.getColumn(i / 2).maximum();
+      bounds[i] = segment.getColumn(i / 2).minimum();
+      bounds[i + 1] = segment.getColumn(i / 2).maximum();
     }
     return new ColumnRanges(bounds);
   }

@@ -7,9 +7,7 @@ import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -72,25 +70,7 @@ public final class RangeSearch {
 
   private void searchRecentRows() {
     RecentRows recent = table.getRecentRows();
-    int[] rows =
-        recent
-            .copyPatchedRows(
-                new int[] {range.storedOrdinal()},
-                IntStream.range(0, recent.getRowCount()).toArray(),
-                recent
-                    .getPatches()
-                    .selectPatches(DeleteFilter.selectThrough(range.snapshotVersion())))
-            .findMembers(0, values);
-    recent
-        .getPatches()
-        .forEachPatch(
-            (patch, row) -> {
-              if (Arrays.binarySearch(rows, row) >= 0
-                  && recent.getInsertStamp(row).isCommittedThrough(range.snapshotVersion())) {
-                recordDelete(patch);
-              }
-            });
-    for (int row : rows) {
+    for (int row : recent.findRows(range.storedOrdinal(), values)) {
       if (recent.getInsertStamp(row).isCommittedThrough(range.snapshotVersion())) {
         WriteStamp delete = recent.findDeleteStamp(row);
         if (delete == null) {
@@ -104,23 +84,11 @@ public final class RangeSearch {
   }
 
   private void searchSegment(StoredSegment stored) {
-    RoaringBitmap positions =
-        findPositions(
-            stored.createView(DeleteFilter.selectThrough(range.snapshotVersion())),
-            range.storedOrdinal(),
-            values);
+    RoaringBitmap positions = findPositions(stored.segment(), range.storedOrdinal(), values);
     if (positions.isEmpty() || stored.isDeletedThrough(range.snapshotVersion())) {
       return;
     }
     positions.and(findPositions(stored.segment(), Segment.VERSION_ORDINAL, versions));
-    stored
-        .patches()
-        .forEachPatch(
-            (patch, position) -> {
-              if (positions.contains(position)) {
-                recordDelete(patch);
-              }
-            });
     stored
         .marks()
         .forEachMark(

@@ -34,14 +34,6 @@ final class RecentColumn {
     return new RecentColumn(type);
   }
 
-  static RecentColumn copyOf(Vector... parts) {
-    RecentColumn column = createDense(parts[0].getType());
-    for (Vector part : parts) {
-      column.appendValues(column.values.getRowCount(), part, 0, part.getRowCount());
-    }
-    return column;
-  }
-
   static RecentColumn createSparse(SqlType type, @Nullable Object initialValue) {
     RecentColumn column = new RecentColumn(type);
     column.storedRows = new int[0];

@@ -2,8 +2,6 @@ package dev.convoy.storage.table;
 
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.segment.PatchOverlay;
-import dev.convoy.storage.segment.PatchSelection;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
@@ -36,7 +34,6 @@ public final class RecentRows {
   private List<RecentColumn> columns = List.of();
   private final List<WriteStamp> insertStamps;
   private final List<@Nullable WriteStamp> deleteStamps;
-  private RowPatches patches = RowPatches.NONE;
 
   RecentRows(TableDescriptor table) {
     this(table, new ArrayList<>(), new ArrayList<>());
@@ -70,17 +67,8 @@ public final class RecentRows {
     return insertStamps.size();
   }
 
-  /** The position of a patch is the index of its row. */
-  public RowPatches getPatches() {
-    return patches;
-  }
-
-  public void setPatches(RowPatches newPatches) {
-    patches = newPatches;
-  }
-
   long estimateHeapBytes() {
-    long byteCount = (long) ROW_OVERHEAD_BYTES * getRowCount() + patches.estimateHeapBytes();
+    long byteCount = (long) ROW_OVERHEAD_BYTES * getRowCount();
     for (RecentColumn column : columns) {
       byteCount += column.estimateHeapBytes();
     }
@@ -185,7 +173,7 @@ public final class RecentRows {
   }
 
   /** Returns the ascending indexes of the rows whose LONG column has a value in {@code values}. */
-  private int[] findRows(int storedOrdinal, ValueSet values) {
+  int[] findRows(int storedOrdinal, ValueSet values) {
     if (columns.isEmpty() || (!values.containsNull() && !mayOverlap(storedOrdinal, values))) {
       return new int[0];
     }
@@ -206,7 +194,6 @@ public final class RecentRows {
    * Returns a copy of the columns of {@code filter}, for the visible rows within its value sets.
    */
   RecentValues copyVisibleRows(RowFilter filter, Visibility visibility) {
-    int[] ordinals = filter.getStoredOrdinals();
     int[] selected = columns.isEmpty() ? new int[0] : findCandidates(filter);
     int count = 0;
     for (int row : selected) {
@@ -214,71 +201,24 @@ public final class RecentRows {
         selected[count++] = row;
       }
     }
-    RecentValues values =
-        copyPatchedRows(
-            ordinals,
-            Arrays.copyOf(selected, count),
-            count > 0 && patches.getLog().hasAnyColumn(ordinals)
-                ? patches.selectPatches(visibility.seesPatch())
-                : PatchSelection.NONE);
-    for (RowPatches.Versions versions : patches.listChangedVersions(visibility)) {
-      int[] rows =
-          versions.positions().stream()
-              .filter(
-                  row ->
-                      visibility.selectsDeletedRows()
-                          || (!visibility.seesInsert().test(insertStamps.get(row))
-                              && visibility.seesRow(versions.stamp(), deleteStamps.get(row))))
-              .toArray();
-      values = values.concatenate(copyPatchedRows(ordinals, rows, versions.selection()));
-    }
-    for (Map.Entry<Integer, ValueSet> entry : filter.getValueSets().entrySet()) {
-      if (isPatched(ordinals[entry.getKey()]) || visibility.selectsChanges()) {
-        values = values.retainMembers(entry.getKey(), entry.getValue());
-      }
-    }
-    return values;
+    return count == 0
+        ? RecentValues.EMPTY
+        : getValues()
+            .selectColumns(
+                Arrays.stream(filter.getStoredOrdinals()).map(this::getColumnIndex).toArray())
+            .copyRows(Arrays.copyOf(selected, count));
   }
 
-  private boolean isPatched(int storedOrdinal) {
-    return patches.getLog().findColumn(storedOrdinal) != null;
-  }
-
-  /**
-   * Returns a copy of some columns of the ascending {@code rows}, with the patches of {@code
-   * selection}.
-   */
-  public RecentValues copyPatchedRows(int[] storedOrdinals, int[] rows, PatchSelection selection) {
-    if (rows.length == 0) {
-      return RecentValues.EMPTY;
-    }
-    PatchOverlay overlay = new PatchOverlay(patches.getLog(), selection);
-    List<RecentColumn> copies = new ArrayList<>(storedOrdinals.length);
-    for (int ordinal : storedOrdinals) {
-      RecentColumn column = columns.get(getColumnIndex(ordinal));
-      copies.add(
-          isPatched(ordinal)
-              ? RecentColumn.copyOf(overlay.patchValues(ordinal, rows, column.readRows(rows)))
-              : column.copyRows(rows));
-    }
-    return new RecentValues(copies, rows.length);
-  }
-
-  /** Ignores the conditions on patched columns. */
   private int[] findCandidates(RowFilter filter) {
     int[] storedOrdinals = filter.getStoredOrdinals();
     for (Map.Entry<Integer, ValueSet> entry : filter.getValueSets().entrySet()) {
       if (!entry.getValue().containsNull()
-          && !isPatched(storedOrdinals[entry.getKey()])
           && !mayOverlap(storedOrdinals[entry.getKey()], entry.getValue())) {
         return new int[0];
       }
     }
     int[] candidates = null;
     for (RowFilter.ColumnKeys keys : filter.listKeyHashes(getRowCount() / MIN_ROWS_PER_LOOKUP)) {
-      if (isPatched(keys.storedOrdinal())) {
-        continue;
-      }
       candidates =
           intersectRows(
               candidates,
@@ -286,9 +226,6 @@ public final class RecentRows {
     }
     for (Map.Entry<Integer, ValueSet> entry : filter.getValueSets().entrySet()) {
       int storedOrdinal = storedOrdinals[entry.getKey()];
-      if (isPatched(storedOrdinal)) {
-        continue;
-      }
       RecentColumn column = columns.get(getColumnIndex(storedOrdinal));
       candidates =
           candidates != null && candidates.length <= getRowCount() / MIN_ROWS_PER_LOOKUP
@@ -325,7 +262,6 @@ public final class RecentRows {
    */
   RecentRows widenTo(TableDescriptor wider) {
     RecentRows widened = new RecentRows(wider, insertStamps, deleteStamps);
-    widened.patches = patches;
     if (!columns.isEmpty()) {
       widened.columns =
           widened.completeColumns(columns.subList(0, columns.size() - 1), columns.getLast());
@@ -343,7 +279,6 @@ public final class RecentRows {
       copy.insertStamps.add(getInsertStamp(row));
       copy.deleteStamps.add(findDeleteStamp(row));
     }
-    copy.patches = MovedPatches.movePatches(patches, row -> Arrays.binarySearch(rows, row));
     return copy;
   }
 }

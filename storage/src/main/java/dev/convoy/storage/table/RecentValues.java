@@ -1,11 +1,9 @@
 package dev.convoy.storage.table;
 
-import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Some columns of recent rows. Flat vectors repeat the initial value of an added column for every
@@ -45,32 +43,6 @@ public final class RecentValues {
 
   RecentValues selectColumns(int[] columnIndexes) {
     return new RecentValues(Arrays.stream(columnIndexes).mapToObj(columns::get).toList(), rowCount);
-  }
-
-  RecentValues concatenate(RecentValues other) {
-    if (rowCount == 0 || other.rowCount == 0) {
-      return rowCount == 0 ? other : this;
-    }
-    return new RecentValues(
-        IntStream.range(0, columns.size())
-            .mapToObj(
-                i ->
-                    RecentColumn.copyOf(
-                        columns.get(i).readRange(0, rowCount),
-                        other.columns.get(i).readRange(0, other.rowCount)))
-            .toList(),
-        rowCount + other.rowCount);
-  }
-
-  /** Returns the rows whose LONG column is in {@code set}. */
-  RecentValues retainMembers(int columnIndex, ValueSet set) {
-    return copyRows(findMembers(columnIndex, set));
-  }
-
-  int[] findMembers(int columnIndex, ValueSet set) {
-    return IntStream.range(0, rowCount)
-        .filter(row -> columns.get(columnIndex).isMember(row, set))
-        .toArray();
   }
 
   List<RecentColumn> getColumns() {

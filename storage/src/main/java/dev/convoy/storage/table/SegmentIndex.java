@@ -34,7 +34,7 @@ public final class SegmentIndex {
   private @Nullable ColumnRanges ranges;
   private @Nullable ValueSet rowIds;
 
-  /** {@code markBytes} is the heap that the delete marks and patches take. */
+  /** {@code markBytes} is the heap that the delete marks take. */
   public record Totals(
       int segmentCount, long byteCount, long markBytes, long minimumId, long maximumId) {
     static final Totals NONE = new Totals(0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE);
@@ -43,7 +43,7 @@ public final class SegmentIndex {
       return new Totals(
           1,
           stored.segment().getByteCount(),
-          stored.estimateChangeBytes(),
+          stored.marks().estimateHeapBytes(),
           stored.id(),
           stored.id());
     }
@@ -71,17 +71,16 @@ public final class SegmentIndex {
     totals = sum;
   }
 
-  /** Creates a node that differs from {@code original} only in delete marks and patches. */
+  /** Creates a node that differs from {@code original} only in delete marks. */
   private SegmentIndex(
       SegmentIndex original,
       List<StoredSegment> members,
       List<SegmentIndex> children,
-      long addedMarkBytes,
-      boolean keepsRanges) {
+      long addedMarkBytes) {
     this.members = members;
     this.children = children;
     totals = original.totals.add(new Totals(0, 0, addedMarkBytes, Long.MAX_VALUE, Long.MIN_VALUE));
-    ranges = keepsRanges ? original.ranges : null;
+    ranges = original.ranges;
     rowIds = original.rowIds;
   }
 
@@ -99,7 +98,7 @@ public final class SegmentIndex {
     if (current == null) {
       current =
           Stream.concat(
-                  members.stream().map(ColumnRanges::of),
+                  members.stream().map(member -> ColumnRanges.of(member.segment())),
                   children.stream().map(SegmentIndex::getRanges))
               .reduce(ColumnRanges::union)
               .orElseThrow();
@@ -178,16 +177,14 @@ public final class SegmentIndex {
 
   private SegmentIndex replaceSortedMarks(List<StoredSegment> marked) {
     long addedBytes = 0;
-    boolean keepsRanges = true;
     if (children.isEmpty()) {
       List<StoredSegment> changed = new ArrayList<>(members);
       for (StoredSegment stored : marked) {
         StoredSegment replaced =
             changed.set(Collections.binarySearch(changed, stored, ORDER), stored);
-        addedBytes += stored.estimateChangeBytes() - replaced.estimateChangeBytes();
-        keepsRanges &= stored.patches().getLog().hasSameColumns(replaced.patches().getLog());
+        addedBytes += stored.marks().estimateHeapBytes() - replaced.marks().estimateHeapBytes();
       }
-      return new SegmentIndex(this, changed, children, addedBytes, keepsRanges);
+      return new SegmentIndex(this, changed, children, addedBytes);
     }
     List<SegmentIndex> changed = new ArrayList<>(children);
     for (int index = children.size() - 1, end = marked.size(); end > 0; index--) {
@@ -200,11 +197,10 @@ public final class SegmentIndex {
       if (start < end) {
         changed.set(index, child.replaceSortedMarks(marked.subList(start, end)));
         addedBytes += changed.get(index).totals.markBytes() - child.totals.markBytes();
-        keepsRanges &= changed.get(index).ranges != null;
       }
       end = start;
     }
-    return new SegmentIndex(this, members, changed, addedBytes, keepsRanges);
+    return new SegmentIndex(this, members, changed, addedBytes);
   }
 
   /** Returns the nodes that replace this one: none, one or two. */

@@ -1,12 +1,7 @@
 package dev.convoy.storage.table;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
-import dev.convoy.storage.segment.ColumnReader;
-import dev.convoy.storage.segment.PatchSelection;
-import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlException;
@@ -16,13 +11,9 @@ import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -187,70 +178,15 @@ public final class StoredTable {
   public record Contents(
       List<StoredSegment> segments, RecentValues recentRows, SegmentFiles.Pin pin) {}
 
-  public Contents captureContents(RowFilter filter, Visibility visibility) {
-    RecentValues recent;
-    SegmentFiles.Pin pin;
-    List<StoredSegment> candidates;
-    synchronized (this) {
-      StoredColumns.requireCompatible(descriptor, filter.getTable());
-      recent =
-          (Arrays.stream(filter.getStoredOrdinals())
-                      .allMatch(ordinal -> ordinal < descriptor.columns().size())
-                  ? recentRows
-                  : recentRows.widenTo(filter.getTable()))
-              .copyVisibleRows(filter, visibility);
-      candidates = segments.findSegments(filter::mayMatch);
-      pin = files.pin();
-    }
-    List<StoredSegment> views = new ArrayList<>(candidates.size());
-    candidates.forEach(stored -> stored.addViews(filter.getStoredOrdinals(), visibility, views));
-    return new Contents(views, recent, pin);
-  }
-
-  /**
-   * Returns, by id, the last versions of the undeleted rows that have a patch which passes {@code
-   * isIncluded}. Each has all stored columns and its id.
-   */
-  public NavigableMap<Long, Batch> readPatchedRows(Predicate<WriteStamp> isIncluded) {
-    NavigableMap<Long, Batch> rowsById = new TreeMap<>();
-    int[] ordinals =
-        IntStream.concat(
-                IntStream.range(0, descriptor.columns().size()),
-                IntStream.of(Segment.ROW_ID_ORDINAL))
-            .toArray();
-    Consumer<Batch> addRow =
-        row ->
-            rowsById.put(
-                (Long) requireNonNull(row.getVector(ordinals.length - 1).getValue(0)), row.copy());
-    PatchSelection latest = recentRows.getPatches().selectPatches(DeleteFilter.NOT_ABORTED);
-    recentRows
-        .getPatches()
-        .forEachPatch(
-            (stamp, row) -> {
-              if (isIncluded.test(stamp) && recentRows.findDeleteStamp(row) == null) {
-                addRow.accept(
-                    recentRows.copyPatchedRows(ordinals, new int[] {row}, latest).readRange(0, 1));
-              }
-            });
-    ColumnReader[] readers =
-        Arrays.stream(ordinals)
-            .mapToObj(ordinal -> ColumnReader.create(descriptor, ordinal))
-            .toArray(ColumnReader[]::new);
-    RowSelection selection = new RowSelection();
-    for (StoredSegment stored : getSegments()) {
-      Segment view = stored.createView(DeleteFilter.NOT_ABORTED);
-      stored
-          .patches()
-          .forEachPatch(
-              (stamp, position) -> {
-                if (isIncluded.test(stamp) && stored.marks().findStamp(position) == null) {
-                  var _ = selection.selectPosition(view, 0, position);
-                  Arrays.stream(readers).forEach(reader -> reader.open(view));
-                  addRow.accept(ColumnReader.readBatch(readers, selection));
-                }
-              });
-    }
-    return rowsById;
+  public synchronized Contents captureContents(RowFilter filter, Visibility visibility) {
+    StoredColumns.requireCompatible(descriptor, filter.getTable());
+    RecentValues recent =
+        (Arrays.stream(filter.getStoredOrdinals())
+                    .allMatch(ordinal -> ordinal < descriptor.columns().size())
+                ? recentRows
+                : recentRows.widenTo(filter.getTable()))
+            .copyVisibleRows(filter, visibility);
+    return new Contents(segments.findSegments(filter::mayMatch), recent, files.pin());
   }
 
   /** Counts the rows that exist if every pending transaction commits. */
@@ -372,9 +308,18 @@ public final class StoredTable {
         getRecentRows());
   }
 
-  synchronized void setRecentPatches(RowPatches patches) {
-    recentRows.setPatches(patches);
-    recentBytes = recentRows.estimateHeapBytes();
+  /**
+   * Marks the rows at {@code locations}, which {@link RowLocations#find} returned since the last
+   * change. See {@link DeleteMarks#add} for {@code horizon}.
+   */
+  public void markDeleted(RowLocations locations, WriteStamp stamp, long horizon) {
+
+    List<StoredSegment> marked = new ArrayList<>(locations.segmentRows().size());
+    for (RowLocations.SegmentRows rows : locations.segmentRows()) {
+      marked.add(
+          rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp, horizon)));
+    }
+    replaceMarks(locations.recentRows(), stamp, marked);
   }
 
   /** Marks {@code deletedRecentRows}, and adopts the marks of the segments in {@code marked}. */

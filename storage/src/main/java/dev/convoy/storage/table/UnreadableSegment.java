@@ -14,5 +14,4 @@ public record UnreadableSegment(
     String checksum,
     WriteStamp stamp,
     DeleteMarks marks,
-    RowPatches patches,
     String failureMessage) {}

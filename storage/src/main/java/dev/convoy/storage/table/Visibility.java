@@ -13,29 +13,20 @@ import org.jspecify.annotations.Nullable;
  * Decides which inserts and deletes a scan sees.
  *
  * @param version the newest visible version of rows in merged segments
- * @param changes null unless the scan returns only changed rows
+ * @param selectsDeletedRows whether the scan returns the rows whose delete it sees, instead of the
+ *     others
  */
 public record Visibility(
     long version,
     Predicate<WriteStamp> seesInsert,
     DeleteFilter seesDelete,
-    DeleteFilter seesPatch,
-    @Nullable RowChanges changes) {
+    boolean selectsDeletedRows) {
   /** Sees the rows that exist if every pending transaction commits. */
   public static final Visibility PROBABLE_ROWS =
-      new Visibility(WriteStamp.PENDING, DeleteFilter.NOT_ABORTED, DeleteFilter.NOT_ABORTED);
+      new Visibility(WriteStamp.PENDING, stamp -> !stamp.isAborted(), DeleteFilter.NOT_ABORTED);
 
-  Visibility(long version, DeleteFilter seesInsert, DeleteFilter seesDelete) {
-    this(version, seesInsert, seesDelete, seesInsert, null);
-  }
-
-  boolean selectsChanges() {
-    return changes != null;
-  }
-
-  /** Returns whether the scan returns the rows whose delete it sees, instead of the others. */
-  public boolean selectsDeletedRows() {
-    return changes instanceof RowChanges.DeletesAfter;
+  Visibility(long version, Predicate<WriteStamp> seesInsert, DeleteFilter seesDelete) {
+    this(version, seesInsert, seesDelete, false);
   }
 
   /**
@@ -56,9 +47,7 @@ public record Visibility(
           new Visibility(
               snapshot.version(),
               isVisible.and(stamp -> stamp.getTransaction().equals(snapshot.transaction())),
-              isVisible,
-              isVisible,
-              snapshot.changes());
+              isVisible);
       case RowChanges.DeletesAfter(long baseVersion) -> {
         Set<TransactionId> baseCommits =
             snapshot.outcomes().stream()
@@ -72,7 +61,7 @@ public record Visibility(
                 isVisible
                     .includesPending()
                     .and(stamp -> !baseCommits.contains(stamp.getTransaction())));
-        yield new Visibility(snapshot.version(), isVisible, isNew, isVisible, snapshot.changes());
+        yield new Visibility(snapshot.version(), isVisible, isNew, true);
       }
     };
   }
@@ -84,7 +73,7 @@ public record Visibility(
   public static Visibility forKeyCheck(TransactionId transaction) {
     return new Visibility(
         WriteStamp.PENDING,
-        DeleteFilter.NOT_ABORTED,
+        stamp -> !stamp.isAborted(),
         DeleteFilter.selectThrough(
             WriteStamp.PENDING, stamp -> stamp.getTransaction().equals(transaction)));
   }
@@ -95,12 +84,11 @@ public record Visibility(
         version,
         seesInsert.and(stamp -> !stamp.isPending() || stamp.isPendingElsewhere(transaction)),
         seesDelete,
-        seesPatch,
-        changes);
+        selectsDeletedRows);
   }
 
   boolean seesRow(WriteStamp insert, @Nullable WriteStamp delete) {
     return seesInsert.test(insert)
-        && (delete != null && seesDelete.test(delete)) == selectsDeletedRows();
+        && (delete != null && seesDelete.test(delete)) == selectsDeletedRows;
   }
 }

@@ -25,6 +25,7 @@ import dev.convoy.types.vector.KeyIndex;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -46,7 +47,7 @@ final class ConflictChecks {
       RowLocations locations,
       TransactionId transaction,
       Function<WriteStamp, CommandResult> onLock) {
-    if (locations.matches().size() < rowIds.length) {
+    if (locations.rowCount() < rowIds.length) {
       return Arrays.stream(rowIds).distinct().count() < rowIds.length
           ? rejectRepeatedDelete(table)
           : new CommandResult.Conflict();
@@ -61,7 +62,9 @@ final class ConflictChecks {
       TransactionId transaction,
       Function<WriteStamp, CommandResult> onLock) {
     CommandResult result = CommandResult.ACCEPTED;
-    for (RowLocations.Match row : locations.matches()) {
+    for (Iterator<RowLocations.RowStamps> rows = locations.streamStamps(table).iterator();
+        rows.hasNext(); ) {
+      RowLocations.RowStamps row = rows.next();
       WriteStamp delete = row.delete();
       if (delete != null) {
         if (delete.isCommitted()) {
@@ -84,12 +87,13 @@ final class ConflictChecks {
    */
   static CommandResult checkRowsExist(StoredTable table, long[] rowIds, TransactionId transaction) {
     RowLocations locations = RowLocations.find(table, rowIds, transaction);
-    List<RowLocations.Match> rows =
-        locations.matches().stream()
+    List<RowLocations.RowStamps> rows =
+        locations
+            .streamStamps(table)
             .filter(row -> !row.insert().isPendingElsewhere(transaction))
             .toList();
     boolean hasConflict = rows.size() < rowIds.length;
-    for (RowLocations.Match row : rows) {
+    for (RowLocations.RowStamps row : rows) {
       WriteStamp delete = row.delete();
       if (delete != null && delete.isPendingElsewhere(transaction)) {
         return new CommandResult.Blocked(delete.getTransaction(), delete.getStatementNumber());
@@ -170,8 +174,9 @@ final class ConflictChecks {
         (Long)
             requireNonNull(
                 keysAndRowIds.getVector(keysAndRowIds.getColumnCount() - 1).getValue(row));
-    RowLocations.Match stamps =
-        RowLocations.find(table, new long[] {rowId}, transaction).matches().stream()
+    RowLocations.RowStamps stamps =
+        RowLocations.find(table, new long[] {rowId}, transaction)
+            .streamStamps(table)
             .findFirst()
             .orElseThrow();
     if (stamps.insert().isPendingElsewhere(transaction)) {

@@ -5,7 +5,6 @@ import dev.convoy.storage.RowIds;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
-import dev.convoy.storage.table.RowReplacement;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.types.SqlType;
@@ -19,7 +18,6 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +33,6 @@ public final class PayloadEncoder {
   private static final byte SEGMENT = 2;
   // A bit of the last byte.
   private static final byte REINSERTED = 4;
-  // A bit of the last byte: a mask of changed columns for each row follows the row list.
-  private static final byte HAS_MASKS = 8;
   private static final int MIN_SEGMENT_ROW_COUNT = 512;
   private static final int MIN_SEGMENT_BYTES = 1 << 18;
   // Replicas hold row lists in the heap until the commit, which would limit the size of a load.
@@ -223,40 +219,6 @@ public final class PayloadEncoder {
     return (payload[payload.length - 1] & REINSERTED) != 0;
   }
 
-  /**
-   * Returns {@code payload} with a {@linkplain RowReplacement#pairRows mask} for each row, unless
-   * it is a segment or no row can patch.
-   */
-  public static byte[] addColumnMasks(byte[] payload, Supplier<long[]> maskSupplier) {
-    long[] masks = isSegment(payload) ? new long[0] : maskSupplier.get();
-    if (Arrays.stream(masks).allMatch(mask -> mask < 0)) {
-      return payload;
-    }
-    ByteWriter output = new ByteWriter(payload.length + 3 * masks.length);
-    output.writeBytes(payload, 0, payload.length - 1);
-    Arrays.stream(masks).forEach(output::writeVarLong);
-    output.writeByte(ROWS | HAS_MASKS);
-    return output.toByteArray();
-  }
-
-  static boolean hasColumnMasks(byte[] payload) {
-    return payload.length > 0 && (payload[payload.length - 1] & HAS_MASKS) != 0;
-  }
-
-  /**
-   * Lets the rows of {@code payload}, which has masks, patch their predecessors, and returns the
-   * others.
-   */
-  static Batch pairRows(byte[] payload, List<SqlType> types, RowReplacement replacement) {
-    ByteReader input = new ByteReader(payload);
-    Batch rows = readRowList(input, types);
-    long[] masks = new long[rows.getRowCount()];
-    for (int row = 0; row < masks.length; row++) {
-      masks[row] = input.readVarLong();
-    }
-    return replacement.pairRows(rows, masks);
-  }
-
   public static void writeRowList(Batch rows, ByteWriter output) {
     output.writeVarLong(rows.getRowCount());
     for (int row = 0; row < rows.getRowCount(); row++) {
@@ -267,10 +229,7 @@ public final class PayloadEncoder {
   }
 
   public static Batch readRowList(byte[] bytes, List<SqlType> types) {
-    return readRowList(new ByteReader(bytes), types);
-  }
-
-  private static Batch readRowList(ByteReader input, List<SqlType> types) {
+    ByteReader input = new ByteReader(bytes);
     int rowCount = input.readLength();
     FlatVector[] vectors = types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
     for (FlatVector vector : vectors) {

@@ -12,8 +12,6 @@ import dev.convoy.storage.segment.SearchKeys;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.table.RangeSearch;
 import dev.convoy.storage.table.RowLocations;
-import dev.convoy.storage.table.RowPatches;
-import dev.convoy.storage.table.RowReplacement;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
@@ -51,8 +49,6 @@ final class PrepareExecution {
   private final WriteStamp stamp;
   private @Nullable SqlException corruption;
   private boolean isCommitted;
-  // The rows of the payload that have not become patches, or null for all.
-  private @Nullable Batch unpairedRows;
   private boolean isUnverified;
   private long rangeRowCount;
   private @Nullable WriteStamp blockingStamp;
@@ -170,7 +166,7 @@ final class PrepareExecution {
     corruption = table.findDamageError(prepare.table()).orElse(null);
     CommandResult result = runReadingSegments(() -> checkRows(table), CommandResult.ACCEPTED);
     if (result instanceof CommandResult.Accepted) {
-      result = runReadingSegments(() -> deleteRows(table, payload), new CommandResult.Conflict());
+      result = runReadingSegments(() -> deleteRows(table), new CommandResult.Conflict());
     }
     if (result instanceof CommandResult.Accepted && payload.length > 0) {
       result = insertPayload(table, payload);
@@ -207,7 +203,7 @@ final class PrepareExecution {
         : ConflictChecks.checkRowsExist(table, rowIds, prepare.transaction());
   }
 
-  private CommandResult deleteRows(StoredTable table, byte[] payload) {
+  private CommandResult deleteRows(StoredTable table) {
     if (prepare.deletedRange() != null) {
       return deleteRange(table, prepare.deletedRange());
     }
@@ -222,14 +218,7 @@ final class PrepareExecution {
             ? ConflictChecks.checkLocks(table, locations, writer, this::handleLock)
             : ConflictChecks.checkDeletes(table, rowIds, locations, writer, this::handleLock);
     if (result instanceof CommandResult.Accepted) {
-      RowReplacement replacement = new RowReplacement(table, locations, stamp);
-      TableDescriptor columns = StoredColumns.describe(prepare.table());
-      if (PayloadEncoder.hasColumnMasks(payload)
-          && StoredColumns.startsWith(table.getDescriptor(), columns)) {
-        unpairedRows =
-            PayloadEncoder.pairRows(payload, StoredTable.getTypesWithRowId(columns), replacement);
-      }
-      replacement.changeRows(state.getMarkHorizon());
+      table.markDeleted(locations, stamp, state.getMarkHorizon());
     }
     return result;
   }
@@ -324,10 +313,7 @@ final class PrepareExecution {
   }
 
   private CommandResult insertRows(StoredTable table, TableDescriptor columns, byte[] payload) {
-    Batch rows =
-        unpairedRows != null
-            ? unpairedRows
-            : PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns));
+    Batch rows = PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns));
     CommandResult result =
         checkPrimaryKeys(
             table,
@@ -341,7 +327,7 @@ final class PrepareExecution {
                                     ? rows.getColumnCount() - 1
                                     : ordinal)
                         .toArray()));
-    if (result instanceof CommandResult.Accepted && rows.getRowCount() > 0) {
+    if (result instanceof CommandResult.Accepted) {
       table.appendRows(rows, stamp);
     }
     return result;
@@ -364,7 +350,6 @@ final class PrepareExecution {
               checksum,
               stamp,
               RestoredPayload.createMarks(payload, stamp),
-              RowPatches.NONE,
               System.nanoTime()));
       transaction.firstSegmentIds.putIfAbsent(descriptor.tableId(), segmentId);
     } else {

@@ -11,7 +11,6 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.RecentRows;
-import dev.convoy.storage.table.RowPatches;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
@@ -20,7 +19,6 @@ import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -153,28 +151,21 @@ public final class PreservedRows {
             .sorted(Comparator.comparingLong(StoredSegment::id))
             .toList();
     for (StoredSegment stored : pending) {
-      runUnlessCorrupt(
-          table,
-          () ->
-              addSegment(
-                  findWiderColumns(stored.stamp()).orElse(table.getDescriptor()),
-                  state.files.duplicateSegment(stored.segment()),
-                  stored.checksum(),
-                  commitMarks(stored)));
-    }
-  }
-
-  private void runUnlessCorrupt(StoredTable table, Runnable copy) {
-    try {
-      copy.run();
-    } catch (SqlException e) {
-      if (!state.files.isPermanentCorruption(e)) {
-        throw e;
+      try {
+        addSegment(
+            findWiderColumns(stored.stamp()).orElse(table.getDescriptor()),
+            state.files.duplicateSegment(stored.segment()),
+            stored.checksum(),
+            commitMarks(stored));
+      } catch (SqlException e) {
+        if (!state.files.isPermanentCorruption(e)) {
+          throw e;
+        }
+        LOGGER.error(
+            "Cannot preserve uncommitted rows of table {}: {}",
+            table.getDescriptor().name(),
+            e.getMessage());
       }
-      LOGGER.error(
-          "Cannot preserve uncommitted rows of table {}: {}",
-          table.getDescriptor().name(),
-          e.getMessage());
     }
   }
 
@@ -191,7 +182,6 @@ public final class PreservedRows {
     WriteStamp committed = WriteStamp.ofOutcome(lossVersion);
     @Nullable WriteStamp[] stamps = new WriteStamp[stored.segment().getRowCount()];
     stored.marks().forEachMark((_, position) -> stamps[position] = committed);
-    stored.patches().forEachPatch((_, position) -> stamps[position] = committed);
     return DeleteMarks.collect(stamps);
   }
 
@@ -205,7 +195,6 @@ public final class PreservedRows {
                 checksum,
                 WriteStamp.ofOutcome(lossVersion),
                 marks,
-                RowPatches.NONE,
                 System.nanoTime()));
   }
 
@@ -213,19 +202,8 @@ public final class PreservedRows {
     RecentRows recent = table.getRecentRows();
     TableDescriptor columns = table.getDescriptor();
     WriteStamp committed = WriteStamp.ofOutcome(lossVersion);
-    BitSet patchedRows = new BitSet();
-    recent.getPatches().forEachPatch((_, row) -> patchedRows.set(row));
-    runUnlessCorrupt(
-        table,
-        () ->
-            table
-                .readPatchedRows(this::needsCopy)
-                .values()
-                .forEach(row -> getOrCreateCopy(columns).appendRows(row, committed)));
     for (int row = 0; row < recent.getRowCount(); row++) {
-      if (!patchedRows.get(row)
-          && needsCopy(recent.getInsertStamp(row))
-          && recent.findDeleteStamp(row) == null) {
+      if (needsCopy(recent.getInsertStamp(row)) && recent.findDeleteStamp(row) == null) {
         getOrCreateCopy(columns)
             .appendRows(
                 recent.getValues(columns.columns().size()).readRange(row, row + 1), committed);

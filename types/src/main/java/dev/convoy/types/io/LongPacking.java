@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * widens one block. Wide values that are all multiples of 1,000 or 1,000,000, such as most
  * timestamps, are divided first.
  */
-public final class LongPacking {
+final class LongPacking {
   private static final int BLOCK_SIZE = 64;
   // One unaligned 8-byte access covers a value of up to 56 bits at any bit offset.
   private static final int MAX_PACKED_WIDTH = 56;
@@ -16,8 +16,7 @@ public final class LongPacking {
 
   private LongPacking() {}
 
-  public static void write(
-      long[] values, boolean @Nullable [] nulls, int count, ByteWriter output) {
+  static void write(long[] values, boolean @Nullable [] nulls, int count, ByteWriter output) {
     long[] source = nulls == null ? values : fillNulls(values, nulls, count);
     long divisor = 1;
     while (divisor < 1_000_000
@@ -51,7 +50,7 @@ public final class LongPacking {
     output.writeLong(0);
   }
 
-  public static void read(ByteReader input, long[] values, int count) {
+  static void read(ByteReader input, long[] values, int count) {
     long divisor = input.readVarLong();
     long minimum = 0;
     for (int start = 0; start < count; start += BLOCK_SIZE) {
