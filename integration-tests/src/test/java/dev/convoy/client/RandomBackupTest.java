@@ -50,26 +50,31 @@ class RandomBackupTest {
           "SELECT kind, name, definition FROM convoy.definitions WHERE definition NOT LIKE '%outsider%' AND name NOT LIKE 'the future tables %'");
 
   private static TestCluster source;
-  private static TestCluster target;
+  private static List<TestCluster> targets;
 
   // These sessions predate all default settings.
   private static SqlClient writer;
-  private static SqlClient reader;
+  private static List<SqlClient> readers;
 
   @BeforeAll
   static void startClusters() throws SQLException {
     source = new TestCluster(1, 2);
-    target = new TestCluster(1, 3);
+    targets = List.of(new TestCluster(1, 3), new TestCluster(1, 2));
     writer = new SqlClient(source.connect(1));
-    reader = new SqlClient(target.connect(1));
+    readers =
+        List.of(
+            new SqlClient(targets.getFirst().connect(1)),
+            new SqlClient(targets.getLast().connect(1)));
   }
 
   @AfterAll
   static void stopClusters() throws SQLException {
     writer.close();
-    reader.close();
+    for (SqlClient reader : readers) {
+      reader.close();
+    }
     source.close();
-    target.close();
+    targets.forEach(TestCluster::close);
   }
 
   static LongStream listSeeds() {
@@ -80,6 +85,20 @@ class RandomBackupTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void restoresAnEqualDatabase(long seed, @TempDir Path directory) throws Exception {
+    compareRestoredDatabase(seed, 0, "--directory=" + directory);
+  }
+
+  /** Every other target has the shard count of the source. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void restoresAnEqualDatabaseFromARepository(long seed, @TempDir Path directory) throws Exception {
+    compareRestoredDatabase(seed, Math.floorMod(seed, targets.size()), "--repository=" + directory);
+  }
+
+  private static void compareRestoredDatabase(long seed, int targetIndex, String locationOption)
+      throws Exception {
+    TestCluster target = targets.get(targetIndex);
+    SqlClient reader = readers.get(targetIndex);
     TransferCommands.clearCluster(writer);
     TransferCommands.clearCluster(reader);
     Random random = new Random(seed);
@@ -96,13 +115,12 @@ class RandomBackupTest {
             ZONES.get(random.nextInt(ZONES.size())),
             source,
             "backup",
-            "--directory",
-            directory,
+            locationOption,
             "--part-rows=" + (2 + random.nextInt(9)));
     assertThat(backup.exitStatus()).as("%s%s", backup.output(), description).isZero();
     CommandResult restore =
         runCommandInZone(
-            ZONES.get(random.nextInt(ZONES.size())), target, "restore", "--directory", directory);
+            ZONES.get(random.nextInt(ZONES.size())), target, "restore", locationOption);
     assertThat(restore.exitStatus()).as("%s%s", restore.output(), description).isZero();
 
     String settingName = targetSetting.substring(0, targetSetting.indexOf(' '));
