@@ -63,6 +63,9 @@ public interface Cluster extends AutoCloseable {
    */
   ClusterStatus getKnownMembers();
 
+  /** Returns whether this node believes that it leads the metadata group, without blocking. */
+  boolean isMetadataLeader();
+
   /**
    * Returns whether this node has seen that {@code nodeId} was removed or abandoned, without
    * blocking.

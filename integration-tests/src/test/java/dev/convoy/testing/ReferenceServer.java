@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A PostgreSQL server with locale C, which gives the expected answers. It lasts until the JVM
- * exits.
+ * A PostgreSQL server with locale C, which gives the expected answers. The shared one lasts until
+ * the JVM exits.
  */
-public final class ReferenceServer {
+public final class ReferenceServer implements AutoCloseable {
   private static final Path DEBIAN_INSTALLATIONS = Path.of("/usr/lib/postgresql");
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
@@ -27,7 +27,16 @@ public final class ReferenceServer {
   private final Path directory;
   private final int port = PortRange.reserve().getFirstPort();
 
-  private ReferenceServer() throws IOException {
+  private final @Nullable Path installation;
+  private final String options;
+
+  /**
+   * Starts the server in {@code installation}, or the system's if that is null, with further {@code
+   * options}.
+   */
+  public ReferenceServer(@Nullable Path installation, String options) throws IOException {
+    this.installation = installation;
+    this.options = options;
     directory = Files.createTempDirectory("convoy-postgres");
     if (IS_ROOT) {
       CommandResult.run(Map.of(), List.of("chown", "postgres", directory.toString()))
@@ -40,6 +49,10 @@ public final class ReferenceServer {
         "--locale=C",
         "--encoding=UTF8",
         "--no-sync");
+    start();
+  }
+
+  public void start() {
     runProgram(
         "pg_ctl",
         "start",
@@ -49,13 +62,14 @@ public final class ReferenceServer {
             + port
             + " -h 127.0.0.1 -k "
             + directory
-            + " -c fsync=off -c jit=off -c log_min_messages=fatal");
+            + " -c fsync=off -c jit=off -c log_min_messages=fatal "
+            + options);
   }
 
   public static synchronized ReferenceServer getShared() throws IOException {
     if (shared == null) {
-      shared = new ReferenceServer();
-      Runtime.getRuntime().addShutdownHook(new Thread(shared::stop));
+      shared = new ReferenceServer(null, "");
+      Runtime.getRuntime().addShutdownHook(new Thread(shared::close));
     }
     return shared;
   }
@@ -69,8 +83,18 @@ public final class ReferenceServer {
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=convoy");
   }
 
-  private void stop() {
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Stops without a checkpoint, as a crash does. */
+  public void kill() {
     runProgram("pg_ctl", "stop", "--mode=immediate");
+  }
+
+  @Override
+  public void close() {
+    kill();
     CommandResult.run(Map.of(), List.of("rm", "-rf", directory.toString())).getCheckedOutput();
   }
 
@@ -78,7 +102,10 @@ public final class ReferenceServer {
   private void runProgram(String name, String... arguments) {
     List<String> command =
         new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
-    command.add(findProgram(name));
+    command.add(
+        installation == null
+            ? findProgram(name)
+            : installation.resolve("bin").resolve(name).toString());
     command.addAll(List.of(arguments));
     CommandResult.run(Map.of("PGDATA", directory.toString()), command).getCheckedOutput();
   }

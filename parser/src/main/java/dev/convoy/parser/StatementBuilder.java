@@ -428,6 +428,11 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
   }
 
   @Override
+  public Statement visitSubscription(PostgresParser.SubscriptionContext context) {
+    return SubscriptionBuilder.buildStatement(context.subscriptionStatement());
+  }
+
+  @Override
   public Statement visitAccessControl(PostgresParser.AccessControlContext context) {
     return new AccessControlBuilder().visit(context.accessControlStatement());
   }

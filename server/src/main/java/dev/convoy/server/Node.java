@@ -7,10 +7,13 @@ import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.http.HttpEndpoint;
 import dev.convoy.server.http.NodeMetrics;
 import dev.convoy.server.http.NodeStates;
+import dev.convoy.server.http.SubscriptionReport;
 import dev.convoy.server.protocol.SqlListener;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.security.Credentials;
+import dev.convoy.server.session.InternalSession;
 import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.subscription.SubscriptionService;
 import dev.convoy.server.system.SystemActions;
 import dev.convoy.server.warmup.WarmUp;
 import dev.convoy.transport.Transport;
@@ -38,6 +41,7 @@ public final class Node implements AutoCloseable {
   private final Transport transport;
   private final NodeServices services;
   private final WarmUp warmUp;
+  private final SubscriptionService subscriptions;
   private final HttpEndpoint httpEndpoint;
 
   /** Starts the node, which is RECOVERING until it has reached its peers. */
@@ -69,6 +73,10 @@ public final class Node implements AutoCloseable {
     warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), services);
     cluster.trackWarmUp(warmUp::getPhase);
     registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
+    registry.register(new SubscriptionReport(services));
+    subscriptions =
+        new SubscriptionService(
+            services, transport, (role, name) -> new InternalSession(services, role, name));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
     if (credentials != null) {
       services.administratorPassword().startRefreshing();
@@ -108,6 +116,7 @@ public final class Node implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    subscriptions.close();
     httpEndpoint.close();
     warmUp.close();
     services.cluster().handOverLeadership();

@@ -11,6 +11,8 @@ import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.SubscribedTable;
+import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.cluster.schema.TableDamage;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -27,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,9 +124,21 @@ final class CatalogState {
         .forEach(change -> TableDamage.rejectMarkedTable(contents, change.tableId()));
     newContents = editor.applyChanges(TableDamage.planRemovals(contents, droppedIds));
 
+    if (!contents.getMap(CatalogMap.SUBSCRIBED_TABLES).isEmpty()
+        && editor.getChangedKeys().stream().noneMatch(CatalogState::isSubscriptionPosition)) {
+      // A statement whose snapshot is older than the subscription has not been refused.
+      Stream.concat(
+              request.tableChanges().stream().map(CommitRequest.TableChange::tableId),
+              droppedIds.stream())
+          .flatMap(tableId -> contents.findRelationOfTable(tableId).stream())
+          .forEach(table -> SubscribedTable.requireWritable(contents, table));
+    }
+
     if (!editor.getChangedKeys().isEmpty()) {
       contents = newContents;
-      contentsIndex = index;
+      if (!editor.getChangedKeys().stream().allMatch(CatalogState::isSubscriptionPosition)) {
+        contentsIndex = index;
+      }
       editor.getChangedKeys().forEach(key -> recentChanges.recordChange(key, index));
       editor.getDroppedRelationIds().forEach(sequences::removeCounters);
     }
@@ -134,6 +149,10 @@ final class CatalogState {
     }
     droppedIds.forEach(tableId -> tables.removeTable(tableId, index));
     return droppedIds;
+  }
+
+  private static boolean isSubscriptionPosition(CatalogKey<?, ?> key) {
+    return key.map().equals(CatalogMap.SUBSCRIPTION_POSITIONS);
   }
 
   private void requireWrittenTables(CommitRequest request, Set<Long> createdIds) {
@@ -191,6 +210,22 @@ final class CatalogState {
    */
   List<SchemaChange> planRepairs(List<Integer> shardIds) {
     List<SchemaChange> changes = new ArrayList<>();
+    for (Subscription subscription : contents.getMap(CatalogMap.SUBSCRIPTIONS).values()) {
+      subscription
+          .listTables(contents)
+          .forEach(
+              (relationId, table) ->
+                  changes.add(
+                      new SchemaChange.Put(
+                          CatalogMap.SUBSCRIBED_TABLES.createEntry(
+                              relationId, table.requestCopy()))));
+      changes.add(
+          new SchemaChange.Put(
+              CatalogMap.SUBSCRIPTIONS.createEntry(
+                  subscription.name(),
+                  subscription.withFailure(
+                      Subscription.describeGap("an operator has accepted a loss of data")))));
+    }
     for (int snapshotId : contents.getMap(CatalogMap.RETAINED_SNAPSHOTS).keySet()) {
       changes.add(
           new SchemaChange.Put(CatalogMap.RETAINED_SNAPSHOTS.createEntry(snapshotId, null)));

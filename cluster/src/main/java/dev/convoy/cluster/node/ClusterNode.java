@@ -498,6 +498,11 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
+  public boolean isMetadataLeader() {
+    return leaders.getKnownLeaderId(Topology.METADATA_GROUP_ID) == nodeId;
+  }
+
+  @Override
   public List<Integer> listPlannerNodeIds() {
     int leaderId = leaders.getKnownLeaderId(Topology.METADATA_GROUP_ID);
     return topology.getTopology().nodes().stream()

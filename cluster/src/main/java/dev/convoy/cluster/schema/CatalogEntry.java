@@ -84,6 +84,16 @@ public sealed interface CatalogEntry {
   @Tag("Reservation")
   record Reservation(Long key, @Nullable Integer value) implements CatalogEntry {}
 
+  @Tag("SubscriptionEntry")
+  record SubscriptionEntry(String key, @Nullable Subscription value) implements CatalogEntry {}
+
+  @Tag("SubscriptionPositionEntry")
+  record SubscriptionPositionEntry(String key, @Nullable SubscriptionPosition value)
+      implements CatalogEntry {}
+
+  @Tag("SubscribedTableEntry")
+  record SubscribedTableEntry(Long key, @Nullable SubscribedTable value) implements CatalogEntry {}
+
   @Tag("ExclusiveWriter")
   record ExclusiveWriter(Long key, @Nullable TransactionId value) implements CatalogEntry {}
 

@@ -69,6 +69,24 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   public static final CatalogMap<Long, Integer> ROW_RESERVATIONS =
       new CatalogMap<>(CatalogEntry.Reservation.class, CatalogEntry.Reservation::new);
 
+  /** By name. */
+  public static final CatalogMap<String, Subscription> SUBSCRIPTIONS =
+      new CatalogMap<>(CatalogEntry.SubscriptionEntry.class, CatalogEntry.SubscriptionEntry::new);
+
+  /**
+   * By subscription name. A change of only this map keeps the catalog version, and so the cached
+   * plans.
+   */
+  public static final CatalogMap<String, SubscriptionPosition> SUBSCRIPTION_POSITIONS =
+      new CatalogMap<>(
+          CatalogEntry.SubscriptionPositionEntry.class,
+          CatalogEntry.SubscriptionPositionEntry::new);
+
+  /** By relation id. */
+  public static final CatalogMap<Long, SubscribedTable> SUBSCRIBED_TABLES =
+      new CatalogMap<>(
+          CatalogEntry.SubscribedTableEntry.class, CatalogEntry.SubscribedTableEntry::new);
+
   /** The last transaction that wrote while it held ACCESS EXCLUSIVE on a table, by relation id. */
   public static final CatalogMap<Long, TransactionId> EXCLUSIVE_WRITERS =
       new CatalogMap<>(CatalogEntry.ExclusiveWriter.class, CatalogEntry.ExclusiveWriter::new);
@@ -122,6 +140,7 @@ public final class CatalogMap<K extends Comparable<K>, V> {
       List.of(
           FIXED_OIDS,
           RECOVERED_TABLES,
+          SUBSCRIBED_TABLES,
           RELATION_PRIVILEGES,
           EXCLUSIVE_WRITERS,
           COMMENTS,

@@ -59,6 +59,7 @@ statement
     | (FETCH | MOVE) (NEXT | FORWARD)? (ALL | NUMBER)? (FROM | IN)? identifier # fetch
     | CLOSE (ALL | identifier) # closeCursor
     | UNLISTEN (STAR | identifier) # unlisten
+    | subscriptionStatement # subscription
     | accessControlStatement # accessControl
     ;
 
@@ -88,6 +89,20 @@ onCommit: ON COMMIT (DROP | (PRESERVE | DELETE) ROWS);
 
 ifExists: IF EXISTS;
 ifNotExists: IF NOT EXISTS;
+
+subscriptionStatement
+    : action=CREATE SUBSCRIPTION name=identifier CONNECTION string
+      PUBLICATION publications+=identifier (COMMA publications+=identifier)* (WITH optionList)?
+    | ALTER SUBSCRIPTION name=identifier
+      ( action=(ENABLE | DISABLE)
+      | action=CONNECTION string
+      | action=SET optionList
+      | REFRESH action=PUBLICATION (WITH optionList)?
+      | SET action=PUBLICATION publications+=identifier (COMMA publications+=identifier)* (WITH optionList)?
+      )
+    | action=DROP SUBSCRIPTION ifExists? name=identifier (CASCADE | RESTRICT)?
+    | action=WAIT FOR SUBSCRIPTION name=identifier LSN string
+    ;
 
 optionList: OPEN option (COMMA option)* CLOSE_PAREN;
 option: label EQUAL? (optionValue | OPEN optionValue (COMMA optionValue)* CLOSE_PAREN)?;
@@ -389,6 +404,7 @@ unreservedWord
     | SHOW | START | STDIN | STDOUT | TIES | TIME | TIMESTAMP | TRANSACTION | TRUNCATE | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UNLOGGED | UPDATE | VACUUM | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
     | CONNECTION | DATABASE | GLOBAL | OWNED | OWNER | PRESERVE | PRIVILEGES | REASSIGN | SCHEMA | SYSTEM | TABLES
+    | LSN | PUBLICATION | SUBSCRIPTION | WAIT
     | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID | COMMENT | REFRESH
     | DISABLE | ENABLE | POLICY | SECURITY
     | ACCESS | EXCLUSIVE | LOCK | MODE | NOWAIT | SHARE | EXCLUDING | INCLUDING | MATCHED | MERGE
@@ -438,6 +454,7 @@ UNCOMMITTED: 'UNCOMMITTED'; UNION: 'UNION'; UNIQUE: 'UNIQUE'; UNKNOWN: 'UNKNOWN'
 UPDATE: 'UPDATE'; USER: 'USER'; USING: 'USING'; VACUUM: 'VACUUM'; VALUES: 'VALUES'; VARIADIC: 'VARIADIC';
 VARYING: 'VARYING'; VERBOSE: 'VERBOSE'; VIEW: 'VIEW'; WHEN: 'WHEN'; WHERE: 'WHERE'; WINDOW: 'WINDOW'; WITH: 'WITH';
 WITHIN: 'WITHIN'; WITHOUT: 'WITHOUT'; WORK: 'WORK'; WRITE: 'WRITE'; YEAR: 'YEAR'; ZONE: 'ZONE';
+LSN: 'LSN'; PUBLICATION: 'PUBLICATION'; SUBSCRIPTION: 'SUBSCRIPTION'; WAIT: 'WAIT';
 CONNECTION: 'CONNECTION'; DATABASE: 'DATABASE'; GLOBAL: 'GLOBAL'; OWNED: 'OWNED'; OWNER: 'OWNER';
 PRESERVE: 'PRESERVE'; PRIVILEGES: 'PRIVILEGES'; REASSIGN: 'REASSIGN'; SCHEMA: 'SCHEMA'; SYSTEM: 'SYSTEM';
 TABLES: 'TABLES'; TEMP: 'TEMP'; TEMPORARY: 'TEMPORARY'; UNLISTEN: 'UNLISTEN'; UNTIL: 'UNTIL'; VALID: 'VALID';

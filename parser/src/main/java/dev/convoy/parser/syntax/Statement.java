@@ -255,6 +255,9 @@ public sealed interface Statement {
   /** UNLISTEN, which connection pools send. It has no effect, because LISTEN is refused. */
   record Unlisten() implements Statement {}
 
+  /** CREATE, ALTER, DROP or WAIT FOR SUBSCRIPTION. */
+  record SubscriptionCommand(SubscriptionStatement statement) implements Statement {}
+
   /** A statement that changes roles, owners or privileges. */
   sealed interface AccessControl extends Statement {
     /** The role name that stands for CURRENT_USER. No identifier is empty. */

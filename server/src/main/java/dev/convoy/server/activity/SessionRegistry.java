@@ -7,6 +7,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.Tag;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -72,8 +73,18 @@ public final class SessionRegistry {
   }
 
   /** Adds a session. {@code disconnector} closes its connection, without blocking. */
-  public synchronized SessionActivity register(
-      Role role, String clientAddress, Runnable disconnector) {
+  public SessionActivity register(Role role, String clientAddress, Runnable disconnector) {
+    return register(role, clientAddress, queryLog, disconnector);
+  }
+
+  /** Adds a session without a client, whose statements the node's query log omits. */
+  public SessionActivity registerInternal(Role role) {
+    return register(
+        role, "", new QueryLog(transport.getLocalNodeId(), new PrometheusRegistry()), () -> {});
+  }
+
+  private synchronized SessionActivity register(
+      Role role, String clientAddress, QueryLog sessionLog, Runnable disconnector) {
     int processId;
     do {
       sequence = (sequence + 1) % (1 << SEQUENCE_BITS);
@@ -86,7 +97,7 @@ public final class SessionRegistry {
             role,
             TemporarySchema.createName(transport.getLocalNodeId()),
             clientAddress,
-            queryLog,
+            sessionLog,
             disconnector);
     sessions.put(processId, session);
     sessionsByKey.put(session.getKey(), session);

@@ -73,6 +73,9 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable RoleIden
                 + ranking.unreachableNodeIds()),
         renderReplicaWarnings(status.orElse(observed)),
         new BackupStatusFormatter(node.backups().listStatuses()).renderTable(),
+        status.isEmpty()
+            ? Html.of("")
+            : new SubscriptionReport(node).renderTable(visibleOwner == null),
         renderRunningStatements(observed),
         renderStatements("Slowest statements of the last hour", ranking.statements().stream()),
         renderZones(status.orElse(observed)),

@@ -11,11 +11,12 @@ import java.util.regex.Pattern;
  * Removes passwords from the statements and errors that other sessions and the status page can see.
  */
 final class PasswordRedaction {
-  private static final Pattern AFTER_KEYWORD = Pattern.compile("(?is)\\b(password)\\b.*");
+  private static final Pattern AFTER_KEYWORD =
+      Pattern.compile("(?is)\\b(password|connection(?!\\s+limit\\b))\\b.*");
   // A mistyped statement can have its password anywhere after the role's name.
   private static final Pattern AFTER_ROLE_NAME =
       Pattern.compile(
-          "(?is)\\b(password|(?:role|user|group(?!\\s+by\\b))\\s+(?:\"[^\"]*\"|\\w++)?).*");
+          "(?is)\\b(password|connection|(?:subscription|role|user|group(?!\\s+by\\b))\\s+(?:\"[^\"]*\"|\\w++)?).*");
 
   // The search cannot be cancelled. The rest of a text is removed as if it had a password.
   private static final int MAX_SEARCHED_LENGTH = 1 << 15;

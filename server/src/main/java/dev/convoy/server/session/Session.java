@@ -98,6 +98,10 @@ public final class Session implements AutoCloseable {
     return activity;
   }
 
+  StatementContexts getContexts() {
+    return contexts;
+  }
+
   public SessionObjects getObjects() {
     return objects;
   }
@@ -437,6 +441,8 @@ public final class Session implements AutoCloseable {
           runCommand(
               close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR",
               () -> cursorRunner.closeCursor(close.name()));
+      case Statement.SubscriptionCommand command ->
+          InternalSession.runStatement(contexts, command.statement());
       case Statement.Unlisten _ -> new StatementResult.Command("UNLISTEN");
       case Statement.AccessControl statement ->
           retrier.runWrite(

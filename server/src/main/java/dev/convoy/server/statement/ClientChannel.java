@@ -9,6 +9,11 @@ public interface ClientChannel {
   /** Sends a notice if {@code state} is 00000 or 42622, else a warning. */
   void sendNotice(SqlState state, String message);
 
+  /** Returns whether the statements are those of a subscription, which may change its tables. */
+  default boolean isSubscriber() {
+    return false;
+  }
+
   /** Asks for the data of COPY FROM STDIN. */
   InputStream openCopyInput(int columnCount, boolean isBinary) throws IOException;
 }

@@ -14,6 +14,7 @@ import dev.convoy.server.activity.PausedResults;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionMemoryPool;
 import dev.convoy.server.activity.SessionRegistry;
+import dev.convoy.server.activity.SubscriptionMonitor;
 import dev.convoy.server.activity.TemporaryTableCleaner;
 import dev.convoy.server.activity.Workload;
 import dev.convoy.server.security.AdministratorPassword;
@@ -31,6 +32,7 @@ public record NodeServices(
     QueryCoordinator coordinator,
     ClusterQueryLog queryLog,
     Workload workload,
+    SubscriptionMonitor subscriptions,
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
     PlanCache planCache,
@@ -74,6 +76,7 @@ public record NodeServices(
             coordinator,
             new ClusterQueryLog(transport, queryLog),
             new Workload(transport, queryLog),
+            new SubscriptionMonitor(transport),
             sessions,
             new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
             planCache,

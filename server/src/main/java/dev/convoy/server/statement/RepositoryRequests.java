@@ -68,6 +68,7 @@ public final class RepositoryRequests {
             session.startTrace(SQL),
             Settings.DEFAULTS,
             node.workload(),
+            node.subscriptions(),
             () -> PlanningBasis.of(snapshot, node).createEnvironment(Settings.DEFAULTS).settings())
         .listDefinitions();
   }

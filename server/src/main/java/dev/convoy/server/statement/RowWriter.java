@@ -294,7 +294,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     }
   }
 
-  private void insertRows(WriteTarget target, Batch rows) {
+  void insertRows(WriteTarget target, Batch rows) {
     prepareToWrite();
     checkRows(target, rows);
     target.insertRows(rows);
@@ -312,7 +312,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     return new RowSelector(batch.getTypes()).selectRows(batch, rows, rows.length);
   }
 
-  private void updateRows(WriteTarget target, Batch addresses, Batch rows) {
+  void updateRows(WriteTarget target, Batch addresses, Batch rows) {
     prepareToWrite();
     checkRows(target, rows);
     target.updateRows(addresses, rows);

@@ -79,6 +79,7 @@ public record StatementContext(
         trace,
         settings,
         node.workload(),
+        node.subscriptions(),
         () -> PlanningBasis.of(snapshot, node).createEnvironment(settings).settings());
   }
 
@@ -140,6 +141,7 @@ public record StatementContext(
       Statement.Bindable statement, List<Constant> parameters, BoundStatement bound) {
     new PrivilegeChecker(authorizer, getCatalog(), statement, trace).checkChanges(bound);
     new DamageChecker(snapshot.getContents()).checkChanges(bound);
+    new SubscribedTableGuard(this).checkChanges(bound);
     trace.setParameters(parameters);
   }
 

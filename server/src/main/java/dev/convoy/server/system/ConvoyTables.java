@@ -35,6 +35,7 @@ final class ConvoyTables {
         createNodeTable(),
         StorageTables.createIndexTable(),
         IndexSuggestions.createTable(),
+        SubscriptionTables.createTable(),
         StorageTables.createSizeTable(),
         new VirtualTable<>(SCHEMA, "temporary_tables", ConvoyTables::listTemporaryTables)
             .addColumn("node_id", INTEGER, table -> TemporarySchema.getNodeId(table.schema()))

@@ -14,6 +14,7 @@ import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.activity.SubscriptionMonitor;
 import dev.convoy.server.activity.Workload;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Authorizer;
@@ -37,6 +38,7 @@ public record SystemContext(
     StatementTrace trace,
     Settings settings,
     Workload workload,
+    SubscriptionMonitor subscriptions,
     Supplier<OptimizerSettings> optimizerSettings) {
   public static final String DATABASE_NAME = Securable.DATABASE.name();
 

@@ -5,6 +5,7 @@ import static dev.convoy.cli.transfer.dump.DumpSyntax.compilePattern;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.table.TableColumn;
+import dev.convoy.server.subscription.TypeMapping;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -22,19 +23,6 @@ record ColumnConverter(
     DumpedViews views,
     DumpedSequences sequences,
     DumpReport report) {
-  /** Types that a cast accepts, but whose dumped values name objects of the source's catalog. */
-  private static final Pattern CATALOG_TYPE = compilePattern("\"?reg[a-z]+\"?(\\[])?");
-
-  /** Types that store their text, and have no equality and no order. */
-  private static final Pattern TEXT_EQUIVALENT = compilePattern("\"?xml\"?");
-
-  private static final Pattern BYTE_ORDER_COLLATION =
-      compilePattern("(\"?pg_catalog\"?\\.)?\"?(C|POSIX|default|ucs_basic)\"?");
-
-  /** Captures a type without the modifiers, which only round its input. */
-  private static final Pattern ROUNDING_TYPE =
-      compilePattern("(?:(timestamp|time|numeric)\\([-\\d,]+\\)|(interval)[ (][^\\[]*)(.*)");
-
   private static final Pattern CAST_LITERAL =
       compilePattern(
           "((?:'[^']*+')++|NULL)(?:::" + DumpSyntax.QUALIFIED_NAME + "[a-z ]*(?:\\[])?)?");
@@ -45,7 +33,7 @@ record ColumnConverter(
     String collation = column.collation();
     if (storedType.isEmpty()) {
       convertToText(table, column, "the type " + column.type());
-    } else if (collation != null && !BYTE_ORDER_COLLATION.matcher(collation).matches()) {
+    } else if (!TypeMapping.isSupportedCollation(collation)) {
       convertToText(table, column, "COLLATE " + collation);
     }
     String constraints = column.isNullable() ? "" : " NOT NULL";
@@ -68,24 +56,17 @@ record ColumnConverter(
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */
   private Optional<String> findStoredType(String label, String type) throws SQLException {
-    if (CATALOG_TYPE.matcher(type).matches()) {
-      return Optional.empty();
+    Optional<String> stored = TypeMapping.findStoredType(type, isValid("NULL::" + type));
+    if (!stored.orElse(type).equals(type)) {
+      report.addWriteDifference(label + ": the precision of " + type);
     }
-    boolean isValidCast = isValid("NULL::" + type);
-    Matcher rounding = ROUNDING_TYPE.matcher(type);
-    // A cast accepts the precision of a timestamp or an interval, but a column does not.
-    if (!rounding.matches()
-        || (isValidCast && (type.startsWith("numeric") || type.contains("(6)")))) {
-      return isValidCast ? Optional.of(type) : Optional.empty();
-    }
-    report.addWriteDifference(label + ": the precision of " + type);
-    return Optional.of(rounding.replaceFirst("$1$2$3"));
+    return stored;
   }
 
   private void convertToText(String table, DumpedTable.Column column, String lostProperty) {
     String label = table + "." + column.name();
     views.addChangedColumn(table, column.name());
-    if (TEXT_EQUIVALENT.matcher(column.type()).matches()
+    if (TypeMapping.isTextEquivalent(column.type())
         || textColumnNames.stream()
             .anyMatch(
                 List.of(

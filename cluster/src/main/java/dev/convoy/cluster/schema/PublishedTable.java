@@ -1,0 +1,107 @@
+package dev.convoy.cluster.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.Tag;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of a table in a PostgreSQL database, as far as its publications include it.
+ *
+ * @param keyNumbers the numbers of the unique columns that each update and delete names; empty if
+ *     there are none
+ * @param membership changes if the table leaves and rejoins a publication, or the publication's
+ *     options change
+ * @param isPublishedViaRoot whether the stream names this table in place of its partitions
+ * @param heaps the table itself, or its leaf partitions
+ */
+@Tag("PublishedTable")
+public record PublishedTable(
+    long oid,
+    String schema,
+    String name,
+    List<Attribute> attributes,
+    List<Integer> keyNumbers,
+    String membership,
+    boolean isPublishedViaRoot,
+    List<Heap> heaps) {
+  /**
+   * A column.
+   *
+   * @param typeName that of the base type, for a domain
+   * @param xmin the transaction that last changed the column's definition
+   */
+  @Tag("PublishedAttribute")
+  public record Attribute(
+      int number,
+      String name,
+      long typeOid,
+      int typeModifier,
+      String typeName,
+      @Nullable String collation,
+      long xmin) {}
+
+  /**
+   * A relation that stores rows.
+   *
+   * @param fileNode changes with TRUNCATE and with each rewrite
+   * @param isAttached whether it may have had rows before it became a partition
+   * @param rowFilter the condition of the published rows
+   */
+  @Tag("PublishedHeap")
+  public record Heap(long oid, long fileNode, boolean isAttached, String rowFilter) {}
+
+  /**
+   * Returns this definition as an earlier one of {@code successor}, whose columns correspond by
+   * name.
+   */
+  public PublishedTable renumberAs(PublishedTable successor) {
+    Map<String, Integer> numbers = new HashMap<>();
+    attributes.forEach(attribute -> numbers.put(attribute.name, -1 - numbers.size()));
+    successor.attributes.forEach(attribute -> numbers.put(attribute.name, attribute.number));
+    return new PublishedTable(
+        successor.oid,
+        schema,
+        name,
+        attributes.stream()
+            .map(
+                old ->
+                    new Attribute(
+                        requireNonNull(numbers.get(old.name)),
+                        old.name,
+                        old.typeOid,
+                        old.typeModifier,
+                        old.typeName,
+                        old.collation,
+                        old.xmin))
+            .toList(),
+        listKeyNames().stream().map(numbers::get).toList(),
+        membership,
+        isPublishedViaRoot,
+        heaps);
+  }
+
+  public String getLabel() {
+    return schema + "." + name;
+  }
+
+  public Optional<Attribute> findAttribute(int number) {
+    return attributes.stream().filter(attribute -> attribute.number() == number).findFirst();
+  }
+
+  public Optional<Heap> findHeap(long heapOid) {
+    return heaps.stream().filter(heap -> heap.oid() == heapOid).findFirst();
+  }
+
+  public List<String> listColumnNames() {
+    return attributes.stream().map(Attribute::name).toList();
+  }
+
+  public List<String> listKeyNames() {
+    return keyNumbers.stream().map(number -> findAttribute(number).orElseThrow().name()).toList();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.convoy.subscription;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import dev.convoy.testing.ReferenceServer;
+import dev.convoy.testing.SqlClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+
+/** A PostgreSQL server with logical replication. */
+final class SourceServer {
+  private SourceServer() {}
+
+  /**
+   * Skips the test for version 18 unless CONVOY_POSTGRES18 names an installation, as bin/test
+   * arranges.
+   */
+  static ReferenceServer start(int version) throws IOException {
+    String installation = System.getenv("CONVOY_POSTGRES18");
+    org.junit.jupiter.api.Assumptions.assumeTrue(
+        version != 18 || installation != null, "CONVOY_POSTGRES18 is not set");
+    return new ReferenceServer(
+        version == 18 ? Path.of(installation) : null,
+        "-c wal_level=logical -c shared_buffers=128MB -c work_mem=16MB -c max_connections=50");
+  }
+
+  static String formatCreate(String name, ReferenceServer source) {
+    return "CREATE SUBSCRIPTION %s CONNECTION 'host=127.0.0.1 port=%d user=convoy dbname=postgres' PUBLICATION %1$s"
+        .formatted(name, source.getPort());
+  }
+
+  /** Waits for the source's commits, and compares the rows of {@code queries}. */
+  static void assertSameRows(SqlClient source, SqlClient convoy, String name, String... queries)
+      throws SQLException {
+    try {
+      convoy.execute("SET statement_timeout = '60s'");
+      convoy.execute(
+          "WAIT FOR SUBSCRIPTION %s LSN '%s'"
+              .formatted(name, source.queryValue("SELECT pg_current_wal_lsn()")));
+    } catch (SQLException failure) {
+      throw new AssertionError(convoy.queryRows("TABLE convoy.subscriptions").toString(), failure);
+    }
+    for (String query : queries) {
+      assertThat(convoy.queryRows(query).stream().sorted().toList())
+          .as(query)
+          .isEqualTo(source.queryRows(query).stream().sorted().toList());
+    }
+  }
+
+  static void waitForState(SqlClient convoy, String name, String condition)
+      throws SQLException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (convoy
+        .queryRows(
+            "SELECT 1 FROM convoy.subscriptions WHERE name = '%s' AND %s"
+                .formatted(name, condition))
+        .isEmpty()) {
+      assertThat(stopwatch.elapsed())
+          .as("%s in %s", condition, convoy.queryRows("TABLE convoy.subscriptions"))
+          .isLessThan(Duration.ofMinutes(1));
+      Thread.sleep(20);
+    }
+  }
+}

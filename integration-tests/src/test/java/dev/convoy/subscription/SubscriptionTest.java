@@ -1,0 +1,325 @@
+package dev.convoy.subscription;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.ReferenceServer;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test subscribes to a schema of its own. */
+@ParameterizedClass
+@ValueSource(ints = {15, 18})
+class SubscriptionTest {
+  private static final String LONG_TEXT =
+      "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 300) n)";
+  private static final AtomicInteger SCHEMA_COUNT = new AtomicInteger();
+  private static TestCluster cluster;
+  private static ReferenceServer server;
+
+  @Parameter int version;
+
+  private final String name = "feed" + SCHEMA_COUNT.incrementAndGet();
+  private SqlClient source;
+  private SqlClient convoy;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(2, 4, "--replicas", "1");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeParameterizedClassInvocation
+  static void startSource(int version) throws IOException {
+    server = SourceServer.start(version);
+  }
+
+  @AfterParameterizedClassInvocation
+  static void stopSource() {
+    if (server != null) {
+      server.close();
+      server = null;
+    }
+  }
+
+  @BeforeEach
+  void createSchema() throws SQLException {
+    source = new SqlClient(server.connect());
+    convoy = new SqlClient(cluster.connect(1));
+    source.execute(
+        "CREATE SCHEMA %s; SET search_path = %1$s; CREATE PUBLICATION %1$s FOR TABLES IN SCHEMA %1$s"
+            .formatted(name));
+    convoy.execute("SET search_path = " + name);
+  }
+
+  @AfterEach
+  void dropSubscription() throws SQLException {
+    convoy.execute("DROP SUBSCRIPTION IF EXISTS " + name);
+    assertThat(source.queryRows("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"))
+        .isEmpty();
+    source.close();
+    convoy.close();
+  }
+
+  @Test
+  void followsEachReplicaIdentity() throws SQLException {
+    List<String> tables =
+        List.of("by_key", "by_index", "by_row", "without_key", "resharded", "replicated");
+    for (String table : tables) {
+      source.execute(
+          "CREATE TABLE %s (id int %s, code text NOT NULL, amount numeric, note text)"
+              .formatted(table, table.equals("without_key") ? "" : "PRIMARY KEY"));
+      source.execute(
+          "INSERT INTO %s SELECT i, 'c' || i, nullif(i, 3), %s FROM generate_series(1, 20) i"
+              .formatted(table, LONG_TEXT));
+    }
+    source.execute(
+        """
+        CREATE UNIQUE INDEX codes ON by_index (code); ALTER TABLE by_index REPLICA IDENTITY USING INDEX codes;
+        ALTER TABLE by_row REPLICA IDENTITY FULL; ALTER TABLE without_key REPLICA IDENTITY FULL;
+        INSERT INTO without_key VALUES (0, '', 1.0), (0, '', 1.0), (0, '', 1.00)""");
+    convoy.execute(
+        "CREATE SCHEMA "
+            + name
+            + """
+        ; CREATE TABLE resharded (note text, id bigint, code text, amount numeric, PRIMARY KEY (code, id));
+        CREATE INDEX by_id ON resharded (id) INCLUDE (amount);
+        CREATE TABLE replicated (id int PRIMARY KEY, code text, amount numeric, note text, spare int)
+          WITH (distribution = 'replicated')""");
+    String[] queries =
+        tables.stream()
+            .map(table -> "SELECT id, code, amount, md5(note) FROM " + table)
+            .toArray(String[]::new);
+    createSubscription(queries);
+    for (String table : tables) {
+      source.execute(
+          """
+          UPDATE t SET amount = amount + 1 WHERE id BETWEEN 1 AND 5;
+          UPDATE t SET id = id + 100, code = code || 'x' WHERE id BETWEEN 4 AND 8;
+          UPDATE t SET id = 7, code = 'c7' WHERE id = 9; UPDATE t SET id = 9, code = 'c9' WHERE id = 107;
+          DELETE FROM t WHERE id IN (10, 11); INSERT INTO t VALUES (11, 'c11'), (30, E'\\t\\\\é');
+          INSERT INTO t SELECT 31, 'c31', 0, note FROM t WHERE id = 1; UPDATE t SET id = 32 WHERE id = 31
+          """
+              .replace(" t ", " " + table + " "));
+    }
+    assertChangeArrives(
+        "DELETE FROM without_key WHERE ctid = (SELECT min(ctid) FROM without_key WHERE amount::text = '1.0')",
+        queries);
+    assertChangeArrives(
+        "UPDATE resharded SET amount = 77 WHERE id = 2",
+        "SELECT id, amount FROM resharded WHERE id = 2");
+  }
+
+  @Test
+  void followsSchemaChangesAndTruncate() throws SQLException {
+    source.execute(
+        """
+        CREATE DOMAIN price AS numeric(8, 2);
+        CREATE TABLE t (id int PRIMARY KEY, a price, b varchar(5), c timestamptz(3), d jsonb, e bytea, f interval, g float8[]);
+        INSERT INTO t SELECT i, i, i, now(), '{"a": 1}', '\\x00ff', '-1 day 2 hours', '{0.1}' FROM generate_series(1, 9) i""");
+    createSubscription("TABLE t");
+    assertChangeArrives(
+        "UPDATE t SET a = 0 WHERE id = 1; ALTER TABLE t ADD h text DEFAULT 'it''s'; ALTER TABLE t ALTER h SET DEFAULT 'new'; INSERT INTO t VALUES (10)",
+        "TABLE t");
+    assertChangeArrives(
+        "ALTER TABLE t DROP g; ALTER TABLE t RENAME b TO renamed; ALTER TABLE t ALTER renamed TYPE varchar(9); INSERT INTO t VALUES (11, 1, '123456789')",
+        "TABLE t",
+        "SELECT renamed FROM t");
+    assertThat(convoy.queryValue("SELECT copied_row_count FROM convoy.subscriptions"))
+        .as("no second copy")
+        .isEqualTo("9");
+    assertChangeArrives(
+        "ALTER TABLE t ADD r float8 DEFAULT random(); DELETE FROM t WHERE id = 2", "TABLE t");
+    assertChangeArrives(
+        "ALTER TABLE t ALTER r TYPE float8 USING r * 2; DELETE FROM t WHERE id = 3", "TABLE t");
+    assertChangeArrives(
+        "ALTER TABLE t DROP r, ADD r float8; DELETE FROM t WHERE id = 4", "TABLE t");
+    assertChangeArrives(
+        "ALTER TABLE t ALTER id TYPE bigint USING id + 5000000000; INSERT INTO t VALUES (1)",
+        "TABLE t");
+    assertChangeArrives("ALTER TABLE t ADD idle int[] DEFAULT '{1,2}'", "TABLE t");
+    assertChangeArrives(
+        "INSERT INTO t VALUES (2); TRUNCATE t; INSERT INTO t VALUES (2), (3)", "TABLE t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsPartitions(boolean isViaRoot) throws SQLException {
+    source.execute(
+        "ALTER PUBLICATION %s SET (publish_via_partition_root = %s)".formatted(name, isViaRoot));
+    source.execute(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high (note text, id int NOT NULL); ALTER TABLE t ATTACH PARTITION high FOR VALUES FROM (10) TO (20);
+        INSERT INTO t SELECT i, i FROM generate_series(1, 15) i""");
+    createSubscription("TABLE t");
+    assertChangeArrives(
+        "CREATE TABLE top PARTITION OF t FOR VALUES FROM (20) TO (30); UPDATE t SET id = id + 15 WHERE id IN (2, 12); INSERT INTO t VALUES (29)",
+        "TABLE t");
+    assertThat(convoy.queryValue("SELECT copied_row_count FROM convoy.subscriptions"))
+        .as("no second copy")
+        .isEqualTo("15");
+    assertChangeArrives("TRUNCATE low", "TABLE t");
+    assertChangeArrives("DROP TABLE high", "TABLE t");
+    assertChangeArrives(
+        "CREATE TABLE late (LIKE t); INSERT INTO late VALUES (35); ALTER TABLE t ATTACH PARTITION late DEFAULT",
+        "TABLE t");
+  }
+
+  @Test
+  void appliesLargeTransaction() throws SQLException {
+    source.execute("CREATE TABLE t (id int PRIMARY KEY, note text)");
+    createSubscription();
+    assertChangeArrives(
+        "INSERT INTO t SELECT i, repeat(md5(i::text), 8) FROM generate_series(1, 150000) i; UPDATE t SET id = -id WHERE id % 3 = 0; DELETE FROM t WHERE id % 5 = 0",
+        "SELECT count(*), sum(id), max(note) FROM t");
+  }
+
+  @Test
+  void refreshesTablesAndRefusesOtherWrites() throws Exception {
+    source.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO t VALUES (1)");
+    createSubscription("SELECT id FROM t");
+    for (String sql :
+        List.of(
+            "INSERT INTO t VALUES (2)",
+            "DELETE FROM t",
+            "TRUNCATE t",
+            "DROP TABLE t",
+            "ALTER TABLE t ADD x int",
+            "DROP SCHEMA " + name + " CASCADE")) {
+      convoy.assertFails("55000", sql);
+    }
+    alterSubscription("DISABLE");
+    source.execute(
+        "INSERT INTO t VALUES (2); CREATE TABLE u AS SELECT 1 AS id, point(1, 2) AS location");
+    assertThat(convoy.assertFails("0A000", "ALTER SUBSCRIPTION " + name + " REFRESH PUBLICATION"))
+        .contains("u.location", "text_columns");
+    alterSubscription("REFRESH PUBLICATION WITH (text_columns = 'location')");
+    assertThat(convoy.queryRows("SELECT id, state FROM t, convoy.subscriptions"))
+        .containsExactly("1|disabled");
+    alterSubscription("ENABLE");
+    assertChangeArrives("INSERT INTO u VALUES (2)", "SELECT id FROM t", "TABLE u");
+    source.execute("DROP TABLE t");
+    SourceServer.waitForState(
+        convoy, name, "state = 'failed' AND last_error LIKE '%REFRESH PUBLICATION'");
+    alterSubscription("REFRESH PUBLICATION");
+    assertChangeArrives("INSERT INTO u VALUES (3)", "TABLE u");
+    convoy.execute("DROP SUBSCRIPTION " + name);
+    assertThat(convoy.execute("DELETE FROM t") + convoy.execute("DELETE FROM u")).isEqualTo(5);
+  }
+
+  @Test
+  void stopsAtGapOrUnsupportedValue() throws Exception {
+    source.execute("CREATE TABLE t (id int PRIMARY KEY, amount numeric)");
+    createSubscription();
+    source.execute("INSERT INTO t VALUES (1, 1), (2, 'NaN')");
+    SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%amount%'");
+    source.execute(
+        "DELETE FROM t WHERE id = 2; SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots");
+    source.execute(
+        "SELECT pg_drop_replication_slot('%s'), pg_create_logical_replication_slot('%1$s', 'pgoutput')"
+            .formatted(name));
+    alterSubscription("ENABLE");
+    SourceServer.waitForState(
+        convoy, name, "state = 'failed' AND last_error LIKE '%recreated%copy_all%'");
+    assertThat(convoy.queryRows("TABLE t")).isEmpty();
+    assertThat(
+            cluster.readMetric(1, "convoy_subscription_has_error{subscription=\"" + name + "\"}"))
+        .isEqualTo(1);
+    source.execute("SELECT pg_drop_replication_slot('" + name + "')");
+    alterSubscription("REFRESH PUBLICATION WITH (copy_all = true)");
+    assertChangeArrives("INSERT INTO t VALUES (3)", "TABLE t");
+    try (ReferenceServer other = SourceServer.start(version)) {
+      alterSubscription(
+          "CONNECTION 'postgresql://convoy@127.0.0.1:" + other.getPort() + "/postgres'");
+      SourceServer.waitForState(
+          convoy, name, "state = 'failed' AND last_error LIKE '%another system%'");
+    }
+    alterSubscription(
+        "CONNECTION 'postgresql://convoy@127.0.0.1:" + server.getPort() + "/postgres'");
+    assertChangeArrives("INSERT INTO t VALUES (4)", "TABLE t");
+  }
+
+  @Test
+  void usesTlsAndScramAndHidesPassword() throws Exception {
+    Path directory = server.getDirectory();
+    CommandResult.run(
+            Map.of(),
+            List.of(
+                "openssl",
+                "req",
+                "-x509",
+                "-newkey",
+                "rsa:2048",
+                "-nodes",
+                "-subj",
+                "/CN=localhost",
+                "-keyout",
+                directory + "/server.key",
+                "-out",
+                directory + "/server.crt"))
+        .getCheckedOutput();
+    Files.setOwner(directory.resolve("server.key"), Files.getOwner(directory));
+    Files.writeString(
+        directory.resolve("pg_hba.conf"),
+        "host all convoy all trust\nhostssl all reader all scram-sha-256\n");
+    source.execute("ALTER SYSTEM SET ssl = on");
+    source.execute(
+        "SELECT pg_reload_conf(); CREATE TABLE t AS SELECT 1 AS id; CREATE USER reader REPLICATION PASSWORD 'hunter 2' IN ROLE pg_read_all_data");
+    String create =
+        "CREATE SUBSCRIPTION %s CONNECTION 'postgresql://reader:hunter%%202@localhost:%d/postgres?sslmode=verify-full&sslrootcert=%s/server.crt' PUBLICATION %1$s"
+            .formatted(name, server.getPort(), directory);
+    convoy.assertFails("42601", create.replace("CONNECTION", "CONECTION"));
+    convoy.execute("CREATE USER " + name);
+    try (SqlClient user = cluster.connectAs(1, name)) {
+      user.assertFails("42501", create);
+    }
+    convoy.assertFails("28P01", create.replace("%202", "3"));
+    convoy.execute(create);
+    assertChangeArrives("INSERT INTO t VALUES (2)", "TABLE t");
+    assertChangeArrives("INSERT INTO t VALUES (3)", "TABLE t");
+    for (String view :
+        List.of(
+            "convoy.subscriptions", "convoy.query_log", "convoy.definitions", "pg_stat_activity")) {
+      assertThat(convoy.queryRows("TABLE " + view).toString()).doesNotContain("hunter");
+    }
+  }
+
+  private void createSubscription(String... queries) throws SQLException {
+    convoy.execute(SourceServer.formatCreate(name, server));
+    SourceServer.assertSameRows(source, convoy, name, queries);
+  }
+
+  private void assertChangeArrives(String sql, String... queries) throws SQLException {
+    source.execute(sql);
+    SourceServer.assertSameRows(source, convoy, name, queries);
+  }
+
+  private void alterSubscription(String action) throws SQLException {
+    convoy.execute("ALTER SUBSCRIPTION " + name + " " + action);
+  }
+}

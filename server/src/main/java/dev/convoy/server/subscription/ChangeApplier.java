@@ -1,0 +1,167 @@
+package dev.convoy.server.subscription;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.schema.SubscribedTable;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.statement.StatementContext;
+import dev.convoy.types.HeapShare;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Buffers the messages of a stream, and writes their changes in the session's transaction. It
+ * commits nothing.
+ */
+final class ChangeApplier {
+  /** A larger source transaction is written in several statements. */
+  private static final long MAX_BUFFERED_BYTES =
+      Math.clamp(HeapShare.UNRESERVED.getBytes() / 4, 8 << 20, 256 << 20);
+
+  private static final int ROW_OVERHEAD_BYTES = 160;
+  private static final int VALUE_OVERHEAD_BYTES = 20;
+
+  /** The assumed size of a value that must be read from the stored row. */
+  private static final int UNCHANGED_VALUE_BYTES = 32 << 10;
+
+  private final SubscriberSession session;
+  private final TableDefinitions definitions;
+  private final SchemaTracker schema;
+  private final Map<Long, SourceMessage.Relation> relationsByOid = new HashMap<>();
+  private final Map<Long, Optional<Layout>> layoutsByOid = new HashMap<>();
+  private final Map<Long, PendingChanges> changesByRelationId = new TreeMap<>();
+  private long bufferedBytes;
+
+  /** {@code fieldIndexes} has the index in a source tuple of each local column, or -1. */
+  private record Layout(Long relationId, int[] fieldIndexes, List<Integer> keyOrdinals) {}
+
+  ChangeApplier(
+      TableDefinitions definitions, SourceCatalog catalog, Map<Long, SubscribedTable> tables) {
+    this.definitions = definitions;
+    session = definitions.session();
+    schema =
+        new SchemaTracker(
+            definitions,
+            catalog,
+            tables,
+            () -> {
+              writeChanges();
+              layoutsByOid.clear();
+            });
+  }
+
+  /** See {@link SchemaTracker#checkDefinitions}. */
+  boolean checkDefinitions(long lsn) {
+    return schema.checkDefinitions(lsn);
+  }
+
+  void describeRelation(SourceMessage.Relation relation, long commitLsn) {
+    relationsByOid.put(relation.oid(), relation);
+    layoutsByOid.remove(relation.oid());
+    // A partition is described even if its changes name its root.
+    var _ = findLayout(relation.oid(), commitLsn);
+  }
+
+  void addChange(SourceMessage.RowChange change, int byteCount, long commitLsn) {
+    Layout layout = findLayout(change.oid(), commitLsn).orElse(null);
+    if (layout == null) {
+      return;
+    }
+    PendingChanges changes = changesByRelationId.get(layout.relationId());
+    if (changes != null && !changes.getKeyOrdinals().equals(layout.keyOrdinals())) {
+      writeChanges();
+    }
+    Tuple newRow =
+        change.newRow() == null ? null : change.newRow().selectValues(layout.fieldIndexes());
+    changesByRelationId
+        .computeIfAbsent(layout.relationId(), _ -> new PendingChanges(layout.keyOrdinals()))
+        .addChange(
+            change.oldRow() == null ? null : change.oldRow().selectValues(layout.fieldIndexes()),
+            newRow);
+    bufferedBytes +=
+        byteCount
+            + ROW_OVERHEAD_BYTES
+            + (long) VALUE_OVERHEAD_BYTES * layout.fieldIndexes().length
+            + (newRow == null ? 0 : (long) UNCHANGED_VALUE_BYTES * newRow.countUnchanged());
+    if (bufferedBytes > MAX_BUFFERED_BYTES) {
+      writeChanges();
+    }
+  }
+
+  void truncateTables(List<Long> oids, long commitLsn) {
+    for (long relationId :
+        oids.stream()
+            .flatMap(oid -> findLayout(oid, commitLsn).stream())
+            .map(Layout::relationId)
+            .distinct()
+            .toList()) {
+      schema.requireWholeTable(relationId, oids);
+      changesByRelationId.remove(relationId);
+      definitions.truncateTable(relationId);
+    }
+  }
+
+  /** Returns whether the caller should commit at the end of the current source transaction. */
+  boolean isHalfFull() {
+    return bufferedBytes > MAX_BUFFERED_BYTES / 2;
+  }
+
+  void writeChanges() {
+    if (changesByRelationId.isEmpty()) {
+      return;
+    }
+    StatementContext context = session.startWrite(changesByRelationId.keySet());
+    try (Snapshot snapshot = context.snapshot()) {
+      changesByRelationId.forEach(
+          (relationId, changes) ->
+              new ChangeWriter(
+                      context,
+                      SubscriberSession.getTable(snapshot.getContents(), relationId),
+                      changes)
+                  .writeChanges());
+      context.transaction().flush();
+    }
+    changesByRelationId.clear();
+    bufferedBytes = 0;
+  }
+
+  private Optional<Layout> findLayout(long oid, long commitLsn) {
+    Optional<Layout> layout = layoutsByOid.get(oid);
+    if (layout == null) {
+      SourceMessage.Relation relation = requireNonNull(relationsByOid.get(oid));
+      layout =
+          schema
+              .resolveRelation(relation, commitLsn)
+              .map(relationId -> createLayout(relationId, relation));
+      layoutsByOid.put(oid, layout);
+    }
+    return layout;
+  }
+
+  private Layout createLayout(long relationId, SourceMessage.Relation relation) {
+    TableDescriptor table = definitions.getTable(relationId);
+    List<String> fieldNames = relation.fields().stream().map(SourceMessage.Field::name).toList();
+    List<String> columnNames = table.columns().stream().map(ColumnDescriptor::name).toList();
+    List<String> keyNames = schema.getSource(relationId).listKeyNames();
+    if (keyNames.isEmpty() || !relation.identityNames().containsAll(keyNames)) {
+      // Without a replica identity, the source allows only inserts.
+      keyNames =
+          relation.identityNames().isEmpty() ? fieldNames : List.copyOf(relation.identityNames());
+    }
+    Set<Integer> keyOrdinals = new TreeSet<>(Lists.transform(keyNames, columnNames::indexOf));
+    return new Layout(
+        relationId,
+        columnNames.stream().mapToInt(fieldNames::indexOf).toArray(),
+        keyOrdinals.equals(Set.copyOf(table.primaryKey()))
+            ? table.primaryKey()
+            : List.copyOf(keyOrdinals));
+  }
+}

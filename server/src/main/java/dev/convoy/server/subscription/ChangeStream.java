@@ -1,0 +1,174 @@
+package dev.convoy.server.subscription;
+
+import com.google.common.base.Stopwatch;
+import dev.convoy.types.SqlException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
+
+/**
+ * Reads a slot on a thread of its own, which keeps answering the source while the subscriber is
+ * busy. Its queue is bounded in bytes.
+ */
+final class ChangeStream implements AutoCloseable {
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int MAX_CHUNK_COUNT = 64;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
+
+  private final SourceConnection connection;
+  private final PGReplicationStream stream;
+  private final int processId;
+  private final Thread reader;
+  private final BlockingQueue<List<SizedMessage>> chunks =
+      new LinkedBlockingQueue<>(MAX_CHUNK_COUNT);
+  private final Stopwatch statusAge = Stopwatch.createStarted();
+  private volatile long confirmedLsn;
+  private volatile @Nullable SqlException failure;
+  private Iterator<SizedMessage> currentChunk = Collections.emptyIterator();
+
+  record SizedMessage(SourceMessage message, int byteCount) {}
+
+  /** Starts with the first transaction that committed at or above {@code startLsn}. */
+  ChangeStream(ReplicationSlot slot, long startLsn) {
+    slot.requireChangesFrom(startLsn);
+    slot.terminateReader();
+    connection = SourceConnection.open(slot.source(), true);
+    try {
+      processId = connection.getDriverConnection().getBackendPID();
+      // The driver escapes no option.
+      String publications =
+          slot.source().publicationNames().stream()
+              .map(SourceConnection::quoteName)
+              .collect(Collectors.joining(","))
+              .replace("'", "''");
+      stream =
+          connection
+              .getDriverConnection()
+              .getReplicationAPI()
+              .replicationStream()
+              .logical()
+              .withSlotName(SourceConnection.quoteName(slot.source().slotName()))
+              .withStartPosition(LogSequenceNumber.valueOf(startLsn))
+              .withSlotOption("proto_version", 1)
+              .withSlotOption("publication_names", publications)
+              .withStatusInterval(
+                  (int) SourceConnection.NETWORK_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+              .withAutomaticFlush(false)
+              .start();
+      // Only now can nobody else advance or replace the slot.
+      slot.requireChangesFrom(startLsn);
+    } catch (SQLException | RuntimeException cause) {
+      connection.close();
+      throw SourceConnection.convertFailure(cause);
+    }
+    confirmedLsn = startLsn;
+    reader = Thread.ofPlatform().daemon().name("subscription-reader").start(this::runReader);
+  }
+
+  int getProcessId() {
+    return processId;
+  }
+
+  /** Lets the source discard its log below {@code lsn}, which must be committed. */
+  void confirmLsn(long lsn) {
+    confirmedLsn = lsn;
+  }
+
+  boolean isDrained() {
+    return !currentChunk.hasNext() && chunks.isEmpty();
+  }
+
+  /** Returns null after {@code timeout}. */
+  @Nullable SizedMessage pollMessage(Duration timeout) throws InterruptedException {
+    if (!currentChunk.hasNext()) {
+      SqlException readFailure = failure;
+      if (readFailure != null) {
+        throw readFailure;
+      }
+      List<SizedMessage> chunk = chunks.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      if (chunk == null) {
+        return null;
+      }
+      currentChunk = chunk.iterator();
+    }
+    return currentChunk.next();
+  }
+
+  private void runReader() {
+    try (connection) {
+      readMessages();
+    } catch (SQLException | InterruptedException | RuntimeException | VirtualMachineError cause) {
+      failure = SourceConnection.convertFailure(cause);
+    }
+  }
+
+  private void readMessages() throws SQLException, InterruptedException {
+    boolean isInTransaction = false;
+    long queuedLsn = confirmedLsn;
+    while (!Thread.interrupted()) {
+      List<SizedMessage> chunk = new ArrayList<>();
+      int chunkBytes = 0;
+      for (ByteBuffer input; chunkBytes < CHUNK_BYTES && (input = readPending()) != null; ) {
+        int byteCount = input.remaining();
+        chunkBytes += byteCount;
+        SourceMessage message = SourceMessage.readFrom(input);
+        isInTransaction = !(message instanceof SourceMessage.Commit);
+        if (message instanceof SourceMessage.Commit commit) {
+          queuedLsn = commit.endLsn();
+        }
+        if (message != null) {
+          chunk.add(new SizedMessage(message, byteCount));
+        }
+      }
+      if (!isInTransaction && stream.getLastReceiveLSN().asLong() > queuedLsn) {
+        queuedLsn = stream.getLastReceiveLSN().asLong();
+        chunk.add(new SizedMessage(new SourceMessage.Keepalive(queuedLsn), 0));
+      }
+      do {
+        sendStatusIfDue();
+      } while (!chunk.isEmpty()
+          && !chunks.offer(chunk, STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+      if (chunkBytes < CHUNK_BYTES) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** The driver hides a timeout, after which it may have lost a part of a message. */
+  private @Nullable ByteBuffer readPending() throws SQLException {
+    long startNanos = System.nanoTime();
+    ByteBuffer input = stream.readPending();
+    if (input == null
+        && System.nanoTime() - startNanos > SourceConnection.NETWORK_TIMEOUT.toNanos() / 2) {
+      throw new SQLException("the replication connection has timed out");
+    }
+    return input;
+  }
+
+  private void sendStatusIfDue() throws SQLException {
+    if (statusAge.elapsed().compareTo(STATUS_INTERVAL) >= 0) {
+      LogSequenceNumber lsn = LogSequenceNumber.valueOf(confirmedLsn);
+      stream.setFlushedLSN(lsn);
+      stream.setAppliedLSN(lsn);
+      stream.forceUpdateStatus();
+      statusAge.reset().start();
+    }
+  }
+
+  @Override
+  public void close() {
+    reader.interrupt();
+  }
+}

@@ -1,0 +1,232 @@
+package dev.convoy.server.subscription;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import dev.convoy.cluster.schema.PublishedTable;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads the definitions of the published tables. */
+record SourceCatalog(SourceConnection connection, List<String> publicationNames) {
+  /** Gives each published partition the topmost ancestor through which it is published. */
+  private static final String PUBLISHED =
+      """
+      WITH member AS (
+        SELECT p.oid AS pubid, p.xmin AS pubxmin, puballtables, c.oid AS relid, attnames, rowfilter
+        FROM pg_publication_tables t JOIN pg_publication p USING (pubname)
+        JOIN pg_namespace n ON nspname = schemaname
+        JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
+        WHERE pubname = ANY (?::text[])),
+      published AS (
+        SELECT DISTINCT ON (pubid, m.relid) m.relid, c.oid AS root, attnames, rowfilter,
+          concat_ws(':', pubid, pubxmin, r.oid, s.oid) AS membership
+        FROM member m LEFT JOIN LATERAL pg_partition_ancestors(m.relid) WITH ORDINALITY a (relid, height) ON true
+        JOIN pg_class c ON c.oid = coalesce(a.relid, m.relid)
+        LEFT JOIN pg_publication_rel r ON prpubid = pubid AND prrelid = c.oid
+        LEFT JOIN pg_publication_namespace s ON pnpubid = pubid AND pnnspid = relnamespace
+        WHERE puballtables OR r.oid IS NOT NULL OR s.oid IS NOT NULL
+        ORDER BY pubid, m.relid, height DESC),
+      heap AS (
+        SELECT root, c.oid, string_agg(DISTINCT coalesce(rowfilter, 'true'), ' OR ') AS rowfilter
+        FROM published p LEFT JOIN LATERAL (
+          WITH RECURSIVE tree (oid) AS (
+            SELECT p.relid UNION ALL
+            SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid
+            JOIN pg_class c ON c.oid = inhrelid AND relispartition)
+          TABLE tree) t ON true
+        JOIN pg_class c ON c.oid = t.oid AND relkind = 'r' GROUP BY 1, 2)
+      """;
+
+  /** A column list can name a generated column from version 18 on. */
+  private static final String ATTRIBUTES =
+      """
+      SELECT root, attnum, attname, atttypid, atttypmod, base.name, collname, a.xmin::text
+      FROM (SELECT DISTINCT root, unnest(attnames) AS name FROM published) p
+      JOIN pg_attribute a ON attrelid = root AND attname = p.name
+      LEFT JOIN pg_collation l ON l.oid = attcollation, LATERAL (
+        WITH RECURSIVE chain (oid, modifier, depth) AS (
+          SELECT atttypid, atttypmod, 0 UNION ALL
+          SELECT typbasetype, typtypmod, depth + 1 FROM chain JOIN pg_type USING (oid) WHERE typtype = 'd')
+        SELECT format_type(oid, modifier) AS name FROM chain ORDER BY depth DESC LIMIT 1) base
+      WHERE attgenerated = '' OR current_setting('server_version_num')::int >= 180000
+      ORDER BY attnum
+      """;
+
+  /** ATTACH PARTITION updates the user columns' rows, but not those of the system columns. */
+  private static final String HEAPS =
+      """
+      SELECT root, oid, relfilenode, NOT EXISTS (
+          SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
+          WHERE attrelid = c.oid AND u.attnum > 0 AND s.attnum = -1 AND u.xmin = s.xmin AND u.cmin = s.cmin),
+        rowfilter
+      FROM heap JOIN pg_class c USING (oid) ORDER BY oid
+      """;
+
+  /**
+   * The key is the primary key or identity index whose columns are in the replica identity of each
+   * heap.
+   */
+  private static final String TABLES =
+      """
+      , identity AS (
+        SELECT indrelid, indisprimary, indisreplident, (indkey::int2[])[:indnkeyatts - 1]::int[] AS numbers,
+          ARRAY(SELECT attname FROM pg_attribute
+            WHERE attrelid = indrelid AND attnum = ANY ((indkey::int2[])[:indnkeyatts - 1])) AS names
+        FROM pg_index WHERE (indisprimary OR indisreplident) AND indimmediate AND indisvalid)
+      SELECT root, nspname, relname, membership, coalesce((
+          SELECT numbers FROM identity k WHERE indrelid = p.root AND NOT EXISTS (
+            SELECT FROM identity i JOIN pg_class l ON l.oid = i.indrelid
+            WHERE (l.oid = p.root OR l.oid IN (SELECT h.oid FROM heap h WHERE h.root = p.root))
+              AND (i.indisreplident OR l.relreplident = 'd') AND NOT i.names @> k.names)
+          ORDER BY indisprimary DESC LIMIT 1), '{}'),
+        relkind = 'p' AND root IN (SELECT relid FROM published)
+      FROM (SELECT root, string_agg(DISTINCT membership, ',') AS membership FROM published GROUP BY 1) p
+      JOIN pg_class c ON c.oid = root JOIN pg_namespace n ON n.oid = relnamespace ORDER BY root
+      """;
+
+  /** Returns the current tables by OID. The connection must be outside a transaction. */
+  Map<Long, PublishedTable> readCurrentTables() {
+    connection.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    Map<Long, PublishedTable> tables = readTables();
+    connection.executeSql("COMMIT");
+    return tables;
+  }
+
+  /** Returns the tables in the snapshot of the connection's transaction, by OID. */
+  Map<Long, PublishedTable> readTables() {
+    connection.executeSql("SET LOCAL jit = off");
+    publicationNames.forEach(this::requirePublication);
+    ListMultimap<Long, PublishedTable.Attribute> attributes =
+        queryByTable(
+            ATTRIBUTES,
+            row ->
+                new PublishedTable.Attribute(
+                    row.getInt(2),
+                    row.getString(3),
+                    row.getLong(4),
+                    row.getInt(5),
+                    row.getString(6),
+                    row.getString(7),
+                    row.getLong(8)));
+    ListMultimap<Long, PublishedTable.Heap> heaps =
+        queryByTable(
+            HEAPS,
+            row ->
+                new PublishedTable.Heap(
+                    row.getLong(2), row.getLong(3), row.getBoolean(4), row.getString(5)));
+    if (heaps.values().stream().map(PublishedTable.Heap::oid).distinct().count() < heaps.size()) {
+      throw SqlException.createUnsupported(
+          "subscribing to a partition and to its parent through different publications");
+    }
+    return Maps.uniqueIndex(
+        queryByTable(
+                TABLES,
+                row -> {
+                  long oid = row.getLong(1);
+                  List<Integer> key = List.of((Integer[]) row.getArray(5).getArray());
+                  boolean isKeyPublished =
+                      attributes.get(oid).stream()
+                          .map(PublishedTable.Attribute::number)
+                          .toList()
+                          .containsAll(key);
+                  return new PublishedTable(
+                      oid,
+                      row.getString(2),
+                      row.getString(3),
+                      List.copyOf(attributes.get(oid)),
+                      isKeyPublished ? key : List.of(),
+                      row.getString(4),
+                      row.getBoolean(6),
+                      List.copyOf(heaps.get(oid)));
+                })
+            .values(),
+        PublishedTable::oid);
+  }
+
+  private <T> ListMultimap<Long, T> queryByTable(String sql, SourceConnection.RowMapper<T> mapper) {
+    return ImmutableListMultimap.copyOf(
+        connection.queryRows(
+            PUBLISHED + sql,
+            row -> Map.entry(row.getLong(1), mapper.mapRow(row)),
+            (Object) publicationNames.toArray(String[]::new)));
+  }
+
+  private void requirePublication(String name) {
+    List<String> isComplete =
+        connection.queryTexts(
+            "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE pubname = ?",
+            name);
+    if (isComplete.isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "publication \""
+              + name
+              + "\" does not exist on the source; create it with CREATE PUBLICATION");
+    }
+    if (!isComplete.contains("t")) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "publication \""
+              + name
+              + "\" omits some kinds of changes; set its option publish to 'insert, update, delete, truncate'");
+    }
+  }
+
+  /**
+   * Returns an added column's value in the older rows, for each heap that has not been rewritten
+   * since {@code table} was read.
+   */
+  List<Optional<String>> readMissingValues(PublishedTable table, String columnName) {
+    return connection.queryRows(
+        """
+        SELECT (attmissingval::text::text[])[1] FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+        WHERE relfilenode = ANY (?::int8[]) AND attname = ?
+        """,
+        row -> Optional.ofNullable(row.getString(1)),
+        table.heaps().stream().mapToLong(PublishedTable.Heap::fileNode).toArray(),
+        columnName);
+  }
+
+  /**
+   * Returns a value that changes with the definition of any of {@code tables}. It is much cheaper
+   * than {@link #readTables}.
+   */
+  String readFingerprint(Collection<PublishedTable> tables) {
+    return connection
+        .queryTexts(
+            """
+        WITH RECURSIVE root AS (SELECT unnest(?::int8[])::oid AS oid),
+        tree AS (TABLE root UNION ALL
+          SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree)
+        SELECT coalesce(sum(hashtextextended(version, 0)), 0) FROM (
+          SELECT concat(oid, ':', xmin) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))
+          UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root))
+          UNION ALL SELECT xmin::text FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE root))
+          UNION ALL SELECT xmin::text FROM pg_publication
+          UNION ALL SELECT xmin::text FROM pg_publication_rel
+          UNION ALL SELECT xmin::text FROM pg_publication_namespace) versions (version)
+        """,
+            (Object) tables.stream().mapToLong(PublishedTable::oid).toArray())
+        .getFirst();
+  }
+
+  boolean containsRelation(long oid) {
+    return !connection.queryTexts("SELECT 1 FROM pg_class WHERE oid = ?", oid).isEmpty();
+  }
+
+  /** Returns the generated columns that {@code table} lacks. */
+  List<String> listOmittedColumns(PublishedTable table) {
+    return connection
+        .queryTexts(
+            "SELECT attname FROM pg_attribute WHERE attrelid = ? AND attgenerated <> '' AND NOT attisdropped",
+            table.oid())
+        .stream()
+        .filter(name -> !table.listColumnNames().contains(name))
+        .toList();
+  }
+}

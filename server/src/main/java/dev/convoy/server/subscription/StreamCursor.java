@@ -1,0 +1,93 @@
+package dev.convoy.server.subscription;
+
+import com.google.common.base.Preconditions;
+import dev.convoy.cluster.schema.SubscriptionPosition;
+import java.time.Duration;
+
+/**
+ * Passes whole transactions from a stream to an applier, and tracks the position after the last.
+ */
+final class StreamCursor {
+  private final ChangeStream stream;
+  private final ChangeApplier applier;
+  private long lsn;
+  private long commitTimeMillis;
+  private long changeCount;
+
+  StreamCursor(ChangeStream stream, ChangeApplier applier, SubscriptionPosition start) {
+    this.stream = stream;
+    this.applier = applier;
+    lsn = start.lsn();
+    commitTimeMillis = start.commitTimeMillis();
+  }
+
+  ChangeApplier getApplier() {
+    return applier;
+  }
+
+  long getLsn() {
+    return lsn;
+  }
+
+  long getCommitTimeMillis() {
+    return commitTimeMillis;
+  }
+
+  /** Returns the number of row changes since the last call. */
+  long removeChangeCount() {
+    long count = changeCount;
+    changeCount = 0;
+    return count;
+  }
+
+  /**
+   * Applies the next transaction or keepalive, if one begins within {@code timeout}. A transaction
+   * that committed at or above {@code endLsn} moves the position to {@code endLsn}, and ends this
+   * cursor.
+   *
+   * @param waitCheck runs at each timeout inside a transaction, and ends the wait by throwing
+   */
+  void applyTransaction(long endLsn, Duration timeout, Runnable waitCheck)
+      throws InterruptedException {
+    long commitLsn = 0;
+    while (true) {
+      ChangeStream.SizedMessage next = stream.pollMessage(timeout);
+      if (next == null) {
+        if (commitLsn == 0) {
+          return;
+        }
+        waitCheck.run();
+        continue;
+      }
+      switch (next.message()) {
+        case SourceMessage.Begin begin when begin.commitLsn() >= endLsn -> {
+          lsn = endLsn;
+          return;
+        }
+        case SourceMessage.Begin begin -> {
+          commitLsn = begin.commitLsn();
+          Preconditions.checkState(
+              commitLsn >= lsn,
+              "the source has repeated the commit at %s after %s",
+              commitLsn,
+              lsn);
+        }
+        case SourceMessage.Relation relation -> applier.describeRelation(relation, commitLsn);
+        case SourceMessage.RowChange change -> {
+          applier.addChange(change, next.byteCount(), commitLsn);
+          changeCount++;
+        }
+        case SourceMessage.Truncate truncate -> applier.truncateTables(truncate.oids(), commitLsn);
+        case SourceMessage.Commit commit -> {
+          lsn = commit.endLsn();
+          commitTimeMillis = commit.timeMillis();
+          return;
+        }
+        case SourceMessage.Keepalive keepalive -> {
+          lsn = keepalive.lsn();
+          return;
+        }
+      }
+    }
+  }
+}

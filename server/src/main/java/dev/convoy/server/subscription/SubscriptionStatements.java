@@ -1,0 +1,341 @@
+package dev.convoy.server.subscription;
+
+import com.google.common.base.Splitter;
+import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.PublishedTable;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.SubscribedTable;
+import dev.convoy.cluster.schema.Subscription;
+import dev.convoy.cluster.schema.SubscriptionPosition;
+import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.SubscriptionStatement;
+import dev.convoy.server.activity.SubscriptionMonitor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs CREATE, ALTER and DROP SUBSCRIPTION. Each commits the transaction of {@code session},
+ * because a rollback could not undo its effect on the source.
+ */
+public record SubscriptionStatements(
+    Cluster cluster, SubscriberSession session, Consumer<String> notices) {
+  private static final Duration WAIT_POLL_INTERVAL = Duration.ofMillis(10);
+
+  public void runStatement(SubscriptionStatement statement) {
+    CatalogContents contents =
+        session.callInStatement(
+            context -> {
+              if (statement.action() != SubscriptionStatement.Action.WAIT) {
+                context.authorizer().checkSuperuser("change a subscription");
+                context
+                    .transaction()
+                    .requireUnchangedEntry(CatalogMap.SUBSCRIPTIONS, statement.name());
+              }
+              return context.snapshot().getContents();
+            });
+    Supplier<Subscription> existing = () -> getSubscription(contents, statement.name());
+    switch (statement.action()) {
+      case CREATE -> createSubscription(statement, contents);
+      case ENABLE, DISABLE ->
+          commitSubscription(
+              statement.name(),
+              existing.get().source(),
+              statement.action() == SubscriptionStatement.Action.ENABLE);
+      case SET_CONNECTION -> {
+        var _ = ConnectionString.parseProperties(statement.text());
+        Subscription.Source source = existing.get().source();
+        commitSubscription(
+            statement.name(),
+            source.withConnection(statement.text(), source.databaseId()),
+            existing.get().isEnabled());
+      }
+      case SET_OPTIONS -> detachSlot(existing.get(), statement);
+      case REFRESH -> refreshSubscription(existing.get(), statement);
+      case DROP_IF_EXISTS ->
+          contents
+              .find(CatalogMap.SUBSCRIPTIONS, statement.name())
+              .ifPresentOrElse(
+                  this::dropSubscription,
+                  () ->
+                      notices.accept(
+                          "subscription \"" + statement.name() + "\" does not exist, skipping"));
+      case DROP -> dropSubscription(existing.get());
+      case WAIT -> awaitLsn(statement.name(), SourceConnection.parseLsn(statement.text()));
+    }
+  }
+
+  private static Subscription getSubscription(CatalogContents contents, String name) {
+    return contents
+        .find(CatalogMap.SUBSCRIPTIONS, name)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "subscription \"" + name + "\" does not exist"));
+  }
+
+  private void createSubscription(SubscriptionStatement statement, CatalogContents contents) {
+    String name = statement.name();
+    statement.checkOptions("enabled", "slot_name", "text_columns");
+    if (contents.find(CatalogMap.SUBSCRIPTIONS, name).isPresent()) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT, "subscription \"" + name + "\" already exists");
+    }
+    String slotName = statement.findOption("slot_name").map(Option::getValue).orElse(name);
+    if (!slotName.matches("[a-z0-9_]{1,63}")) {
+      throw new SqlException(
+          SqlState.INVALID_NAME,
+          "replication slot name \""
+              + slotName
+              + "\" may have only lower-case letters, digits and underscores; set the option slot_name");
+    }
+    boolean isEnabled = statement.findOption("enabled").map(Option::getBoolean).orElse(true);
+    Subscription.Source source =
+        new Subscription.Source(
+            statement.text(),
+            "",
+            statement.publicationNames(),
+            slotName,
+            listTextColumns(statement, List.of()));
+    try (SourceConnection connection = SourceConnection.open(source, false)) {
+      SourceConnection.open(source, true).close();
+      source = source.withConnection(source.connection(), connection.readDatabaseId());
+      ReplicationSlot slot = new ReplicationSlot(connection, source);
+      if (slot.isPresent()) {
+        throw new SqlException(
+            SqlState.DUPLICATE_OBJECT,
+            "replication slot \""
+                + slotName
+                + "\" already exists on the source; drop it with pg_drop_replication_slot, or set the option slot_name");
+      }
+      session.changeCatalog(
+          transaction ->
+              transaction.putEntry(
+                  CatalogMap.SUBSCRIPTION_POSITIONS, name, SubscriptionPosition.INITIAL));
+      refreshTables(new Subscription(name, source, 0, isEnabled, null), connection, true);
+      slot.createSlot();
+      try {
+        commitSubscription(name, source, isEnabled);
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+          slot.dropSlot();
+        }
+        throw failure;
+      }
+    }
+  }
+
+  private static List<String> listTextColumns(
+      SubscriptionStatement statement, List<String> previous) {
+    return Stream.concat(
+            previous.stream(),
+            statement.findOption("text_columns").stream()
+                .flatMap(option -> Splitter.on(',').trimResults().splitToStream(option.getValue())))
+        .distinct()
+        .toList();
+  }
+
+  private void refreshSubscription(Subscription previous, SubscriptionStatement statement) {
+    statement.checkOptions("copy_all", "text_columns");
+    boolean copiesAll = statement.findOption("copy_all").map(Option::getBoolean).orElse(false);
+    Subscription.Source old = previous.source();
+    requireSlotName(old);
+    try (SourceConnection connection = SourceConnection.open(old, false)) {
+      Subscription.Source source =
+          new Subscription.Source(
+              old.connection(),
+              copiesAll ? connection.readDatabaseId() : old.databaseId(),
+              statement.publicationNames().isEmpty()
+                  ? old.publicationNames()
+                  : statement.publicationNames(),
+              old.slotName(),
+              listTextColumns(statement, old.textColumnNames()));
+      ReplicationSlot slot = new ReplicationSlot(connection, source);
+      if (!copiesAll) {
+        slot.requireChangesFrom(0);
+      }
+      // The stream cannot name a publication that is younger than its position.
+      boolean restarts =
+          copiesAll || !old.publicationNames().containsAll(source.publicationNames());
+      refreshTables(new Subscription(previous.name(), source, 0, true, null), connection, restarts);
+      if (restarts) {
+        session.changeCatalog(
+            transaction ->
+                transaction.changeSchema(
+                    new SchemaChange.Put(
+                        CatalogMap.SUBSCRIPTION_POSITIONS.createEntry(
+                            previous.name(), SubscriptionPosition.INITIAL))));
+      }
+      if (copiesAll && !slot.isUsable()) {
+        slot.dropSlot();
+        slot.createSlot();
+      }
+      commitSubscription(previous.name(), source, previous.isEnabled());
+    }
+  }
+
+  /** Releases the tables that are no longer published, and adds the new ones. */
+  private void refreshTables(
+      Subscription subscription, SourceConnection connection, boolean copiesAll) {
+    SourceCatalog catalog = new SourceCatalog(connection, subscription.source().publicationNames());
+    TableDefinitions definitions = new TableDefinitions(session, subscription.source());
+    Map<Long, PublishedTable> unmatched = new TreeMap<>(catalog.readCurrentTables());
+    CatalogContents contents = session.readCatalog();
+    boolean hasSameOids =
+        contents
+            .find(CatalogMap.SUBSCRIPTIONS, subscription.name())
+            .orElse(subscription)
+            .source()
+            .databaseId()
+            .equals(subscription.source().databaseId());
+    Map<Long, SubscribedTable> missing = new TreeMap<>();
+    subscription
+        .listTables(contents)
+        .forEach(
+            (relationId, table) -> {
+              if (!hasSameOids || unmatched.remove(table.source().oid()) == null) {
+                missing.put(relationId, table);
+              } else if (copiesAll) {
+                putTable(relationId, table.requestCopy());
+              }
+            });
+    missing.forEach(
+        (relationId, table) -> {
+          Optional<PublishedTable> recreated =
+              unmatched.values().stream()
+                  .filter(published -> published.getLabel().equals(table.source().getLabel()))
+                  .findFirst();
+          recreated.ifPresentOrElse(
+              published -> unmatched.remove(published.oid()),
+              () ->
+                  notices.accept(
+                      "table "
+                          + table.source().getLabel()
+                          + " is no longer published; its rows stay, and are writable"));
+          putTable(
+              relationId,
+              recreated
+                  .map(
+                      published ->
+                          new SubscribedTable(
+                              subscription.name(), table.source().renumberAs(published), true))
+                  .orElse(null));
+        });
+    for (PublishedTable published : unmatched.values()) {
+      putTable(
+          definitions.prepareTable(published),
+          new SubscribedTable(subscription.name(), published, true));
+      catalog
+          .listOmittedColumns(published)
+          .forEach(
+              column ->
+                  notices.accept(
+                      "the source does not publish the generated column "
+                          + published.getLabel()
+                          + "."
+                          + column));
+    }
+  }
+
+  private void putTable(long relationId, @Nullable SubscribedTable table) {
+    session.changeCatalog(
+        transaction -> transaction.putEntry(CatalogMap.SUBSCRIBED_TABLES, relationId, table));
+  }
+
+  private void detachSlot(Subscription subscription, SubscriptionStatement statement) {
+    if (!statement.options().equals(List.of(new Option("slot_name", List.of("none"))))) {
+      throw SqlException.createUnsupported(
+          "ALTER SUBSCRIPTION ... SET with options other than slot_name = NONE");
+    }
+    Subscription.Source old = subscription.source();
+    commitSubscription(
+        subscription.name(),
+        new Subscription.Source(
+            old.connection(), old.databaseId(), old.publicationNames(), "", old.textColumnNames()),
+        subscription.isEnabled());
+  }
+
+  private static void requireSlotName(Subscription.Source source) {
+    if (source.slotName().isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a subscription with slot_name = NONE must be disabled, and can only be dropped");
+    }
+  }
+
+  private void commitSubscription(String name, Subscription.Source source, boolean isEnabled) {
+    if (isEnabled) {
+      requireSlotName(source);
+    }
+    session.changeCatalog(
+        transaction ->
+            transaction.putEntry(
+                CatalogMap.SUBSCRIPTIONS,
+                name,
+                new Subscription(name, source, cluster.allocateUniqueId(), isEnabled, null)));
+    session.commit();
+  }
+
+  private void dropSubscription(Subscription subscription) {
+    String name = subscription.name();
+    if (!subscription.source().slotName().isEmpty()) {
+      try (SourceConnection connection = SourceConnection.open(subscription.source(), false)) {
+        commitSubscription(name, subscription.source(), false);
+        // A slot of the same name on another system is not this subscription's.
+        if (connection.readDatabaseId().equals(subscription.source().databaseId())) {
+          new ReplicationSlot(connection, subscription.source()).dropSlot();
+        }
+      } catch (SqlException failure) {
+        throw new SqlException(
+            failure.getState(),
+            "could not drop the replication slot: "
+                + failure.getMessage()
+                + "; to leave it on the source, first run ALTER SUBSCRIPTION ... DISABLE and ALTER SUBSCRIPTION ... SET (slot_name = NONE)",
+            failure);
+      }
+    }
+    subscription
+        .listTables(session.readCatalog())
+        .keySet()
+        .forEach(relationId -> putTable(relationId, null));
+    session.changeCatalog(
+        transaction -> {
+          transaction.putEntry(CatalogMap.SUBSCRIPTIONS, name, null);
+          transaction.putEntry(CatalogMap.SUBSCRIPTION_POSITIONS, name, null);
+        });
+    session.commit();
+  }
+
+  private void awaitLsn(String name, long lsn) {
+    while (true) {
+      CatalogContents contents = session.readCatalog();
+      Subscription subscription = getSubscription(contents, name);
+      if (subscription.getPosition(contents).lsn() >= lsn
+          && lsn >= 0
+          && !subscription.needsCopy(contents)) {
+        return;
+      }
+      if (!subscription.isRunnable()) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "subscription \"%s\" is %s; see convoy.subscriptions"
+                .formatted(name, SubscriptionMonitor.getState(subscription, contents)));
+      }
+      try {
+        Thread.sleep(WAIT_POLL_INTERVAL);
+      } catch (InterruptedException interruption) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "the wait was cancelled", interruption);
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.convoy.server.subscription;
+
+import dev.convoy.cluster.schema.PublishedTable;
+import dev.convoy.cluster.schema.Subscription;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.postgresql.copy.PGCopyInputStream;
+
+/** Copies tables from an exported snapshot, by ranges of pages over several connections. */
+record TableCopier(
+    Subscription.Source source,
+    SourceConnection.SlotSnapshot snapshot,
+    SubscriptionProgress progress) {
+  private static final int CONNECTION_COUNT = 4;
+  private static final int PAGES_PER_RANGE = 4096;
+
+  /** Stores rows in the text format of COPY, and returns their count. Several threads call it. */
+  interface RowLoader {
+    long loadRows(InputStream input) throws IOException;
+  }
+
+  private record Range(PublishedTable.Heap heap, String heapName, String sql, RowLoader loader) {}
+
+  /** {@code connection} has imported the snapshot. No thread outlives the call. */
+  void copyTables(SourceConnection connection, Map<PublishedTable, RowLoader> loaders)
+      throws InterruptedException {
+    Queue<Range> ranges = new ConcurrentLinkedQueue<>();
+    loaders.forEach(
+        (table, loader) ->
+            table
+                .heaps()
+                .forEach(heap -> ranges.addAll(listRanges(connection, table, heap, loader))));
+    progress.startCopy(ranges.size());
+    int threadCount = Math.min(CONNECTION_COUNT, ranges.size());
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      CompletionService<Boolean> results = new ExecutorCompletionService<>(executor);
+      try {
+        for (int index = 0; index < threadCount; index++) {
+          var _ = results.submit(() -> copyRanges(ranges), true);
+        }
+        for (int index = 0; index < threadCount; index++) {
+          results.take().get();
+        }
+      } catch (ExecutionException failure) {
+        throw SourceConnection.convertFailure(failure);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  private static List<Range> listRanges(
+      SourceConnection connection,
+      PublishedTable table,
+      PublishedTable.Heap heap,
+      RowLoader loader) {
+    String columns =
+        table.listColumnNames().stream()
+            .map(SourceConnection::quoteName)
+            .collect(Collectors.joining(", "));
+    return connection.queryRows(
+        """
+        SELECT oid::regclass::text,
+          generate_series(0, coalesce(pg_relation_size(oid), 0) / current_setting('block_size')::int, ?)
+        FROM pg_class WHERE oid = ?
+        """,
+        row ->
+            new Range(
+                heap,
+                row.getString(1),
+                "COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND (%s)) TO STDOUT"
+                    .formatted(
+                        columns,
+                        row.getString(1),
+                        row.getLong(2),
+                        row.getLong(2) + PAGES_PER_RANGE,
+                        heap.rowFilter()),
+                loader),
+        PAGES_PER_RANGE,
+        heap.oid());
+  }
+
+  private void copyRanges(Queue<Range> ranges) {
+    try (SourceConnection connection = SourceConnection.open(source, false)) {
+      connection.importSnapshot(snapshot);
+      for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
+        lockHeap(connection, range);
+        progress.finishRange(
+            range
+                .loader()
+                .loadRows(new PGCopyInputStream(connection.getDriverConnection(), range.sql())));
+      }
+    } catch (SQLException | IOException failure) {
+      throw SourceConnection.convertFailure(failure);
+    }
+  }
+
+  /** A table that was truncated or rewritten after the snapshot would appear empty in it. */
+  private static void lockHeap(SourceConnection connection, Range range) {
+    connection.executeSql("SELECT FROM ONLY " + range.heapName() + " LIMIT 0");
+    if (!connection
+        .queryTexts(
+            "SELECT pg_relation_filenode(?::text::regclass) = ?",
+            range.heapName(),
+            range.heap().fileNode())
+        .contains("t")) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "source table " + range.heapName() + " was truncated or rewritten during the copy");
+    }
+  }
+}

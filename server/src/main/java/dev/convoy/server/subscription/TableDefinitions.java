@@ -1,0 +1,229 @@
+package dev.convoy.server.subscription;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.PublishedTable;
+import dev.convoy.cluster.schema.Subscription;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.ObjectKind;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Creates and changes the local tables, so that they can hold the rows of the published ones
+ * exactly.
+ */
+record TableDefinitions(SubscriberSession session, Subscription.Source source) {
+  static String formatName(String schema, String name) {
+    return SourceConnection.quoteName(schema) + "." + SourceConnection.quoteName(name);
+  }
+
+  /** Creates the table or checks the existing one, and returns its relation id. */
+  long prepareTable(PublishedTable published) {
+    CatalogContents.Name name = new CatalogContents.Name(published.schema(), published.name());
+    String sqlName = formatName(published.schema(), published.name());
+    if (!session.readCatalog().containsRelation(name)) {
+      List<String> elements = new ArrayList<>();
+      published.attributes().forEach(attribute -> elements.add(formatColumn(published, attribute)));
+      if (!published.keyNumbers().isEmpty()) {
+        elements.add(formatKey(published));
+      }
+      session.executeSql(
+          "CREATE SCHEMA IF NOT EXISTS " + SourceConnection.quoteName(published.schema()));
+      session.executeSql("CREATE TABLE " + sqlName + " (" + String.join(", ", elements) + ")");
+    }
+    session.executeSql("LOCK TABLE " + sqlName);
+    CatalogContents contents = session.readCatalog();
+    RelationDescriptor relation = contents.findRelation(name).orElseThrow();
+    if (relation.getKind() != ObjectKind.TABLE) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, published.getLabel() + " is not a table");
+    }
+    contents
+        .find(CatalogMap.SUBSCRIBED_TABLES, relation.relationId())
+        .ifPresent(
+            other -> {
+              throw new SqlException(
+                  SqlState.OBJECT_IN_USE,
+                  "table %s belongs to subscription \"%s\"; rename it, or move it to another schema"
+                      .formatted(published.getLabel(), other.subscriptionName()));
+            });
+    if (Boolean.TRUE.equals(
+        requireNonNull(session.executeSql("SELECT EXISTS (TABLE " + sqlName + ")"))
+            .getVector(0)
+            .getValue(0))) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "table " + published.getLabel() + " is not empty; truncate or drop it");
+    }
+    checkColumns(getTable(relation.relationId()), published);
+    return relation.relationId();
+  }
+
+  private void checkColumns(TableDescriptor table, PublishedTable published) {
+    for (PublishedTable.Attribute attribute : published.attributes()) {
+      if (!canStore(table, published, attribute)) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "table %s needs the source's column %s"
+                .formatted(published.getLabel(), formatColumn(published, attribute)));
+      }
+    }
+    for (ColumnDescriptor column : table.columns()) {
+      if (!published.listColumnNames().contains(column.name())
+          && (!column.isNullable() || column.defaultSql() != null)) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "the source does not publish column \"%s\" of table %s, so it must be nullable and have no default"
+                .formatted(column.name(), published.getLabel()));
+      }
+    }
+  }
+
+  /** An existing text column is the user's request to store any type as text. */
+  private boolean canStore(
+      TableDescriptor table, PublishedTable published, PublishedTable.Attribute attribute) {
+    return findType(table, attribute)
+        .filter(
+            type -> type.equals(SqlType.TEXT) || isAtLeast(type, chooseType(published, attribute)))
+        .isPresent();
+  }
+
+  private static Optional<SqlType> findType(
+      TableDescriptor table, PublishedTable.Attribute attribute) {
+    return table.columns().stream()
+        .filter(column -> column.name().equals(attribute.name()))
+        .map(ColumnDescriptor::type)
+        .findFirst();
+  }
+
+  private boolean isAtLeast(SqlType type, String requiredTypeName) {
+    SqlType required = session.findType(requiredTypeName).orElseThrow();
+    return type.equals(required) || TypeCoercion.isWidening(required, type);
+  }
+
+  void truncateTable(long relationId) {
+    TableDescriptor table = getTable(relationId);
+    session.executeSql("TRUNCATE " + formatName(table.schema(), table.name()));
+  }
+
+  /** {@code initialValues} has the added columns' values in the existing rows, by name. */
+  void alterTable(
+      long relationId,
+      PublishedTable previous,
+      PublishedTable current,
+      Map<String, String> initialValues) {
+    TableDescriptor table = getTable(relationId);
+    Consumer<String> alter =
+        action ->
+            session.executeSql(
+                "ALTER TABLE " + formatName(table.schema(), table.name()) + " " + action);
+    boolean replacesKey =
+        !previous.keyNumbers().equals(current.keyNumbers())
+            && previous
+                .listKeyNames()
+                .equals(
+                    table.primaryKey().stream()
+                        .map(ordinal -> table.columns().get(ordinal).name())
+                        .toList());
+    if (replacesKey && !table.primaryKey().isEmpty()) {
+      alter.accept("DROP CONSTRAINT " + SourceConnection.quoteName(table.getPrimaryKeyName()));
+    }
+    // Two columns may have exchanged their names.
+    List<String> renames = new ArrayList<>();
+    for (PublishedTable.Attribute attribute : previous.attributes()) {
+      String name = SourceConnection.quoteName(attribute.name());
+      String newName =
+          current
+              .findAttribute(attribute.number())
+              .map(changed -> SourceConnection.quoteName(changed.name()))
+              .orElse(null);
+      if (newName == null) {
+        alter.accept("DROP COLUMN " + name);
+      } else if (!newName.equals(name)) {
+        alter.accept("RENAME COLUMN " + name + " TO convoy_renamed_" + attribute.number());
+        renames.add("RENAME COLUMN convoy_renamed_" + attribute.number() + " TO " + newName);
+      }
+    }
+    renames.forEach(alter);
+    for (PublishedTable.Attribute attribute : current.attributes()) {
+      PublishedTable.Attribute old = previous.findAttribute(attribute.number()).orElse(null);
+      String alterColumn = "ALTER COLUMN " + SourceConnection.quoteName(attribute.name());
+      if (old == null) {
+        String value = initialValues.get(attribute.name());
+        alter.accept(
+            "ADD COLUMN "
+                + formatColumn(current, attribute)
+                + " DEFAULT "
+                + (value == null ? "NULL" : SchemaFormatter.quoteLiteral(value)));
+        alter.accept(alterColumn + " DROP DEFAULT");
+      } else if (!old.typeName().equals(attribute.typeName())) {
+        String typeName = chooseType(current, attribute);
+        if (!isAtLeast(findType(getTable(relationId), attribute).orElseThrow(), typeName)) {
+          alter.accept(
+              "%s TYPE %s USING %s::text::%2$s"
+                  .formatted(alterColumn, typeName, SourceConnection.quoteName(attribute.name())));
+        }
+      }
+    }
+    TableDescriptor altered = getTable(relationId);
+    if (replacesKey
+        && !current.keyNumbers().isEmpty()
+        && (altered.shardKey() < 0
+            || current.listKeyNames().contains(altered.columns().get(altered.shardKey()).name()))) {
+      alter.accept("ADD " + formatKey(current));
+    }
+  }
+
+  TableDescriptor getTable(long relationId) {
+    return SubscriberSession.getTable(session.readCatalog(), relationId);
+  }
+
+  private static String formatKey(PublishedTable published) {
+    return published.listKeyNames().stream()
+        .map(SourceConnection::quoteName)
+        .collect(Collectors.joining(", ", "PRIMARY KEY (", ")"));
+  }
+
+  private String formatColumn(PublishedTable published, PublishedTable.Attribute attribute) {
+    return SourceConnection.quoteName(attribute.name()) + " " + chooseType(published, attribute);
+  }
+
+  private String chooseType(PublishedTable published, PublishedTable.Attribute attribute) {
+    Optional<String> storedType =
+        TypeMapping.findStoredType(
+                attribute.typeName(), session.findType(attribute.typeName()).isPresent())
+            .filter(name -> session.findType(name).isPresent());
+    if (storedType.isPresent() && TypeMapping.isSupportedCollation(attribute.collation())) {
+      return storedType.get();
+    }
+    String label = published.getLabel() + "." + attribute.name();
+    if (!TypeMapping.isTextEquivalent(attribute.typeName())
+        && Collections.disjoint(
+            source.textColumnNames(),
+            List.of("*", attribute.name(), published.name() + "." + attribute.name(), label))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "column %1$s: %2$s is not supported; omit it from the publication or, to store it as text, which compares and sorts by its bytes, add WITH (text_columns = '%1$s') to CREATE SUBSCRIPTION or REFRESH PUBLICATION"
+              .formatted(
+                  label,
+                  storedType.isPresent()
+                      ? "COLLATE " + attribute.collation()
+                      : "the type " + attribute.typeName()));
+    }
+    return storedType.orElse("text");
+  }
+}
