@@ -23,6 +23,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       AdminCommand.Nodes.class,
       AdminCommand.RemoveNode.class,
+      ReshardCommand.class,
       AdminCommand.CheckStop.class,
       AdminCommand.FinalizeUpgrade.class,
       AdminCommand.AbandonNode.class,

@@ -82,7 +82,9 @@ final class NodeCommand implements Callable<Integer> {
           "The node's failure domain. Replicas move until no zone holds half of a group. Default: that of its peer entry.")
   private @Nullable String zone;
 
-  @Option(names = "--shards", description = "The shard count, fixed when the cluster is created.")
+  @Option(
+      names = "--shards",
+      description = "The shard count of a new cluster; 'admin reshard' changes it.")
   private int shardCount = 8;
 
   @Option(
@@ -314,7 +316,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   static void checkLayout(int dataNodeCount, int shardCount, int replicaCount) {
-    checkRange("--shards", shardCount, 1024);
+    checkRange("--shards", shardCount, ShardMap.MAX_SHARD_COUNT);
     checkRange("--replicas", replicaCount, 7);
     if (replicaCount > dataNodeCount) {
       throw new IllegalArgumentException(

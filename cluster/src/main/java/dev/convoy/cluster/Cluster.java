@@ -51,6 +51,8 @@ public interface Cluster extends AutoCloseable {
 
   ClusterStatus getStatus();
 
+  Resharding getResharding();
+
   /** Returns the nodes that store no shard and do not lead the metadata group, without blocking. */
   List<Integer> listPlannerNodeIds();
 

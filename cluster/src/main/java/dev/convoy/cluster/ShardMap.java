@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
  */
 @Tag("ShardMap")
 public record ShardMap(long version, int firstGroupId, int shardCount) {
+  public static final int MAX_SHARD_COUNT = 1024;
+
   /** Returns the map with which a cluster is founded. */
   public static ShardMap createInitial(int shardCount) {
     return new ShardMap(0, 0, shardCount);
@@ -24,6 +26,10 @@ public record ShardMap(long version, int firstGroupId, int shardCount) {
 
   public int getGroupId(int shardIndex) {
     return firstGroupId + Objects.checkIndex(shardIndex, shardCount);
+  }
+
+  public boolean containsGroup(int groupId) {
+    return groupId >= firstGroupId && groupId - firstGroupId < shardCount;
   }
 
   public int getShardIndex(int groupId) {
@@ -41,6 +47,12 @@ public record ShardMap(long version, int firstGroupId, int shardCount) {
           "the shard map changed from version %d to %d during the transaction"
               .formatted(writtenVersion, version));
     }
+  }
+
+  /** Returns the 40001 of a request for a group that a resharding has released. */
+  public static SqlException createReleasedFailure(int groupId) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "shard " + groupId + " is no longer in a shard map");
   }
 
   /** Returns the group ids in the order of the shard indexes. */

@@ -41,12 +41,18 @@ class ExtendedHistoryTest {
    * Injects one fault of each of {@code kinds} into three nodes, and requires a correct history.
    */
   static History checkHistory(Path directory, Suite suite, List<FaultKind> kinds) throws Exception {
+    return checkHistory(directory, FaultyCluster.Layout.create(3, 0), suite, kinds);
+  }
+
+  static History checkHistory(
+      Path directory, FaultyCluster.Layout layout, Suite suite, List<FaultKind> kinds)
+      throws Exception {
     History history;
     try (PortRange ports = PortRange.reserve()) {
       history =
           HistoryMain.recordHistory(
               directory,
-              FaultyCluster.Layout.create(3, 0),
+              layout,
               ports.getFirstPort(),
               false,
               SEED,

@@ -30,6 +30,13 @@ final class FaultInjector {
   private static final List<FaultKind> RESTART_KINDS =
       List.of(FaultKind.KILL, FaultKind.STOP, FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
 
+  private static final List<FaultKind> RESHARD_KINDS =
+      List.of(
+          FaultKind.KILL,
+          FaultKind.PAUSE,
+          FaultKind.ISOLATE,
+          FaultKind.EMPTY_DISK,
+          FaultKind.OLD_DISK);
   private static final Set<FaultKind> LONG_KINDS =
       Set.of(
           FaultKind.LONG_PAUSE,
@@ -113,6 +120,7 @@ final class FaultInjector {
           case KILL_ZONE, ISOLATE_ZONE -> Set.copyOf(selectZone(kind));
           case FLAPPING_LINKS,
               CORRUPT_LOGS,
+              RESHARD,
               POWER_LOSS,
               KILL_TWO,
               RESTART_CLUSTER,
@@ -172,7 +180,8 @@ final class FaultInjector {
             randomNodeId,
             role.equals("metadata leader")
                 ? "SELECT max(node_id) FROM convoy.nodes WHERE is_metadata_leader"
-                : "SELECT max(leader_node_id) FROM convoy.shards WHERE shard_id = " + randomNodeId);
+                : "SELECT max(leader_node_id) FROM convoy.shards WHERE shard_id = (SELECT min(shard_id) FROM convoy.shards) + "
+                    + randomNodeId);
     return nodeId == 0 ? randomNodeId : (int) nodeId;
   }
 
@@ -259,6 +268,9 @@ final class FaultInjector {
         blockLinks(
             (source, destination) -> zone.contains(source) != zone.contains(destination), duration);
       }
+      case RESHARD -> {
+        return reshardDuringFault(target, other, duration, faultRandom);
+      }
       case KILL_TWO -> restartNodes(List.of(target, other), duration);
       case RESTART_CLUSTER -> restartNodes(cluster.getNodeIds(), duration);
       case RESTART_CLUSTER_WITH_LOST_DISK ->
@@ -290,9 +302,27 @@ final class FaultInjector {
   /** Returns the nodes of the zone after that of the last finished fault of {@code kind}. */
   private List<Integer> selectZone(FaultKind kind) {
     List<List<Integer>> zones = cluster.getLayout().listZones();
-    long finishedCount =
-        history.faults.stream().filter(fault -> fault.getKindName().equals(kind.name())).count();
-    return zones.get((int) (finishedCount % zones.size()));
+    return zones.get((int) (countFinishedFaults(kind) % zones.size()));
+  }
+
+  private long countFinishedFaults(FaultKind kind) {
+    return history.faults.stream().filter(fault -> fault.getKindName().equals(kind.name())).count();
+  }
+
+  private String reshardDuringFault(int target, int other, Duration duration, Random faultRandom)
+      throws IOException, InterruptedException {
+    int shardCount = countFinishedFaults(FaultKind.RESHARD) % 2 == 0 ? 12 : 5;
+    FaultKind kind = RESHARD_KINDS.get(faultRandom.nextInt(RESHARD_KINDS.size()));
+    int passCount = faultRandom.nextInt(4);
+    ensureBackup(target);
+    waitUntilPositive(other, "SELECT count(convoy_reshard(" + shardCount + "))");
+    waitUntilPositive(
+        other,
+        "SELECT count(*) FROM convoy.resharding WHERE state = 'finished' OR pass_count >= "
+            + passCount);
+    applyFault(kind, target, other, duration, faultRandom);
+    waitUntilPositive(other, "SELECT (count(*) = " + shardCount + ")::integer FROM convoy.shards");
+    return " (to %d shards, %s in pass %d)".formatted(shardCount, kind, passCount);
   }
 
   private void blockLinks(BiPredicate<Integer, Integer> isBlocked, Duration duration)

@@ -78,12 +78,20 @@ enum FaultKind {
   /** All nodes of one zone die for longer than the replacement delay. The zones take turns. */
   KILL_ZONE,
   /** The same for a zone whose nodes reach only each other. */
-  ISOLATE_ZONE;
+  ISOLATE_ZONE,
+  /**
+   * The shard count changes to 12 and to 5 in turn. Meanwhile the target is killed, paused or
+   * isolated, or loses its disk.
+   */
+  RESHARD;
 
-  /** Returns the kinds of {@code suite} that this machine can inject without zones. */
+  /**
+   * Returns the kinds of {@code suite} that this machine can inject without zones or another shard
+   * count.
+   */
   static List<FaultKind> listAvailable(Suite suite) {
     return Arrays.stream(values())
-        .filter(kind -> kind != KILL_ZONE && kind != ISOLATE_ZONE)
+        .filter(kind -> kind != KILL_ZONE && kind != ISOLATE_ZONE && kind != RESHARD)
         .filter(kind -> kind != CLOCK_JUMP || FaultyCluster.findClockLibrary().isPresent())
         .filter(kind -> kind != POWER_LOSS || LoopVolume.findUnavailabilityReason().isEmpty())
         .filter(kind -> suite != Suite.BASIC || kind.compareTo(ONE_WAY_LINK) < 0)

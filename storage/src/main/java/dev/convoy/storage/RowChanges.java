@@ -12,4 +12,12 @@ public sealed interface RowChanges {
   /** The rows that a commit above {@code version}, or the reader's own transaction, has deleted. */
   @Tag("DeletesAfter")
   record DeletesAfter(long version) implements RowChanges {}
+
+  /** The rows that the snapshot sees, and {@code version} does not. */
+  @Tag("AddedSince")
+  record AddedSince(long version) implements RowChanges {}
+
+  /** The rows that {@code version} sees, and the snapshot does not. */
+  @Tag("RemovedSince")
+  record RemovedSince(long version) implements RowChanges {}
 }

@@ -245,6 +245,10 @@ public final class Gateway {
     return admissionsByTableId.getUnchecked(tableId);
   }
 
+  WriteMemory.Account openWriteAccount() {
+    return writeMemory.openAccount();
+  }
+
   ShardChannel getChannel(int shardId) {
     return channels.computeIfAbsent(
         shardId, _ -> new ShardChannel(shardId, shards, provisionalReplies, metadataReader));

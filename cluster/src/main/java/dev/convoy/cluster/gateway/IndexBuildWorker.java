@@ -21,36 +21,16 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.runtime.NodeResources;
-import dev.convoy.runtime.QueryPriority;
-import dev.convoy.runtime.QueryResources;
-import dev.convoy.runtime.TaskContext;
-import dev.convoy.transport.Endpoint;
-import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-import dev.convoy.types.Cancellation;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Runs the steps of index builds on this node. Each is one transaction, and may be repeated. */
 public final class IndexBuildWorker {
-  private static final Endpoint<Step, Step> RUN =
-      new Endpoint<>("index.runStep", TrafficClass.CONTROL, Step.class, Step.class);
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration CATALOG_POLL_INTERVAL = Duration.ofMillis(500);
-  private static final Duration STEP_TIMEOUT = Duration.ofHours(1);
-
   private static final int MIN_SAMPLED_ROW_COUNT = 1 << 19;
   private static final int SAMPLING_STRIDE = 7;
 
-  private final Transport transport;
   private final Gateway gateway;
   private final ShardService shards;
   private final NodeResources resources;
@@ -76,25 +56,15 @@ public final class IndexBuildWorker {
   @Tag("RemoveDeletedRows")
   public record RemoveDeletedRows(long indexId, int groupId) implements Step {}
 
-  public IndexBuildWorker(
-      Transport transport, Gateway gateway, ShardService shards, NodeResources resources) {
+  public IndexBuildWorker(Gateway gateway, ShardService shards, NodeResources resources) {
     this.shards = shards;
     this.resources = resources;
-    this.transport = transport;
+
     this.gateway = gateway;
-    transport.registerHandler(
-        RUN,
-        (_, step) ->
-            CompletableFuture.runAsync(() -> runStep(step), Thread::startVirtualThread)
-                .thenApply(_ -> step));
   }
 
-  /** Runs {@code step} on a node, and waits for its commit. A node that falls silent fails it. */
-  public void runStepOn(int nodeId, Step step) {
-    CompletableFuture<Step> reply = transport.call(nodeId, RUN, step, STEP_TIMEOUT);
-    while (!awaitCompletion(reply, PROBE_INTERVAL)) {
-      transport.probe(nodeId);
-    }
+  public StepDispatcher<Step> createDispatcher(Transport transport, TopologyCache topology) {
+    return new StepDispatcher<>(transport, topology, "index.runStep", Step.class, this::runStep);
   }
 
   private void runStep(Step step) {
@@ -104,33 +74,22 @@ public final class IndexBuildWorker {
     if (index == null || build == null) {
       return;
     }
-    CompletableFuture<Void> stepEnd = new CompletableFuture<>();
-    try (QueryResources job = resources.openQuery(0, QueryPriority.createBackground());
+    try (BackgroundStep job = new BackgroundStep(resources);
         GatewayTransaction transaction =
-            gateway.createTransaction(
-                IsolationLevel.READ_COMMITTED,
-                encoding -> runWithPermit(job.createTask(), encoding))) {
-      cancelIfDropped(
-          step.indexId(),
-          stepEnd,
-          reason -> {
-            job.cancel(reason);
-            transaction.cancelWrites(reason);
+            gateway.createTransaction(IsolationLevel.READ_COMMITTED, job)) {
+      job.runUnlessObsolete(
+          () -> isDropped(step.indexId()),
+          "index " + step.indexId() + " was dropped",
+          transaction::cancelWrites,
+          () -> {
+            applyStep(
+                step,
+                schema.findTable(index.descriptor().tableId()).orElseThrow(),
+                index.descriptor(),
+                build,
+                transaction);
+            var _ = transaction.commit();
           });
-      var _ =
-          Cancellation.callWithCheck(
-              job::checkCancellation,
-              () -> {
-                applyStep(
-                    step,
-                    schema.findTable(index.descriptor().tableId()).orElseThrow(),
-                    index.descriptor(),
-                    build,
-                    transaction);
-                return transaction.commit();
-              });
-    } finally {
-      stepEnd.complete(null);
     }
   }
 
@@ -163,30 +122,15 @@ public final class IndexBuildWorker {
     }
   }
 
-  /** Polls the catalog until {@code stepEnd}. Cancelling CREATE INDEX drops the index. */
-  private void cancelIfDropped(
-      long indexId, CompletableFuture<Void> stepEnd, Consumer<SqlException> canceller) {
-    Thread.startVirtualThread(
-        () -> {
-          while (!awaitCompletion(stepEnd, CATALOG_POLL_INTERVAL)) {
-            // While the catalog is unavailable, the step continues.
-            if (gateway
-                .readMetadata()
-                .thenApply(metadata -> metadata.catalog().schema().findIndex(indexId).isEmpty())
-                .exceptionally(_ -> false)
-                .join()) {
-              canceller.accept(
-                  new SqlException(SqlState.QUERY_CANCELED, "index " + indexId + " was dropped"));
-            }
-          }
-        });
-  }
-
-  private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
-    return Futures.await(
-        future
-            .thenApply(_ -> true)
-            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS));
+  /**
+   * Cancelling CREATE INDEX drops the index. While the catalog is unavailable, the step continues.
+   */
+  private boolean isDropped(long indexId) {
+    return gateway
+        .readMetadata()
+        .thenApply(metadata -> metadata.catalog().schema().findIndex(indexId).isEmpty())
+        .exceptionally(_ -> false)
+        .join();
   }
 
   /** Reads whole shards, because the rows of a shard may be clustered by the key. */
@@ -223,20 +167,10 @@ public final class IndexBuildWorker {
     var _ = gateway.spreadKeys(index, sample.takeFrequentKeys(router, rowCount.doubleValue()));
   }
 
-  private static void runWithPermit(TaskContext task, Runnable action) {
-    var _ =
-        task.callWithPermit(
-            () -> {
-              action.run();
-              return true;
-            });
-  }
-
-  /** Each unit starts with another shard, so that concurrent units do not queue on one leader. */
   private static List<Integer> listGroupIds(ShardMap shardMap, IndexBuild.Units units, int unit) {
-    int shardCount = shardMap.shardCount();
-    return IntStream.range(0, units instanceof IndexBuild.ShardUnits ? 1 : shardCount)
-        .mapToObj(offset -> shardMap.getGroupId((unit + offset) % shardCount))
+    return units
+        .streamShardIndexes(unit, shardMap.shardCount())
+        .mapToObj(shardMap::getGroupId)
         .toList();
   }
 }

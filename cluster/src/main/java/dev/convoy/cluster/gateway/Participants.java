@@ -442,7 +442,8 @@ final class Participants {
     Map<Shard, CompletableFuture<ShardReply.Applied>> replies = new HashMap<>();
     targets.forEach(
         (shardId, shard) -> {
-          if (shard.lastSentStatement >= firstStatement) {
+          if (shard.lastSentStatement >= firstStatement
+              && gateway.getTopology().hasGroup(shardId)) {
             replies.put(
                 shard,
                 gateway

@@ -109,7 +109,11 @@ public record RetainedSnapshots(Gateway gateway) {
             catalog,
             state.tableVersions(),
             latest.clusterVersion(),
-            latest.shardMap(),
+            gateway
+                .getTopology()
+                .getLayout()
+                .findRetiredMap(snapshot.version())
+                .orElse(latest.shardMap()),
             latest.shards());
     return new GatewaySnapshot(gateway, gateway.getMetadataReader().pin(metadata), null);
   }

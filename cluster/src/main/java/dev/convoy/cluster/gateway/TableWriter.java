@@ -81,6 +81,7 @@ final class TableWriter {
 
   private volatile boolean hasSentRows;
   private volatile boolean isDeleteOptional;
+  private volatile boolean hasCopiedRows;
   private final LongAdder insertedRowCount = new LongAdder();
   private final LongAdder deletedRowCount = new LongAdder();
 
@@ -143,6 +144,16 @@ final class TableWriter {
   void repeatDeletes(int shardIndex, Vector rowIds) {
     deleteRows(shardIndex, rowIds);
     deletedRowCount.add(-rowIds.getRowCount());
+  }
+
+  /**
+   * Declares that the inserted rows end with their ids, and have valid keys. Call before the first.
+   */
+  void expectCopiedRows() {
+    hasCopiedRows = true;
+    if (!table.isIndexStorage()) {
+      rowTypes.add(SqlType.BIGINT);
+    }
   }
 
   /** Lets the shards skip the deletes, from now on, of rows that they lack. */
@@ -405,6 +416,9 @@ final class TableWriter {
       if (batch.getRowCount() == 0) {
         return new byte[0];
       }
+      if (hasCopiedRows) {
+        return PayloadEncoder.encodeCopiedRows(table, batch, isFull);
+      }
       if (table.isIndexStorage()) {
         return PayloadEncoder.encodeIndexRows(table, batch, isFull);
       }
@@ -470,7 +484,8 @@ final class TableWriter {
       return () -> {
         participants.checkFailure();
         Batch batch = sentRows.unpackRows();
-        long firstRowId = table.isIndexStorage() ? 0 : gateway.allocateIds(batch.getRowCount());
+        long firstRowId =
+            table.isIndexStorage() || hasCopiedRows ? 0 : gateway.allocateIds(batch.getRowCount());
         byte[] payload =
             encodeRows(
                 appendIds(batch, replaced),

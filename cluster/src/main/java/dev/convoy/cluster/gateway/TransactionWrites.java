@@ -257,10 +257,12 @@ final class TransactionWrites {
   }
 
   /**
-   * Throws 40001 if the current statement would not see earlier writes, because their table has
-   * been dropped or truncated. Their lock prevents that until the epoch ends.
+   * Throws 40001 if the current statement would not see earlier writes, because the shard map has
+   * changed, or their table has been dropped or truncated. Their lock prevents that until the epoch
+   * ends.
    */
   void checkWrittenTables() {
+    requireUnchangedShardMap();
     committedTableNames.forEach(
         (tableId, name) -> {
           if (hasChanges(tableId) && context.getCommittedSchema().findTable(tableId).isEmpty()) {
@@ -300,6 +302,9 @@ final class TransactionWrites {
     tableChanges.clear();
     earlierChanges.forEach(this::recordChange);
     maintainedIndexes.retainTables(tableChanges.keySet());
+    if (tableChanges.isEmpty() && !retainsWrites) {
+      shardMapVersion = null;
+    }
     memory.releaseShare();
   }
 

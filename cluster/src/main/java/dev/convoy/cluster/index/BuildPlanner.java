@@ -19,8 +19,9 @@ import dev.convoy.types.vector.LongVector;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Divides the rows of a table into the units of an index build. */
+/** Divides the rows of a table into the units of an index build or of a resharding. */
 public final class BuildPlanner {
   /** With fewer rows of one unit on a shard, the segments would have to be merged afterwards. */
   private static final int SHARD_ROW_COUNT = 70_000;
@@ -31,18 +32,24 @@ public final class BuildPlanner {
 
   /**
    * Returns ranges of whole days if the table or the index is sorted by time, so that each segment
-   * of the index has all rows of its days. Otherwise each shard is a unit.
+   * of the index has all rows of its days. Otherwise each of the {@code sourceShardCount} shards is
+   * a unit. Without an {@code index}, the table itself is copied.
    */
   public static IndexBuild.Units planUnits(
-      TableDescriptor table, IndexDescriptor index, TableStatistics statistics, int shardCount) {
+      TableDescriptor table,
+      @Nullable IndexDescriptor index,
+      TableStatistics statistics,
+      int sourceShardCount,
+      int targetShardCount) {
     int unitCount =
-        (int) Math.min(MAX_UNIT_COUNT, statistics.rowCount() / shardCount / SHARD_ROW_COUNT);
+        (int) Math.min(MAX_UNIT_COUNT, statistics.rowCount() / targetShardCount / SHARD_ROW_COUNT);
     if (unitCount <= 1 || statistics.columns().isEmpty()) {
       return new IndexBuild.RangeUnits(0, new long[0]);
     }
     for (int ordinal :
         Stream.concat(
-                table.sortKey().stream().limit(1), Stream.of(index.getRoutingOrdinals().getLast()))
+                table.sortKey().stream().limit(1),
+                Stream.ofNullable(index).map(present -> present.getRoutingOrdinals().getLast()))
             .toList()) {
       SqlType type = table.columns().get(ordinal).type();
       List<Object> histogram = statistics.columns().get(ordinal).histogramBounds();
@@ -56,7 +63,7 @@ public final class BuildPlanner {
         return new IndexBuild.RangeUnits(ordinal, bounds);
       }
     }
-    return new IndexBuild.ShardUnits(shardCount);
+    return new IndexBuild.ShardUnits(sourceShardCount);
   }
 
   /** Returns the predicate that selects the rows of {@code unit} on each of its shards. */

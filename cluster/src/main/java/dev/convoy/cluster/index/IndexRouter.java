@@ -8,6 +8,7 @@ import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.VectorHasher;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Maps the rows of an index to shards. Part of the stored format. Immutable.
@@ -51,6 +52,11 @@ public final class IndexRouter {
    * @param tableShardIndex the shard of the table rows
    */
   public int[] routeRows(Batch rows, int tableShardIndex) {
+    return routeRows(rows, _ -> tableShardIndex);
+  }
+
+  /** {@code tableShards} maps a row to the shard of its table row. */
+  public int[] routeRows(Batch rows, IntUnaryOperator tableShards) {
     FlatVector keys = rows.getVector(0).flatten();
     FlatVector times = rows.getVector(index.storage().sortKey().getFirst()).flatten();
     long[] hashes = new long[rows.getRowCount()];
@@ -60,7 +66,7 @@ public final class IndexRouter {
       if (slots[findSlot(keys, row, hashes[row])] == 0) {
         shardIndexes[row] = ShardFunction.getShard(hashes[row], shardCount);
       } else {
-        shardIndexes[row] = getTimeShard(hashes[row], times, row, tableShardIndex);
+        shardIndexes[row] = getTimeShard(hashes[row], times, row, tableShards.applyAsInt(row));
       }
     }
     return shardIndexes;

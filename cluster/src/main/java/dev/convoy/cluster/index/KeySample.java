@@ -67,11 +67,14 @@ public final class KeySample {
         && router.getIndex().tableOrdinals().getFirst() != table.shardKey();
   }
 
-  /** Returns the keys to spread, from the summary of the indexed table on each shard. */
+  /**
+   * Returns the keys to spread over {@code shardCount} shards, from the summary of the indexed
+   * table on each shard.
+   */
   public static List<@Nullable Object> findFrequentKeys(
-      IndexProjection projection, List<TableSummary> summaries) {
+      IndexProjection projection, List<TableSummary> summaries, int shardCount) {
     TableDescriptor table = projection.table();
-    IndexRouter router = new IndexRouter(projection.index(), summaries.size());
+    IndexRouter router = new IndexRouter(projection.index(), shardCount);
     KeySample sample = new KeySample();
     double rowCount = 0;
     for (TableSummary summary : summaries) {

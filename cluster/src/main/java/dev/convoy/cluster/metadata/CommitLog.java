@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.Resolution;
@@ -15,15 +16,16 @@ import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The latest version, and for each shard the commits that it has not yet resolved. */
 final class CommitLog {
-  /** By shard index. */
-  private final List<Shard> shards = new ArrayList<>();
+  /** By group id, for the current map, the retired ones and the target of a resharding. */
+  private final Map<Integer, Shard> shards = new TreeMap<>();
 
   /** The drops that some shard has not yet logged. */
   private final List<ShardCommand.DropTable> drops = new ArrayList<>();
@@ -32,14 +34,18 @@ final class CommitLog {
   private long version;
   private long horizon;
 
-  /** A null {@code shardMap} means the initial map of {@code shards}. */
+  /**
+   * A null {@code shardMap} means the initial map of {@code shards}. {@code otherShards} has the
+   * groups of the other maps, by id.
+   */
   @Tag("Image")
   record Image(
       long version,
       long horizon,
       List<ShardCommand.DropTable> drops,
       List<ShardImage> shards,
-      @Appended @Nullable ShardMap shardMap) {}
+      @Appended @Nullable ShardMap shardMap,
+      @Appended @Nullable Map<Integer, ShardImage> otherShards) {}
 
   @Tag("ShardImage")
   record ShardImage(
@@ -74,6 +80,31 @@ final class CommitLog {
 
     final ArrayDeque<Outcome> outcomes = new ArrayDeque<>();
 
+    static Shard restoreImage(ShardImage saved) {
+      Shard shard = new Shard();
+      shard.position = saved.position();
+      shard.resolvedVersion = saved.resolvedVersion();
+      shard.changedVersion = saved.changedVersion();
+      shard.horizon = saved.horizon();
+      shard.pushedVersion = saved.pushedVersion();
+      shard.lossVersion = saved.lossVersion();
+      shard.changeIndex = saved.changeIndex();
+      shard.outcomes.addAll(saved.outcomes());
+      return shard;
+    }
+
+    ShardImage captureImage() {
+      return new ShardImage(
+          position,
+          resolvedVersion,
+          changedVersion,
+          horizon,
+          pushedVersion,
+          lossVersion,
+          changeIndex,
+          List.copyOf(outcomes));
+    }
+
     void advanceTo(LogPosition newPosition, long newResolvedVersion, long index) {
       position = position.max(newPosition);
       resolvedVersion = Math.max(resolvedVersion, newResolvedVersion);
@@ -85,8 +116,19 @@ final class CommitLog {
   }
 
   void initializeShards(ShardMap initialMap) {
-    shardMap = initialMap;
-    Stream.generate(Shard::new).limit(initialMap.shardCount()).forEach(shards::add);
+    setGroups(initialMap, initialMap.listGroupIds(), 0);
+  }
+
+  /** Adds and removes groups, so that the log has {@code groupIds}. */
+  void setGroups(ShardMap currentMap, List<Integer> groupIds, long index) {
+    shardMap = currentMap;
+    shards.keySet().retainAll(Set.copyOf(groupIds));
+    groupIds.forEach(
+        groupId -> shards.computeIfAbsent(groupId, _ -> new Shard()).changeIndex = index);
+  }
+
+  boolean containsGroup(int groupId) {
+    return shards.containsKey(groupId);
   }
 
   long getVersion() {
@@ -108,7 +150,7 @@ final class CommitLog {
     }
     for (long tableId : droppedTableIds) {
       drops.add(new ShardCommand.DropTable(tableId, version));
-      shards.forEach(shard -> shard.changedVersion = version);
+      shards.values().forEach(shard -> shard.changedVersion = version);
     }
   }
 
@@ -117,7 +159,11 @@ final class CommitLog {
   }
 
   private Shard getShard(int groupId) {
-    return shards.get(shardMap.getShardIndex(groupId));
+    Shard shard = shards.get(groupId);
+    if (shard == null) {
+      throw ShardMap.createReleasedFailure(groupId);
+    }
+    return shard;
   }
 
   long getResolvedVersion(int shardId) {
@@ -166,7 +212,7 @@ final class CommitLog {
       shard.horizon = Math.max(shard.horizon, report.horizon());
     }
     drops.removeIf(
-        drop -> shards.stream().allMatch(shard -> shard.pushedVersion >= drop.version()));
+        drop -> shards.values().stream().allMatch(shard -> shard.pushedVersion >= drop.version()));
   }
 
   /**
@@ -175,7 +221,7 @@ final class CommitLog {
    */
   List<MetadataUpdate.ShardUpdate> listUpdates(long knownIndex, long knownVersion) {
     List<MetadataUpdate.ShardUpdate> updates = new ArrayList<>();
-    for (int shardId : shardMap.listGroupIds()) {
+    for (int shardId : shards.keySet()) {
       Shard shard = getShard(shardId);
       if (shard.changeIndex > knownIndex) {
         // Only the loss entry resolves the versions through a loss, so reads and writes need it.
@@ -244,25 +290,15 @@ final class CommitLog {
   }
 
   long countOutcomes() {
-    return shards.stream().mapToLong(shard -> shard.outcomes.size()).sum();
+    return shards.values().stream().mapToLong(shard -> shard.outcomes.size()).sum();
   }
 
   Image capture() {
-    List<ShardImage> images =
-        shards.stream()
-            .map(
-                shard ->
-                    new ShardImage(
-                        shard.position,
-                        shard.resolvedVersion,
-                        shard.changedVersion,
-                        shard.horizon,
-                        shard.pushedVersion,
-                        shard.lossVersion,
-                        shard.changeIndex,
-                        List.copyOf(shard.outcomes)))
-            .toList();
-    return new Image(version, horizon, List.copyOf(drops), images, shardMap);
+    Map<Integer, ShardImage> images =
+        new TreeMap<>(Maps.transformValues(shards, Shard::captureImage));
+    List<ShardImage> current = shardMap.listGroupIds().stream().map(images::remove).toList();
+    return new Image(
+        version, horizon, List.copyOf(drops), current, shardMap, images.isEmpty() ? null : images);
   }
 
   void restore(Image image) {
@@ -272,17 +308,15 @@ final class CommitLog {
     drops.clear();
     drops.addAll(image.drops());
     shards.clear();
-    for (ShardImage saved : image.shards()) {
-      Shard shard = new Shard();
-      shard.position = saved.position();
-      shard.resolvedVersion = saved.resolvedVersion();
-      shard.changedVersion = saved.changedVersion();
-      shard.horizon = saved.horizon();
-      shard.pushedVersion = saved.pushedVersion();
-      shard.lossVersion = saved.lossVersion();
-      shard.changeIndex = saved.changeIndex();
-      shard.outcomes.addAll(saved.outcomes());
-      shards.add(shard);
+
+    for (int shardIndex = 0; shardIndex < shardMap.shardCount(); shardIndex++) {
+      shards.put(
+          shardMap.getGroupId(shardIndex), Shard.restoreImage(image.shards().get(shardIndex)));
+    }
+    if (image.otherShards() != null) {
+      image
+          .otherShards()
+          .forEach((groupId, saved) -> shards.put(groupId, Shard.restoreImage(saved)));
     }
   }
 }

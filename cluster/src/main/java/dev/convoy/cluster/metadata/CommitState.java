@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
@@ -30,6 +31,11 @@ final class CommitState {
     Long shardMapVersion = request.shardMapVersion();
     if (shardMapVersion != null) {
       commitLog.getShardMap().requireVersion(shardMapVersion);
+    }
+    for (CommitRequest.Participant participant : request.participants()) {
+      if (!commitLog.getShardMap().containsGroup(participant.shardId())) {
+        throw ShardMap.createReleasedFailure(participant.shardId());
+      }
     }
     return publishCommit(request, (version, index) -> catalog.commit(request, version, index));
   }
@@ -68,6 +74,7 @@ final class CommitState {
   void recordProgress(MetadataCommand.RecordProgress progress) {
     List<MetadataCommand.ShardProgress> reports =
         progress.shards().stream()
+            .filter(report -> commitLog.containsGroup(report.shardId()))
             .filter(report -> !lineage.isFenced(report.shardId(), report.position()))
             .toList();
     commitLog.recordProgress(

@@ -141,6 +141,7 @@ final class GatewayMonitor {
             entry ->
                 entry.getValue().heartbeat().health().incompleteGroupIds().stream()
                     .filter(_ -> !isDown(entry.getKey())))
+        .filter(topology::isServingGroup)
         .anyMatch(
             groupId ->
                 topology.getGroup(groupId).nodeIds().stream()
@@ -273,6 +274,13 @@ final class GatewayMonitor {
     return conditions;
   }
 
+  /** Returns the free space beyond the reserve of each node that is not down, by id. */
+  Map<Integer, Long> collectSpareBytes() {
+    return reports.keySet().stream()
+        .filter(id -> !isDown(id) && getHealth(id).build() != null)
+        .collect(Collectors.toMap(id -> id, id -> getHealth(id).disk().spareBytes()));
+  }
+
   NodeState getNodeState(int nodeId) {
     Report report = reports.get(nodeId);
     return report == null || isDown(nodeId) ? NodeState.DOWN : report.heartbeat().health().state();
@@ -327,7 +335,7 @@ final class GatewayMonitor {
             .toList(),
         topology.metadataGroup().nodeIds(),
         localNodeId,
-        topology.listShardGroupIds().stream()
+        topology.listCurrentGroupIds().stream()
             .map(
                 groupId ->
                     new ClusterStatus.ShardStatus(

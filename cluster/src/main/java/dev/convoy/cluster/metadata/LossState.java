@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.PendingLoss;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -58,7 +59,7 @@ final class LossState {
   }
 
   void releaseOutcomes(Map<Integer, Long> resolvedVersions) {
-    resolvedVersions.forEach(archive::releaseEntries);
+    Maps.filterKeys(resolvedVersions, commitLog::containsGroup).forEach(archive::releaseEntries);
   }
 
   /** Returns the entry that ends the pending loss of {@code shardId}. */

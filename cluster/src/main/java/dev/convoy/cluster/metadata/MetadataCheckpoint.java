@@ -38,7 +38,8 @@ record MetadataCheckpoint(Image image, Lineage.Image lineage, HistoryMark mark)
       @Appended @Nullable Map<Long, List<TableRewrite>> rewrites,
       @Appended @Nullable ClusterVersion clusterVersion,
       @Appended LockQueues.@Nullable Image locks,
-      @Appended @Nullable List<SequenceCounters.Counter> sequences) {}
+      @Appended @Nullable List<SequenceCounters.Counter> sequences,
+      @Appended @Nullable ReshardProgress resharding) {}
 
   @Override
   public Map<String, String> writeTo(Path directory) throws IOException {

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.lock.LockRequest;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
@@ -132,6 +133,10 @@ public sealed interface MetadataCommand {
   @Tag("SkipNumbers")
   record SkipNumbers(long version, long registrationNumber, boolean isForeign)
       implements MetadataCommand {}
+
+  /** A step of the resharding to {@code target}. */
+  @Tag("Reshard")
+  record Reshard(ShardMap target, ReshardCommand command) implements MetadataCommand {}
 
   @Tag("AllocateEra")
   record AllocateEra() implements MetadataCommand {}

@@ -47,6 +47,7 @@ final class MetadataLeader {
       new CommitPacer(this::propose, interval -> Futures.delay(interval.toMillis()));
   private final Set<Integer> busyGroupIds = ConcurrentHashMap.newKeySet();
   private final Queue<MetadataCommand.ShardProgress> progress = new ConcurrentLinkedQueue<>();
+  private final CommitGate commitGate = new CommitGate();
   private long tickCount;
   private long previousVersion;
   private long lastTickNanos = System.nanoTime();
@@ -72,6 +73,10 @@ final class MetadataLeader {
 
   GatewayMonitor getMonitor() {
     return monitor;
+  }
+
+  CommitGate getCommitGate() {
+    return commitGate;
   }
 
   HistoryMark getMark() {
@@ -107,7 +112,9 @@ final class MetadataLeader {
       monitor.recordRegistration(registration.node().nodeId());
     }
     return command instanceof MetadataCommand.CommitBatch batch
-        ? pacer.submit(batch, state.getTopology().nodes().size())
+        ? commitGate
+            .awaitPassage()
+            .thenCompose(_ -> pacer.submit(batch, state.getTopology().nodes().size()))
         : propose(command);
   }
 
@@ -168,7 +175,7 @@ final class MetadataLeader {
   }
 
   private void resolveShards(long overdueVersion, long round) {
-    for (int groupId : state.getShardMap().listGroupIds()) {
+    for (int groupId : state.getTopology().listShardGroupIds()) {
       if (!busyGroupIds.contains(groupId)) {
         state
             .findDueEntry(groupId, overdueVersion, (round + groupId) % TICKS_PER_HORIZON_ROUND == 0)
@@ -234,7 +241,7 @@ final class MetadataLeader {
 
   private void releaseOutcomes() {
     Map<Integer, Long> versions = new HashMap<>();
-    for (int groupId : state.getShardMap().listGroupIds()) {
+    for (int groupId : state.getTopology().listShardGroupIds()) {
       long version = monitor.computeLowestResolvedVersion(groupId);
       if (state.hasReleasableOutcome(groupId, version)) {
         versions.put(groupId, version);

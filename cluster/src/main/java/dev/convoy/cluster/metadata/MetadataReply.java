@@ -12,6 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** The outcome of a {@link MetadataCommand}, or of one transaction of a batch. */
 @Tag("MetadataReply")
 public sealed interface MetadataReply {
+  /** Unlike a bare {@link Rejected}, it is distinct from a request with an unknown effect. */
+  @Tag("ReshardResult")
+  record ReshardResult(MetadataReply result) implements MetadataReply {
+    public void requireSuccess() {
+      if (result instanceof Rejected rejected) {
+        throw rejected.toException();
+      }
+    }
+  }
+
   @Tag("Done")
   record Done() implements MetadataReply {}
 

@@ -15,6 +15,7 @@ import dev.convoy.types.io.RecordCodec;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -117,6 +118,22 @@ public final class MetadataService {
   /** Returns the nodes that have missed their heartbeats, if this node leads the group. */
   public List<Integer> listSilentNodeIds() {
     return findLeader().map(current -> current.getMonitor().listDownNodeIds()).orElse(List.of());
+  }
+
+  /**
+   * What a resharding needs of the metadata leader. {@code spareBytes} is by the id of each running
+   * node.
+   */
+  public record Leadership(
+      MetadataState state, CommitGate commitGate, Supplier<Map<Integer, Long>> spareBytes) {}
+
+  /** Throws 57P03 unless this node leads the group. */
+  public Leadership getLeadership() {
+    MetadataLeader current = getLeader();
+    return new Leadership(
+        findRunningReplica().orElseThrow(this::createRefusal).getState(),
+        current.getCommitGate(),
+        current.getMonitor()::collectSpareBytes);
   }
 
   public void setReplica(@Nullable Replica<MetadataState> replica) {

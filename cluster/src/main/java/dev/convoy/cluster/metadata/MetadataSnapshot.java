@@ -58,6 +58,12 @@ public record MetadataSnapshot(
     return statistics == null || statistics.get().rowCount() == 0;
   }
 
+  /** Returns this state for the readers or writers of another existing map. */
+  public MetadataSnapshot withShardMap(ShardMap map) {
+    return new MetadataSnapshot(
+        index, version, catalogVersion, catalog, tableVersions, clusterVersion, map, shards);
+  }
+
   public Resolution getResolution(int groupId) {
     ShardCommits shard = shards.getOrDefault(groupId, ShardCommits.EMPTY);
     return new Resolution(shard.resolvedVersion(), version, shard.outcomes());

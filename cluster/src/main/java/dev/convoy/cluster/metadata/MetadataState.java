@@ -59,6 +59,8 @@ public final class MetadataState implements ReplicatedState {
   private final TermState terms = new TermState(lineage, epochs, commitLog, catalog, topology);
   private final CommitState commits = new CommitState(lineage, commitLog, catalog, archive);
   private final LossState losses = new LossState(commitLog, catalog, archive, commits);
+  private final ReshardState resharding =
+      new ReshardState(epochs, commitLog, catalog, archive, topology, commits);
   private ClusterVersion clusterVersion = ClusterVersion.UNVERSIONED;
   private long index;
 
@@ -89,8 +91,7 @@ public final class MetadataState implements ReplicatedState {
       case MetadataCommand.Initialize(Topology initial) -> {
         if (topology.findTopology() == null) {
           topology.setTopology(initial);
-          commitLog.initializeShards(
-              new ShardMap(0, initial.getFirstGroupId(), initial.shards().size()));
+          commitLog.initializeShards(initial.getLayout().current());
         }
       }
       case MetadataCommand.RegisterGateway(NodeDescriptor node, long nonce) -> {
@@ -126,7 +127,15 @@ public final class MetadataState implements ReplicatedState {
       }
       case MetadataCommand.SetSequencePosition set -> setSequencePosition(set);
       case MetadataCommand.ExpireEpochs(List<Long> expired) -> expired.forEach(epochs::expire);
-      case MetadataCommand.RecordProgress progress -> commits.recordProgress(progress);
+      case MetadataCommand.RecordProgress progress -> recordProgress(progress);
+      case MetadataCommand.Reshard(ShardMap target, ReshardCommand step) -> {
+        return new MetadataReply.ReshardResult(
+            rejectOnFailure(
+                () -> {
+                  resharding.executeCommand(target, step, index);
+                  return DONE;
+                }));
+      }
       case MetadataCommand.SetStatistics statistics -> catalog.setStatistics(statistics, index);
       case MetadataCommand.ReplaceTopology(long expectedVersion, Topology replacement) ->
           topology.replaceTopology(expectedVersion, replacement);
@@ -157,8 +166,7 @@ public final class MetadataState implements ReplicatedState {
         return new MetadataReply.AllocatedId(lineage.allocateShardEra());
       }
       case MetadataCommand.FenceShard(int shardId, long era) -> lineage.fenceShard(shardId, era);
-      case MetadataCommand.AcceptShardLoss(List<Integer> shardIds) ->
-          losses.acceptLoss(shardIds, false, index);
+      case MetadataCommand.AcceptShardLoss(List<Integer> shardIds) -> acceptLoss(shardIds, false);
     }
     return DONE;
   }
@@ -171,6 +179,21 @@ public final class MetadataState implements ReplicatedState {
           List.of(
               new SchemaChange.Put(
                   CatalogMap.SEQUENCE_RESETS.createEntry(relationId, command.nonce()))));
+    }
+  }
+
+  private void recordProgress(MetadataCommand.RecordProgress progress) {
+    resharding.advanceUnchangedCopies();
+    commits.recordProgress(
+        new MetadataCommand.RecordProgress(
+            resharding.limitHorizon(progress.horizon()), progress.shards()));
+    resharding.releaseRetiredMaps(commitLog.getHorizon(), index);
+  }
+
+  private void acceptLoss(List<Integer> groupIds, boolean isMetadataLoss) {
+    List<Integer> currentIds = resharding.acceptLoss(groupIds, index);
+    if (groupIds.isEmpty() || !currentIds.isEmpty()) {
+      losses.acceptLoss(currentIds, isMetadataLoss, index);
     }
   }
 
@@ -198,7 +221,7 @@ public final class MetadataState implements ReplicatedState {
       epochs.listLiveEpochs().forEach(epochs::expire);
       commits.commitChanges(LostColumns.planBoundary(catalog.allocateTableId()));
     }
-    losses.acceptLoss(getShardMap().listGroupIds(), true, index);
+    acceptLoss(getShardMap().listGroupIds(), true);
   }
 
   /** Converts the state to the formats of {@code version}, unless it already has them. */
@@ -247,7 +270,7 @@ public final class MetadataState implements ReplicatedState {
     return term > 0 && lineage.getTerm() == term;
   }
 
-  synchronized HistoryMark getMark() {
+  public synchronized HistoryMark getMark() {
     return lineage.getMark();
   }
 
@@ -278,11 +301,15 @@ public final class MetadataState implements ReplicatedState {
         commitLog.isLossPending(shardId) ? Long.MAX_VALUE : 0);
   }
 
+  public synchronized Optional<ReshardProgress> findReshardProgress() {
+    return Optional.ofNullable(resharding.captureProgress());
+  }
+
   synchronized ShardMap getShardMap() {
     return commitLog.getShardMap();
   }
 
-  synchronized Topology getTopology() {
+  public synchronized Topology getTopology() {
     return topology.getTopology();
   }
 
@@ -325,13 +352,16 @@ public final class MetadataState implements ReplicatedState {
 
   synchronized Optional<ShardEntry> findDueEntry(
       int shardId, long overdueVersion, boolean isHorizonDue) {
+    if (!commitLog.containsGroup(shardId)) {
+      return Optional.empty();
+    }
     return commitLog.isLossPending(shardId)
         ? Optional.of(losses.createLossEntry(shardId, clusterVersion))
         : commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue, clusterVersion);
   }
 
   synchronized boolean hasReleasableOutcome(int shardId, long maxVersion) {
-    return archive.hasReleasableEntry(shardId, maxVersion);
+    return commitLog.containsGroup(shardId) && archive.hasReleasableEntry(shardId, maxVersion);
   }
 
   synchronized boolean hasEnded(long epoch) {
@@ -364,7 +394,8 @@ public final class MetadataState implements ReplicatedState {
             legacy == null ? null : legacy.catalog().captureRewrites(),
             clusterVersion,
             locks.capture(),
-            catalog.getSequences().capture()),
+            catalog.getSequences().capture(),
+            resharding.captureProgress()),
         lineage.capture(),
         lineage.getMark());
   }
@@ -389,6 +420,7 @@ public final class MetadataState implements ReplicatedState {
             : createLegacyReplay(
                 new LegacyCatalog(catalog.getTableStates(), legacySchema, image.rewrites()));
     archive.restore(image.archive());
+    resharding.restoreProgress(image.resharding());
   }
 
   @Override

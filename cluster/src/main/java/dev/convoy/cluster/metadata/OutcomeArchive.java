@@ -100,6 +100,11 @@ final class OutcomeArchive {
     return MAX_RECENT_COUNT / commitLog.getShardMap().shardCount();
   }
 
+  void removeReleasedGroups() {
+    entries.keySet().removeIf(groupId -> !commitLog.containsGroup(groupId));
+    checkedGroupIds.removeIf(groupId -> !commitLog.containsGroup(groupId));
+  }
+
   void acceptLoss(List<Integer> groupIds) {
     groupIds.forEach(checkedGroupIds::remove);
   }

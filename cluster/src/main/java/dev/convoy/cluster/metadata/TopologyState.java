@@ -52,7 +52,8 @@ final class TopologyState {
   }
 
   void completeMove(int groupId, List<Integer> targetNodeIds) {
-    if (getTopology().getGroup(groupId).targetNodeIds().equals(targetNodeIds)) {
+    if (getTopology().hasGroup(groupId)
+        && getTopology().getGroup(groupId).targetNodeIds().equals(targetNodeIds)) {
       publishTopology(getTopology().withGroup(groupId, ReplicaSet.createStable(targetNodeIds)));
     }
   }

@@ -11,6 +11,7 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.PredicateBinder;
+import dev.convoy.cluster.Resharding;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.ShardSize;
@@ -42,6 +43,9 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.SyncRecordFile;
+import dev.convoy.cluster.reshard.CopyWorker;
+import dev.convoy.cluster.reshard.ReshardServices;
+import dev.convoy.cluster.reshard.Resharder;
 import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardService;
@@ -103,6 +107,7 @@ public final class ClusterNode implements Cluster {
   private final RemoteScanService scans;
   private final IndexBuilder indexBuilder;
   private final BackupService backups;
+  private final Resharder resharder;
   private final int nodeId;
   private final Stopwatch uptime = Stopwatch.createStarted();
   private volatile ClusterHealth clusterHealth = ClusterHealth.UNKNOWN;
@@ -128,9 +133,7 @@ public final class ClusterNode implements Cluster {
     transport.getAdmission().open(directory.readProcesses(evidence.knowledge().clusterId()));
     topology =
         new TopologyCache(transport, directory.readTopology().orElse(seed), config.initialNodes());
-    leaders =
-        new LeaderClient(
-            transport, groupId -> topology.getTopology().getGroup(groupId).listHostIds());
+    leaders = new LeaderClient(transport, this::listCandidateIds);
     exchange =
         new PeerStateExchange(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
     history = exchange.getHistory();
@@ -185,6 +188,7 @@ public final class ClusterNode implements Cluster {
             encodingExecutor,
             resources.getMemoryPool(),
             predicateBinder);
+    shardService.setReleaseCheck(groupId -> topology.getTopology().getLayout().isReleased(groupId));
     addSuspectListener(transport::probe);
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
     gateway.addHeartbeatListener(this::recordClusterHealth);
@@ -209,15 +213,34 @@ public final class ClusterNode implements Cluster {
             transport,
             resources,
             config.dataDirectory().resolve("transfers"));
+    resharder =
+        new Resharder(
+            transport,
+            leaders,
+            new ReshardServices(
+                gateway,
+                metadata,
+                metadataService,
+                shards,
+                new CopyWorker(gateway, topology, shardService, resources, encodingExecutor)
+                    .createDispatcher(transport),
+                statistics::spreadFrequentKeys));
     indexBuilder =
         new IndexBuilder(
             transport,
             gateway,
-            topology,
             leaders,
             statistics,
-            new IndexBuildWorker(transport, gateway, shardService, resources),
+            new IndexBuildWorker(gateway, shardService, resources)
+                .createDispatcher(transport, topology),
+            resharder,
             () -> metadataService.findLeadingReplica().isPresent());
+  }
+
+  /** A request for a group that does not exist goes to this node, which refuses it. */
+  private List<Integer> listCandidateIds(int groupId) {
+    Topology known = topology.getTopology();
+    return known.hasGroup(groupId) ? known.getGroup(groupId).listHostIds() : List.of(nodeId);
   }
 
   /** Starts a node, which recovers in the background. The caller closes {@code transport} later. */
@@ -311,6 +334,7 @@ public final class ClusterNode implements Cluster {
           scans.expireCursors();
           indexBuilder.resumeBuilds();
         });
+    repeatOnMetadataLeader("resharding", STATISTICS_INTERVAL, resharder::resumeResharding);
     repeatOnMetadataLeader(
         "snapshot-expiry",
         Duration.ofMinutes(1),
@@ -463,7 +487,7 @@ public final class ClusterNode implements Cluster {
   public List<ShardSize> measureTableBytes() {
     return Futures.await(
         Futures.collectAll(
-            topology.getTopology().listShardGroupIds().stream()
+            topology.getTopology().listCurrentGroupIds().stream()
                 .map(shards::measureShard)
                 .toList()));
   }
@@ -490,6 +514,11 @@ public final class ClusterNode implements Cluster {
   @Override
   public long allocateUniqueId() {
     return gateway.allocateIds(1);
+  }
+
+  @Override
+  public Resharding getResharding() {
+    return resharder;
   }
 
   @Override
@@ -545,7 +574,7 @@ public final class ClusterNode implements Cluster {
             .toList(),
         known.metadataGroup().nodeIds(),
         0,
-        known.listShardGroupIds().stream()
+        known.listCurrentGroupIds().stream()
             .map(id -> new ClusterStatus.ShardStatus(id, known.getGroup(id).nodeIds(), 0))
             .toList());
   }

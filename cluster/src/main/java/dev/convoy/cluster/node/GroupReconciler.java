@@ -66,7 +66,7 @@ final class GroupReconciler {
     readyRoundCounts.keySet().retainAll(leaders.keySet());
     leaders.forEach(
         (groupId, leader) -> {
-          if (!leader.isStableLeader()) {
+          if (!leader.isStableLeader() || !topology.getTopology().hasGroup(groupId)) {
             return;
           }
           ReplicaSet group = topology.getTopology().getGroup(groupId);

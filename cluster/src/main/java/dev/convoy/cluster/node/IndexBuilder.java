@@ -6,13 +6,14 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
-import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.gateway.StepDispatcher;
 import dev.convoy.cluster.index.BuildPlanner;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.reshard.Resharder;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
@@ -26,10 +27,8 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
 import java.time.Duration;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -49,33 +48,12 @@ final class IndexBuilder {
   private static final Duration AWAIT_DURATION = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /**
-   * Failures that a lost node or lease, a replica under repair or a conflict causes. Any other ends
-   * the build.
-   */
-  private static final Set<SqlState> TRANSIENT_STATES =
-      Set.of(
-          SqlState.CONNECTION_FAILURE,
-          SqlState.DATA_CORRUPTED,
-          SqlState.IO_ERROR,
-          SqlState.SNAPSHOT_TOO_OLD,
-          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-          SqlState.SERIALIZATION_FAILURE,
-          SqlState.CANNOT_CONNECT_NOW,
-          SqlState.ADMIN_SHUTDOWN,
-          SqlState.QUERY_CANCELED);
-
-  /**
-   * With more data nodes than this, the metadata leader keeps its CPU for snapshots and commits.
-   */
-  private static final int MAX_SHARED_NODE_COUNT = 5;
-
-  private final int localNodeId;
   private final Gateway gateway;
-  private final TopologyCache topology;
+
   private final LeaderClient leaders;
   private final StatisticsCollector statistics;
-  private final IndexBuildWorker workers;
+  private final StepDispatcher<IndexBuildWorker.Step> workers;
+  private final Resharder resharder;
   private final BooleanSupplier isLeader;
   private final Map<Long, CompletableFuture<Void>> runningBuilds = new ConcurrentHashMap<>();
 
@@ -97,18 +75,19 @@ final class IndexBuilder {
   IndexBuilder(
       Transport transport,
       Gateway gateway,
-      TopologyCache topology,
       LeaderClient leaders,
       StatisticsCollector statistics,
-      IndexBuildWorker workers,
+      StepDispatcher<IndexBuildWorker.Step> workers,
+      Resharder resharder,
       BooleanSupplier isLeader) {
-    localNodeId = transport.getLocalNodeId();
+
     this.gateway = gateway;
-    this.topology = topology;
+
     this.leaders = leaders;
     this.statistics = statistics;
     this.isLeader = isLeader;
     this.workers = workers;
+    this.resharder = resharder;
     leaders.relayEndpoints(AWAIT);
     transport.registerHandler(
         AWAIT,
@@ -188,9 +167,9 @@ final class IndexBuilder {
       SqlException failure = SqlException.from(e);
       // Without a waiting session, as in the rebuild of an existing index, a drop would be silent.
       boolean isReportedCorruption =
-          isPermanentCorruption(failure) && awaitedIndexIds.contains(indexId);
+          workers.isPermanentCorruption(failure) && awaitedIndexIds.contains(indexId);
       // A unique index stays, and refuses new rows, until its owner drops it.
-      if ((TRANSIENT_STATES.contains(failure.getState()) && !isReportedCorruption)
+      if ((StepDispatcher.isTransient(failure) && !isReportedCorruption)
           || failure.getState() == SqlState.UNIQUE_VIOLATION) {
         LOG.warn("The build of index {} will be resumed: {}", indexId, failure.getMessage());
         Futures.await(Futures.delay(RETRY_DELAY.toMillis()));
@@ -212,6 +191,7 @@ final class IndexBuilder {
     if (failures.getIfPresent(indexId) != null) {
       gateway.changeSchema(new SchemaChange.DropIndex(indexId));
     } else if (units == null) {
+      resharder.awaitImminentSwitch();
       planBuild(index.descriptor());
     } else if (index.isCopying()) {
       runSteps(
@@ -235,7 +215,7 @@ final class IndexBuilder {
     if (index.predicateSql() != null) {
       runSteps(List.of(new IndexBuildWorker.SampleKeys(index.getIndexId())));
     }
-    statistics.analyzeTable(index.tableId(), other -> other.getIndexId() == index.getIndexId());
+    statistics.spreadFrequentKeys(index, 1);
     MetadataSnapshot metadata = Futures.await(gateway.readMetadata());
     SchemaCatalog catalog = metadata.catalog();
     catalog
@@ -247,68 +227,20 @@ final class IndexBuilder {
                     table,
                     index,
                     catalog.getStatistics(index.tableId()),
+                    metadata.shardMap().shardCount(),
                     metadata.shardMap().shardCount()))
         .ifPresent(
             units ->
                 gateway.changeSchema(new SchemaChange.PlanIndexBuild(index.getIndexId(), units)));
   }
 
-  /**
-   * Runs all steps. A node on which one fails takes no more, and another node repeats that step.
-   */
   private void runSteps(List<? extends IndexBuildWorker.Step> steps) {
-    Deque<IndexBuildWorker.Step> remaining =
-        new java.util.concurrent.ConcurrentLinkedDeque<>(steps);
-    Topology current = topology.getTopology();
-    Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
-    current.shards().forEach(group -> nodeIds.addAll(group.nodeIds()));
-    if (nodeIds.size() > MAX_SHARED_NODE_COUNT) {
-      nodeIds.remove(localNodeId);
-    }
-    while (!remaining.isEmpty()) {
-      if (nodeIds.isEmpty()) {
-        throw Futures.createUnavailable("a step has failed on every data node");
-      }
-      Futures.await(
-          Futures.collectAll(
-              List.copyOf(nodeIds).stream()
-                  .map(
-                      nodeId ->
-                          CompletableFuture.runAsync(
-                              () -> {
-                                if (!runStepsOn(nodeId, remaining)) {
-                                  nodeIds.remove(nodeId);
-                                }
-                              },
-                              Thread::startVirtualThread))
-                  .toList()));
-    }
-  }
-
-  /** Returns false after a transient failure. */
-  private boolean runStepsOn(int nodeId, Deque<IndexBuildWorker.Step> remaining) {
-    for (IndexBuildWorker.Step step = remaining.poll(); step != null; step = remaining.poll()) {
-      requireLeadership();
-      try {
-        workers.runStepOn(nodeId, step);
-      } catch (SqlException failure) {
-        if (!TRANSIENT_STATES.contains(failure.getState()) || isPermanentCorruption(failure)) {
-          remaining.clear();
-          throw failure;
-        }
-        LOG.info("{} failed on node {}: {}", step, nodeId, failure.getMessage());
-        remaining.addFirst(step);
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Returns whether {@code failure} is XX001, and no shard has a second replica to repair it. */
-  private boolean isPermanentCorruption(SqlException failure) {
-    Topology current = topology.getTopology();
-    return failure.getState() == SqlState.DATA_CORRUPTED
-        && current.shards().stream().allMatch(group -> group.nodeIds().size() == 1);
+    workers.runSteps(
+        steps,
+        _ -> {
+          requireLeadership();
+          return true;
+        });
   }
 
   private void requireLeadership() {

@@ -2,6 +2,7 @@ package dev.convoy.cluster.node;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.membership.TopologyHolder;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.MetadataState;
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +92,9 @@ final class LocalReplicas {
     hostedIds.forEach(opener::accept);
     hostedIds.forEach(timesSinceMove::remove);
 
+    if (isTopologySaved) {
+      deleteReleasedReplicas(topology);
+    }
     boolean isReconciled = replicas.keySet().containsAll(hostedIds);
     for (int groupId : topology.listGroupIds()) {
       if (hostedIds.contains(groupId)
@@ -101,7 +106,8 @@ final class LocalReplicas {
       // A later topology may have made that leader add this node since its reply.
       boolean isTopologyUnchanged = latestTopology.getTopology().version() == topology.version();
       if (leader.isPresent() && isTopologyUnchanged && !mayBeRead(groupId)) {
-        closeReplica(groupId, leader.get().toSuccessors());
+        closeReplica(groupId);
+        closedReplicas.put(groupId, leader.get().toSuccessors());
       } else {
         opener.accept(groupId);
         isReconciled = false;
@@ -109,6 +115,7 @@ final class LocalReplicas {
     }
 
     try {
+      isReconciled &= isTopologySaved || topology.getLayout().released().isEmpty();
       if (isTopologySaved) {
         Map.copyOf(Maps.filterKeys(closedReplicas, this::isUnassigned))
             .forEach(this::deleteReplica);
@@ -118,8 +125,21 @@ final class LocalReplicas {
     }
   }
 
+  /** No snapshot reads these, so they need no confirmation by a leader. */
+  private void deleteReleasedReplicas(Topology topology) {
+    for (ShardMap map : topology.getLayout().released()) {
+      for (int groupId : map.listGroupIds()) {
+        closedReplicas.remove(groupId);
+        if (replicas.containsKey(groupId) || host.hasFiles(groupId)) {
+          closeReplica(groupId);
+          deleteReplica(groupId, null);
+        }
+      }
+    }
+  }
+
   private boolean isUnassigned(int groupId) {
-    return !latestTopology.getTopology().getGroup(groupId).listHostIds().contains(localNodeId);
+    return !latestTopology.getTopology().listHostedGroupIds(localNodeId).contains(groupId);
   }
 
   void trackQueries(Supplier<Duration> ageSupplier) {
@@ -150,9 +170,13 @@ final class LocalReplicas {
     return voterIds;
   }
 
-  /** Returns whether every group that counts this node as a member has a current replica here. */
+  /**
+   * Returns whether every serving group that counts this node as a member has a current replica
+   * here.
+   */
   boolean isCurrent(Topology topology) {
     return topology.listGroupIds().stream()
+        .filter(topology::isServingGroup)
         .filter(groupId -> topology.getGroup(groupId).nodeIds().contains(localNodeId))
         .allMatch(groupId -> findRunning(groupId).filter(RunningReplica::isCurrent).isPresent());
   }
@@ -245,7 +269,7 @@ final class LocalReplicas {
     }
   }
 
-  private void closeReplica(int groupId, ReplicaStatus.Successors successors) {
+  private void closeReplica(int groupId) {
     replicas.remove(groupId);
     timesSinceMove.remove(groupId);
     if (groupId == Topology.METADATA_GROUP_ID) {
@@ -254,15 +278,18 @@ final class LocalReplicas {
       shardService.removeReplica(groupId);
     }
     host.closeReplica(groupId);
-    closedReplicas.put(groupId, successors);
   }
 
-  private void deleteReplica(int groupId, ReplicaStatus.Successors successors) {
+  /** {@code successors} is null for a released group. */
+  private void deleteReplica(int groupId, ReplicaStatus.@Nullable Successors successors) {
     LOG.info(
-        "Deleting the replica of {}, which has moved to another node",
-        RaftHost.getGroupName(groupId));
+        "Deleting the replica of {}, which {}",
+        RaftHost.getGroupName(groupId),
+        successors == null ? "is no longer in a shard map" : "has moved to another node");
     try {
-      host.saveSuccessors(groupId, successors);
+      if (successors != null) {
+        host.saveSuccessors(groupId, successors);
+      }
       host.deleteReplica(groupId);
       closedReplicas.remove(groupId);
     } catch (IOException e) {

@@ -62,11 +62,19 @@ final class StatisticsCollector {
 
   /** Does nothing for a table that is not committed. */
   void analyzeTable(long tableId) {
-    analyzeTable(tableId, _ -> true);
+    analyzeTable(tableId, _ -> true, 1);
   }
 
-  /** Also spreads the frequent keys of the indexes that {@code indexFilter} accepts. */
-  void analyzeTable(long tableId, Predicate<IndexDescriptor> indexFilter) {
+  /**
+   * Analyzes the table of {@code index}, and spreads its keys as for at least {@code minShardCount}
+   * shards.
+   */
+  void spreadFrequentKeys(IndexDescriptor index, int minShardCount) {
+    analyzeTable(index.tableId(), other -> other.getIndexId() == index.getIndexId(), minShardCount);
+  }
+
+  private void analyzeTable(
+      long tableId, Predicate<IndexDescriptor> indexFilter, int minShardCount) {
     MetadataSnapshot snapshot = Futures.await(gateway.readMetadata());
     TableDescriptor table = snapshot.catalog().schema().findTable(tableId).orElse(null);
     if (table == null) {
@@ -90,7 +98,9 @@ final class StatisticsCollector {
           callOnExecutor(
               () ->
                   KeySample.findFrequentKeys(
-                      new IndexProjection(table, index, gateway.getPredicateBinder()), results));
+                      new IndexProjection(table, index, gateway.getPredicateBinder()),
+                      results,
+                      Math.max(minShardCount, shardCount)));
       if (!keys.isEmpty()) {
         var _ = gateway.spreadKeys(index, keys);
       }

@@ -113,7 +113,7 @@ public final class InitialPlacement {
         List.of(),
         seed.metadataGroup(),
         placeShards(dataNodeIds, shardCount, replicaCount, new Zones(initialNodes)),
-        shardMap.firstGroupId() == 0 ? null : shardMap.firstGroupId());
+        shardMap.firstGroupId() == 0 ? null : ShardLayout.of(shardMap));
   }
 
   private static List<Integer> listNodeIds(List<NodeDescriptor> nodes, NodeRole role) {
@@ -125,7 +125,7 @@ public final class InitialPlacement {
    * picks those that share the fewest shards, so that the load of a failed node spreads over many
    * others.
    */
-  private static List<ReplicaSet> placeShards(
+  public static List<ReplicaSet> placeShards(
       List<Integer> nodeIds, int shardCount, int replicaCount, Zones zones) {
     Multiset<String> leaderZones = HashMultiset.create();
     int[] replicaCounts = new int[nodeIds.size()];

@@ -16,19 +16,21 @@ final class LeaderBalancer {
 
   /** Returns {@code topology} with reordered members. It waits until no shard is moving. */
   static Topology balanceLeaders(Topology topology, Zones zones, Set<Integer> liveNodeIds) {
-    if (topology.shards().stream()
+    List<ReplicaSet> groups =
+        topology.listCurrentGroupIds().stream().map(topology::getGroup).toList();
+    if (groups.stream()
         .anyMatch(group -> group.isMoving() || !zones.coversNodes(group.nodeIds()))) {
       return topology;
     }
     Multiset<Integer> leaderIds = HashMultiset.create();
     Multiset<String> leaderZones = HashMultiset.create();
-    for (ReplicaSet group : topology.shards()) {
+    for (ReplicaSet group : groups) {
       leaderIds.add(group.nodeIds().getFirst());
       leaderZones.add(zones.getZone(group.nodeIds().getFirst()));
     }
     IntUnaryOperator zoneLeaderCount = id -> leaderZones.count(zones.getZone(id));
     Topology balanced = topology;
-    for (int groupId : topology.listShardGroupIds()) {
+    for (int groupId : topology.listCurrentGroupIds()) {
       List<Integer> memberIds = new ArrayList<>(topology.getGroup(groupId).nodeIds());
       int previousId = memberIds.getFirst();
       leaderIds.remove(previousId);

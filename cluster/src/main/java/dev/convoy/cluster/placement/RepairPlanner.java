@@ -1,6 +1,7 @@
 package dev.convoy.cluster.placement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -32,7 +33,7 @@ public final class RepairPlanner {
   private final Set<String> lostZones;
   private final Zones zones;
 
-  /** The shard replicas of each node once all moves have finished. */
+  /** Each node's replicas of the newest shard map once all moves have finished. */
   private final Multiset<Integer> replicaCounts = HashMultiset.create();
 
   /** Also counts the replicas that are moving away. */
@@ -56,7 +57,7 @@ public final class RepairPlanner {
     this.lostNodeIds = lostNodeIds;
     this.lostZones = lostZones;
     zones = new Zones(topology.nodes());
-    topology.shards().forEach(this::addToCounts);
+    topology.listShardGroupIds().forEach(id -> addToCounts(id, topology.getGroup(id)));
   }
 
   /**
@@ -83,7 +84,9 @@ public final class RepairPlanner {
       topology.listGroupIds().forEach(planner::spreadOverZones);
     }
     planner.resizeMetadataGroup();
-    planner.balanceShards();
+    if (topology.getLayout().target() == null) {
+      planner.balanceShards();
+    }
     return LeaderBalancer.balanceLeaders(planner.topology, planner.zones, planner.liveNodeIds);
   }
 
@@ -218,7 +221,7 @@ public final class RepairPlanner {
             .mapToInt(replicaCounts::count)
             .min()
             .orElse(0);
-    for (int groupId : topology.listShardGroupIds()) {
+    for (int groupId : topology.listCurrentGroupIds()) {
       for (int source : listMovableMembers(groupId)) {
         int maxReceiverCount = replicaCounts.count(source) - 2;
         if (minCount <= maxReceiverCount) {
@@ -271,16 +274,25 @@ public final class RepairPlanner {
   private void setGroup(int groupId, ReplicaSet group) {
     if (groupId != Topology.METADATA_GROUP_ID) {
       ReplicaSet previous = topology.getGroup(groupId);
-      previous.targetNodeIds().forEach(replicaCounts::remove);
+      if (isInNewestMap(groupId)) {
+        previous.targetNodeIds().forEach(replicaCounts::remove);
+      }
       previous.listHostIds().forEach(hostedCounts::remove);
       previous.findReceiverId().ifPresent(incomingCounts::remove);
-      addToCounts(group);
+      addToCounts(groupId, group);
     }
     topology = topology.withGroup(groupId, group);
   }
 
-  private void addToCounts(ReplicaSet shard) {
-    replicaCounts.addAll(shard.targetNodeIds());
+  private boolean isInNewestMap(int groupId) {
+    ShardLayout layout = topology.getLayout();
+    return requireNonNullElse(layout.target(), layout.current()).containsGroup(groupId);
+  }
+
+  private void addToCounts(int groupId, ReplicaSet shard) {
+    if (isInNewestMap(groupId)) {
+      replicaCounts.addAll(shard.targetNodeIds());
+    }
     hostedCounts.addAll(shard.listHostIds());
     shard.findReceiverId().ifPresent(incomingCounts::add);
   }

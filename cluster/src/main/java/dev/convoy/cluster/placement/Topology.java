@@ -1,9 +1,8 @@
 package dev.convoy.cluster.placement;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
@@ -14,19 +13,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of a cluster and the members of its groups. The {@link dev.convoy.cluster.ShardMap} of
- * a snapshot determines which rows a group stores.
+ * The nodes of a cluster and the members of its groups. The {@link ShardMap} of a snapshot
+ * determines which rows a group stores.
  *
  * @param version increases with every change
  * @param leavingNodeIds nodes whose replicas move away, after which they are removed
  * @param retiredNodeIds nodes that were removed or abandoned; their ids cannot be used again
- * @param shards the members of the groups that store shards, which have consecutive ids
- * @param firstGroupId the id of the first group in {@code shards}; null means 0
+ * @param shards the members of the groups that store shards, in the order of their ids
+ * @param layout null means one map, whose group ids start at 0
  */
 @Tag("Topology")
 public record Topology(
@@ -36,29 +34,46 @@ public record Topology(
     List<Integer> retiredNodeIds,
     ReplicaSet metadataGroup,
     List<ReplicaSet> shards,
-    @Appended @Nullable Integer firstGroupId) {
+    @Appended @Nullable ShardLayout layout) {
   public static final int METADATA_GROUP_ID = -1;
 
-  public int getFirstGroupId() {
-    return requireNonNullElse(firstGroupId, 0);
+  public ShardLayout getLayout() {
+    return layout != null ? layout : ShardLayout.of(ShardMap.createInitial(shards.size()));
+  }
+
+  /** Returns the ids of the groups that new snapshots read. */
+  public List<Integer> listCurrentGroupIds() {
+    return getLayout().current().listGroupIds();
+  }
+
+  /** Returns whether new statements need {@code groupId}. */
+  public boolean isServingGroup(int groupId) {
+    return groupId == METADATA_GROUP_ID || getLayout().current().containsGroup(groupId);
   }
 
   /** Returns the ids of all groups except the metadata group. */
   public List<Integer> listShardGroupIds() {
-    return IntStream.range(getFirstGroupId(), getFirstGroupId() + shards.size()).boxed().toList();
+    return getLayout().listGroupIds();
   }
 
   public boolean hasGroup(int groupId) {
-    return groupId == METADATA_GROUP_ID
-        || (groupId >= getFirstGroupId() && groupId < getFirstGroupId() + shards.size());
+    return groupId == METADATA_GROUP_ID || getLayout().findGroupIndex(groupId) >= 0;
   }
 
   public List<Integer> listGroupIds() {
     return Stream.concat(Stream.of(METADATA_GROUP_ID), listShardGroupIds().stream()).toList();
   }
 
+  /** Throws 40001 for a group that a resharding has released. */
   public ReplicaSet getGroup(int groupId) {
-    return groupId == METADATA_GROUP_ID ? metadataGroup : shards.get(groupId - getFirstGroupId());
+    if (groupId == METADATA_GROUP_ID) {
+      return metadataGroup;
+    }
+    int index = getLayout().findGroupIndex(groupId);
+    if (index < 0) {
+      throw ShardMap.createReleasedFailure(groupId);
+    }
+    return shards.get(index);
   }
 
   /** Returns the voters that the leader of {@code groupId} should configure, ascending. */
@@ -124,12 +139,12 @@ public record Topology(
             .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
             .toList();
     return new Topology(
-        version + 1, newNodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards, firstGroupId);
+        version + 1, newNodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards, layout);
   }
 
   public Topology withVersion(long newVersion) {
     return new Topology(
-        newVersion, nodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards, firstGroupId);
+        newVersion, nodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards, layout);
   }
 
   public Topology withLeavingNode(int nodeId, boolean isAbandoned) {
@@ -140,7 +155,7 @@ public record Topology(
         isAbandoned ? add(retiredNodeIds, nodeId) : retiredNodeIds,
         metadataGroup,
         shards,
-        firstGroupId);
+        layout);
   }
 
   public Topology withoutNode(int nodeId) {
@@ -151,16 +166,16 @@ public record Topology(
         add(retiredNodeIds, nodeId),
         metadataGroup,
         shards,
-        firstGroupId);
+        layout);
   }
 
   public Topology withGroup(int groupId, ReplicaSet group) {
     if (groupId == METADATA_GROUP_ID) {
       return new Topology(
-          version + 1, nodes, leavingNodeIds, retiredNodeIds, group, shards, firstGroupId);
+          version + 1, nodes, leavingNodeIds, retiredNodeIds, group, shards, layout);
     }
     List<ReplicaSet> newShards = new ArrayList<>(shards);
-    newShards.set(groupId - getFirstGroupId(), group);
+    newShards.set(getLayout().findGroupIndex(groupId), group);
     return new Topology(
         version + 1,
         nodes,
@@ -168,7 +183,29 @@ public record Topology(
         retiredNodeIds,
         metadataGroup,
         List.copyOf(newShards),
-        firstGroupId);
+        layout);
+  }
+
+  /** Adds the groups of {@code map}, which have the members in {@code placement}. */
+  public Topology withTargetMap(ShardMap map, List<ReplicaSet> placement) {
+    return withShards(
+        getLayout().withTarget(map), Stream.concat(shards.stream(), placement.stream()));
+  }
+
+  /** Removes the groups that {@code newLayout} has released. */
+  public Topology withLayout(ShardLayout newLayout) {
+    return withShards(newLayout, newLayout.listGroupIds().stream().map(this::getGroup));
+  }
+
+  private Topology withShards(ShardLayout newLayout, Stream<ReplicaSet> groups) {
+    return new Topology(
+        version + 1,
+        nodes,
+        leavingNodeIds,
+        retiredNodeIds,
+        metadataGroup,
+        groups.toList(),
+        newLayout);
   }
 
   private static List<Integer> add(List<Integer> nodeIds, int nodeId) {

@@ -2,6 +2,7 @@ package dev.convoy.cluster.schema;
 
 import dev.convoy.types.Tag;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +21,27 @@ public record IndexBuild(long startVersion, @Nullable Units units, long[] copied
   @Tag("Units")
   public sealed interface Units {
     int getUnitCount();
+
+    /**
+     * Returns the shards that {@code unit} reads. Each unit starts with another one, so that
+     * concurrent units do not queue on one leader.
+     */
+    default IntStream streamShardIndexes(int unit, int shardCount) {
+      return IntStream.range(0, shardCount).map(offset -> (unit + offset) % shardCount);
+    }
   }
 
-  /** One unit for each shard of the table. */
+  /** Unit i has the shards whose index is i modulo {@code shardCount}. */
   @Tag("ShardUnits")
   public record ShardUnits(int shardCount) implements Units {
     @Override
     public int getUnitCount() {
       return shardCount;
+    }
+
+    @Override
+    public IntStream streamShardIndexes(int unit, int mapShardCount) {
+      return IntStream.range(0, mapShardCount).filter(index -> index % shardCount == unit);
     }
   }
 

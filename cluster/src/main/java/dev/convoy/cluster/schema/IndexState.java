@@ -17,6 +17,11 @@ public record IndexState(IndexDescriptor descriptor, @Nullable IndexBuild build)
     return build != null && !build.isCopied();
   }
 
+  /** Returns whether the build reads the shards of the current map. */
+  public boolean hasPlannedBuild() {
+    return build != null && build.units() != null;
+  }
+
   public IndexState withDescriptor(IndexDescriptor newDescriptor) {
     return new IndexState(newDescriptor, build);
   }

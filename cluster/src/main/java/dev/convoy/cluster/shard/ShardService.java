@@ -1,6 +1,7 @@
 package dev.convoy.cluster.shard;
 
 import com.google.common.annotations.VisibleForTesting;
+import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Futures;
@@ -31,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /** Serves reads and writes from this node's shard replicas. */
@@ -56,6 +58,7 @@ public final class ShardService {
   private List<Integer> measuredIds = List.of();
   private long measuredNanos;
   private volatile long spareBytes;
+  private volatile IntPredicate isReleased = _ -> false;
   private volatile List<Integer> fullPeerIds = List.of();
 
   public ShardService(
@@ -107,6 +110,11 @@ public final class ShardService {
 
   public void removeReplica(int groupId) {
     replicas.remove(groupId);
+  }
+
+  /** Requests for the groups that {@code check} accepts fail with 40001, and are not repeated. */
+  public void setReleaseCheck(IntPredicate check) {
+    isReleased = check;
   }
 
   /** Returns the replicas that have passed the recovery gate, by shard id. */
@@ -405,8 +413,10 @@ public final class ShardService {
   private RunningReplica<ShardState> getRunning(int groupId) {
     Replica<ShardState> replica = replicas.get(groupId);
     if (replica == null) {
-      throw Futures.createUnavailable(
-          "node " + localNodeId + " has no open replica of shard " + groupId);
+      throw isReleased.test(groupId)
+          ? ShardMap.createReleasedFailure(groupId)
+          : Futures.createUnavailable(
+              "node " + localNodeId + " has no open replica of shard " + groupId);
     }
     return replica.getRunning();
   }

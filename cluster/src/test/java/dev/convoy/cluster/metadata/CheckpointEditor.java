@@ -25,6 +25,7 @@ public final class CheckpointEditor {
                 image.rewrites(),
                 version,
                 image.locks(),
-                image.sequences())));
+                image.sequences(),
+                image.resharding())));
   }
 }

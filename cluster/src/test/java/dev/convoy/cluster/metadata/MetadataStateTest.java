@@ -129,7 +129,7 @@ final class MetadataStateTest {
     log.initializeShards(new ShardMap(5, 7, 3));
     CommitLog.Image image = log.capture();
 
-    log.restore(new CommitLog.Image(0, 0, List.of(), image.shards(), null));
+    log.restore(new CommitLog.Image(0, 0, List.of(), image.shards(), null, null));
     assertThat(log.getShardMap()).isEqualTo(new ShardMap(0, 0, 3));
     log.restore(image);
     assertThat(log.getShardMap()).isEqualTo(new ShardMap(5, 7, 3));

@@ -104,7 +104,7 @@ final class ShardMapTest {
   }
 
   /** Deletes the ids below {@code endId}, with the routing columns of the index by balance. */
-  private static void deleteIndexedRows(Accounts accounts, Transaction transaction, long endId) {
+  static void deleteIndexedRows(Accounts accounts, Transaction transaction, long endId) {
     try (Snapshot snapshot = transaction.acquireSnapshot()) {
       BatchBuilder addresses =
           new BatchBuilder(List.of(SqlType.BIGINT, SqlType.BIGINT, SqlType.BIGINT, SqlType.BIGINT));
@@ -145,7 +145,7 @@ final class ShardMapTest {
     }
   }
 
-  private static void assertIndexMatchesTable(Accounts accounts, Snapshot snapshot) {
+  static void assertIndexMatchesTable(Accounts accounts, Snapshot snapshot) {
     IndexDescriptor index = snapshot.getCatalog().findIndex("public", "by_balance").orElseThrow();
     assertThat(
             accounts.cluster().scanTable(snapshot, index.storage(), List.of(1, 0)).stream()

@@ -22,6 +22,7 @@ import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.cluster.shard.ShardState;
@@ -143,6 +144,13 @@ final class TestCluster implements AutoCloseable {
   RunningReplica<ShardState> getReplica(int nodeId, int shardIndex) {
     var shards = (ShardService) Extractors.byName("shardService").apply(getNode(nodeId));
     return shards.getRunningReplicas().get(shardIndex);
+  }
+
+  long countLostReplicas(int nodeId) {
+    var replicas = (LocalReplicas) Extractors.byName("replicas").apply(getNode(nodeId));
+    return replicas.describeWaits().values().stream()
+        .filter(wait -> wait.severity() == RecoveryDecision.Severity.LOST)
+        .count();
   }
 
   NodeResources getResources(int nodeId) {
@@ -430,7 +438,7 @@ final class TestCluster implements AutoCloseable {
   /** Reads each shard from all of its running replicas, and requires that they agree. */
   List<List<Object>> scanTable(Snapshot snapshot, TableDescriptor table, List<Integer> ordinals) {
     List<List<Object>> rows = new ArrayList<>();
-    for (int shardIndex : IntStream.range(0, shardMap.shardCount()).toArray()) {
+    for (int shardIndex : IntStream.range(0, snapshot.getShardMap().shardCount()).toArray()) {
       List<List<List<Object>>> copies =
           snapshot.getReplicaNodeIds(shardIndex).stream()
               .filter(members::containsKey)

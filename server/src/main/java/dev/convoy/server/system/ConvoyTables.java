@@ -6,6 +6,7 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.ReshardStatus;
 import dev.convoy.cluster.Zones;
 import dev.convoy.cluster.schema.LossReport;
 import dev.convoy.plan.catalog.Catalog;
@@ -42,6 +43,7 @@ final class ConvoyTables {
             .addColumn("schema_name", TEXT, TableDescriptor::schema)
             .addColumn("name", TEXT, TableDescriptor::name),
         createShardTable(),
+        createReshardingTable(),
         new VirtualTable<>(
                 SCHEMA, "zones", context -> context.cluster().getStatus().describeZones())
             .addColumn("zone", TEXT, ClusterStatus.ZoneStatus::name)
@@ -70,6 +72,20 @@ final class ConvoyTables {
             "survives_zone_loss",
             BOOLEAN,
             row -> row.zones().survivesZoneLoss(row.status().replicaNodeIds()));
+  }
+
+  private static VirtualTable<ReshardStatus> createReshardingTable() {
+    return new VirtualTable<>(
+            SCHEMA,
+            "resharding",
+            context -> context.cluster().getResharding().findStatus().stream().toList())
+        .addColumn("state", TEXT, status -> status.state().name().toLowerCase(Locale.ROOT))
+        .addColumn("old_shard_count", INTEGER, status -> status.source().shardCount())
+        .addColumn("new_shard_count", INTEGER, status -> status.target().shardCount())
+        .addColumn("copied_row_count", BIGINT, ReshardStatus::copiedRowCount)
+        .addColumn("total_row_count", BIGINT, ReshardStatus::totalRowCount)
+        .addColumn("pass_count", BIGINT, ReshardStatus::passCount)
+        .addColumn("last_error", TEXT, ReshardStatus::lastError);
   }
 
   private static List<ShardRow> listShards(SystemContext context) {

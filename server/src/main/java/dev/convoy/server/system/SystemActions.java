@@ -30,6 +30,12 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
           runAsSuperuser(isSuperuser, "remove a node", () -> cluster.removeNode(target));
       case "finalize_upgrade" ->
           runAsSuperuser(isSuperuser, "finalize an upgrade", cluster::finalizeUpgrade);
+      case "reshard" ->
+          runAsSuperuser(
+              isSuperuser, "reshard", () -> cluster.getResharding().startResharding(target));
+      case "cancel_reshard" ->
+          runAsSuperuser(
+              isSuperuser, "cancel a resharding", cluster.getResharding()::cancelResharding);
       case "retain_snapshot" ->
           runAsSuperuser(
               isSuperuser,

@@ -4,6 +4,8 @@ CREATE FUNCTION pg_cancel_backend(integer) RETURN convoy_call(convoy_session_key
 CREATE FUNCTION pg_terminate_backend(integer) RETURN convoy_call(convoy_session_key(), 'terminate_backend', $1);
 CREATE FUNCTION convoy_remove_node(integer) RETURN convoy_call(convoy_session_key(), 'remove_node', $1);
 CREATE FUNCTION convoy_finalize_upgrade() RETURN convoy_call(convoy_session_key(), 'finalize_upgrade', 0);
+CREATE FUNCTION convoy_reshard(integer) RETURN convoy_call(convoy_session_key(), 'reshard', $1);
+CREATE FUNCTION convoy_cancel_reshard() RETURN convoy_call(convoy_session_key(), 'cancel_reshard', 0);
 CREATE FUNCTION convoy_retain_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'retain_snapshot', $1);
 CREATE FUNCTION convoy_release_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'release_snapshot', $1);
 

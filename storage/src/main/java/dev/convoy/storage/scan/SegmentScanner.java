@@ -157,7 +157,7 @@ final class SegmentScanner {
     }
     InversionFilter inversions = InversionFilter.find(filter, segment);
     return (inversions == null || inversions.stored().rowCount() > 0)
-        && visibility.seesInsert().test(candidate.stamp());
+        && visibility.maySeeRows(candidate);
   }
 
   /** Returns false only if the column ranges of {@code segment} show that no row matches. */
@@ -197,7 +197,7 @@ final class SegmentScanner {
     for (KeyHint hint : filter.getKeyHints()) {
       addCodeFilter(readers[hint.getColumnIndex()], hint.findCodes(readers[hint.getColumnIndex()]));
     }
-    addCodeFilter(versionReader, ValueSet.ofRange(0, visibility.version()));
+    addCodeFilter(versionReader, visibility.getRowVersions(next));
     pureFilters.addAll(keyFilters);
     // Only one list of positions can start a block's selection.
     InversionFilter inversions =

@@ -92,6 +92,22 @@ public final class PayloadEncoder {
     }
   }
 
+  /** Encodes stored rows, whose last column holds their ids. Their keys are not checked again. */
+  public static byte[] encodeCopiedRows(TableDescriptor table, Batch rows, boolean isBulk) {
+    int columnCount = table.columns().size();
+    TableDescriptor storedTable = StoredColumns.describe(table);
+    Batch storedRows =
+        StoredColumns.insertDroppedColumns(
+            table, rows.selectColumns(IntStream.range(0, columnCount).toArray()));
+    byte[] payload =
+        writePayload(
+            appendColumns(storedRows, rows.getVector(columnCount)),
+            chooseLayout(storedTable, storedRows, isBulk),
+            storedTable);
+    markReinserted(payload);
+    return payload;
+  }
+
   /** Encodes the rows of an index, whose last column holds their ids. */
   public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows, boolean isBulk) {
     checkDistinctKeys(storage, rows);

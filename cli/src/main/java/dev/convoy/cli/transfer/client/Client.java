@@ -93,6 +93,10 @@ public record Client(Connection connection) implements AutoCloseable {
     }
   }
 
+  public static boolean isTransient(SQLException failure) {
+    return String.valueOf(failure.getSQLState()).matches(TRANSIENT_STATE_PATTERN);
+  }
+
   public void execute(String sql) throws SQLException {
     Sql.executeStatement(connection, sql);
   }
@@ -103,7 +107,7 @@ public record Client(Connection connection) implements AutoCloseable {
       execute(sql);
       return Optional.empty();
     } catch (SQLException failure) {
-      if (String.valueOf(failure.getSQLState()).matches(TRANSIENT_STATE_PATTERN)) {
+      if (isTransient(failure)) {
         throw failure;
       }
       return Optional.of(String.valueOf(failure.getMessage()));

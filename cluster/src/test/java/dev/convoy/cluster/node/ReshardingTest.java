@@ -1,0 +1,199 @@
+package dev.convoy.cluster.node;
+
+import static dev.convoy.cluster.node.Accounts.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.ReshardStatus;
+import dev.convoy.cluster.Resharding;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.IndexBuild;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ReshardingTest {
+  @TempDir Path directory;
+
+  @Test
+  void servesOldSnapshotsAndThenReleasesTheirShards() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 2, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      var _ = IndexBuildTest.createIndex(accounts, 150_000, null);
+      IndexBuildTest.waitUntilReady(cluster);
+      Map<Long, Long> expected = accounts.read(1);
+      cluster.getNode(1).getRetainedSnapshots().retainSnapshot(7);
+      try (Snapshot old = cluster.getNode(2).acquireSnapshot();
+          Transaction committer = accounts.begin(3);
+          Transaction reader = accounts.begin(3)) {
+        accounts.insert(committer, -1, 0, _ -> 1);
+        accounts.insert(reader, -2, -1, _ -> 1);
+        reshard(cluster, 5);
+        assertFailsWith(SqlState.SERIALIZATION_FAILURE, committer::commit);
+        assertFailsWith(SqlState.SERIALIZATION_FAILURE, () -> accounts.read(reader));
+        assertThat(accounts.read(1)).isEqualTo(expected);
+        try (Transaction transaction = accounts.begin(1)) {
+          ShardMapTest.deleteIndexedRows(accounts, transaction, 1000);
+          transaction.commit();
+        }
+        reshard(cluster, 3);
+        assertThat(old.getShardMap().shardCount()).isEqualTo(2);
+        assertThat(accounts.read(old)).isEqualTo(expected);
+      }
+      cluster.stop(1, 2, 3);
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      try (Snapshot retained = cluster.getNode(3).getRetainedSnapshots().acquireSnapshot(7)) {
+        assertThat(accounts.read(retained)).isEqualTo(expected);
+      }
+      cluster.getNode(1).getRetainedSnapshots().releaseSnapshot(7);
+      waitUntilOnlyGroups(cluster, 2, List.of(7, 8, 9));
+      try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
+        assertThat(accounts.read(snapshot)).hasSize(149_000);
+        ShardMapTest.assertIndexMatchesTable(accounts, snapshot);
+      }
+    }
+  }
+
+  @Test
+  void copiesChangesAcrossARestartAndFinishesWithoutANode() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      Accounts rates = Accounts.create(cluster, "rates", TableDistribution.REPLICATED);
+      accounts.commitInsert(1, 0, 5000);
+      rates.commitInsert(1, 0, 10);
+      IndexDescriptor blocker = startBlockedResharding(cluster, 2);
+      long rowCount = accounts.insertUntilLogsAreTruncated(1, 5000);
+      cluster.stop(1, 2, 3);
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      cluster.stop(3);
+      for (long id = 0; id < 10; id++) {
+        try (Transaction transaction = accounts.begin(2)) {
+          accounts.addToBalance(transaction, id % 3, 1);
+          rates.addToBalance(transaction, id, 1);
+          transaction.commit();
+        }
+      }
+      Map<Long, Long> expected = accounts.read(1);
+      dropIndex(accounts, blocker);
+      waitUntilState(cluster, ReshardStatus.State.FINISHED);
+      cluster.start(3);
+      waitUntilOnlyGroups(cluster, 3, List.of(3, 4));
+      cluster.waitUntilUp();
+      try (Snapshot snapshot = cluster.getNode(3).acquireSnapshot()) {
+        assertThat(accounts.read(snapshot)).hasSize((int) rowCount).isEqualTo(expected);
+        assertThat(cluster.scanTable(snapshot, rates.table(), List.of(1)))
+            .hasSize(20)
+            .containsOnly(List.of(1L));
+      }
+    }
+  }
+
+  @Test
+  void releasesTheNewShardsAfterACancellation() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 2, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 100);
+      Resharding resharding = cluster.getNode(2).getResharding();
+      assertFailsWith(SqlState.INVALID_PARAMETER_VALUE, () -> resharding.startResharding(0));
+      IndexDescriptor blocker = startBlockedResharding(cluster, 4);
+      resharding.startResharding(4);
+      assertFailsWith(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> resharding.startResharding(5));
+      resharding.cancelResharding();
+      waitUntilState(cluster, ReshardStatus.State.CANCELLED);
+      waitUntilOnlyGroups(cluster, 1, List.of(0, 1));
+      dropIndex(accounts, blocker);
+      cluster.stop(3);
+      reshard(cluster, 1);
+      waitUntilOnlyGroups(cluster, 1, List.of(6));
+      assertThat(accounts.read(1)).hasSize(100);
+    }
+  }
+
+  @Test
+  void failsWhenALossIsAccepted() throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, 3, 2, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 100);
+      var _ = startBlockedResharding(cluster, 4);
+      cluster.stop(2);
+      cluster.eraseDisk(2);
+      cluster.start(2);
+      TestCluster.waitUntil(
+          "all replicas have found the loss", () -> cluster.countLostReplicas(2) == 3);
+      cluster.acceptDataLoss(3);
+      waitUntilState(cluster, ReshardStatus.State.FAILED);
+      waitUntilOnlyGroups(cluster, 2, List.of(0));
+      TestCluster.waitUntil(
+          "the shard has logged the loss",
+          () -> {
+            try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+              return snapshot.getContents().getMap(CatalogMap.PENDING_LOSSES).isEmpty();
+            }
+          });
+      assertThat(accounts.read(1)).hasSizeBetween(1, 99);
+    }
+  }
+
+  /** Returns an index whose build takes minutes, and delays the switch. */
+  private static IndexDescriptor startBlockedResharding(TestCluster cluster, int shardCount) {
+    IndexDescriptor index =
+        IndexBuildTest.createIndex(Accounts.create(cluster, "blocker"), 600_000, SlowPredicate.SQL);
+    try (Transaction transaction =
+        cluster.getNode(1).beginTransaction(IsolationLevel.READ_COMMITTED)) {
+      transaction.changeSchema(
+          new SchemaChange.PlanIndexBuild(index.getIndexId(), new IndexBuild.ShardUnits(1)));
+      transaction.commit();
+    }
+    cluster.getNode(1).getResharding().startResharding(shardCount);
+    waitUntilState(cluster, ReshardStatus.State.WAITING_FOR_INDEX);
+    return index;
+  }
+
+  private static void dropIndex(Accounts accounts, IndexDescriptor index) {
+    try (Transaction transaction = accounts.begin(1)) {
+      transaction.dropIndex(index);
+      transaction.commit();
+    }
+  }
+
+  private static void reshard(TestCluster cluster, int shardCount) {
+    cluster.getNode(1).getResharding().startResharding(shardCount);
+    waitUntilState(cluster, ReshardStatus.State.FINISHED);
+    assertThat(cluster.getNode(1).getStatus().shards()).hasSize(shardCount);
+  }
+
+  private static void waitUntilState(TestCluster cluster, ReshardStatus.State expected) {
+    TestCluster.waitUntil(
+        "the resharding is " + expected,
+        () -> cluster.getNode(1).getResharding().findStatus().orElseThrow().state() == expected);
+  }
+
+  private static void waitUntilOnlyGroups(TestCluster cluster, int nodeId, List<Integer> expected) {
+    TestCluster.waitUntil(
+        "node " + nodeId + " stores only the groups " + expected,
+        () ->
+            IntStream.range(0, 20)
+                .filter(
+                    id ->
+                        Files.exists(cluster.getDirectory(nodeId).resolve("replicas/shard-" + id)))
+                .boxed()
+                .toList()
+                .equals(expected));
+  }
+}
