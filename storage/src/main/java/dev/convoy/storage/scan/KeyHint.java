@@ -1,4 +1,7 @@
 package dev.convoy.storage.scan;
+import dev.convoy.types.vector.LongVector;
+import java.util.Arrays;
+import dev.convoy.types.SqlType;
 
 import static java.util.Objects.requireNonNull;
 
@@ -37,6 +40,7 @@ final class KeyHint {
   private long searchedRowCount;
   private final FlatVector keys;
   private long @Nullable [] hashes;
+private long @Nullable [] directoryCodes;
   private @Nullable DigitPattern cachedPattern;
   private ValueSet digitCodes = ValueSet.EMPTY;
   private @Nullable ValueSet prefixCodes;
@@ -78,7 +82,27 @@ final class KeyHint {
         : reader.findPositions(segment, storedOrdinal, searchKeys);
   }
 
-  boolean mayMatch(Segment segment, int storedOrdinal) {
+  /** Returns the positions of the keys in the clustering column, or null if they are unknown or exceed {@code maxCount}. Other rows are among them only if the keys are not LONG. */
+int @Nullable [] findClusteredPositions(Segment segment, SqlType columnType, int maxCount) {
+  if (getKeyCount() > MAX_BLOOM_KEY_COUNT || columnType.getPhysicalType() != keys.getType().getPhysicalType()) { return null; }
+  KeyDirectory directory = KeyDirectory.findDirectory(segment, columnType);
+  return directory == null ? null : directory.findPositions(getDirectoryCodes(), maxCount);
+}
+
+private long[] getDirectoryCodes() {
+  if (directoryCodes == null) {
+    long[] codes = KeyDirectory.computeCodes(keys);
+    directoryCodes = codes.length == 1 ? codes : Arrays.stream(codes).distinct().toArray();
+  }
+  return directoryCodes;
+}
+
+/** Returns whether the keys are LONG, and all among {@code values}. */
+boolean isWithin(ValueSet values) {
+  return keys instanceof LongVector && Arrays.stream(getDirectoryCodes()).allMatch(code -> values.overlaps(code, code));
+}
+
+boolean mayMatch(Segment segment, int storedOrdinal) {
     return getKeyCount() > MAX_BLOOM_KEY_COUNT || segment.mayContainAny(storedOrdinal, getHashes());
   }
 

@@ -286,11 +286,10 @@ public final class TableScan implements SplittableScan {
         }
         batchSelection.append(blockSelection);
         blockSelection.clear();
-      } else if (nextBlock == blockCount) {
-        return;
       } else {
-        selectBlock(nextBlock++);
-      }
+nextBlock = nextBlock == blockCount ? nextBlock : scanner.findNextBlock(nextBlock);
+if (nextBlock == blockCount) { return; }
+selectBlock(nextBlock++); }
     }
   }
 
@@ -305,7 +304,7 @@ public final class TableScan implements SplittableScan {
   }
 
   private void selectBlock(int block) {
-    if (skippedBlocks.get(block) || !scanner.mayMatchBlock(block)) {
+    if (skippedBlocks.get(block) ) {
       return;
     }
     task.checkpoint();

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The pages of a mapping that were in memory in the last seconds, so that a scan of warm data makes
+ * The pages of a mapping that scans have used in the last seconds, so that a scan of warm data makes
  * no system call. Thread-safe.
  */
 public final class ResidentPages {
@@ -19,7 +19,9 @@ public final class ResidentPages {
 
   private final MemorySegment memory;
   private final Executor guard;
-  private final BitSet pages = new BitSet();
+  // The pages that scans have requested in this period and in the previous one.
+private BitSet pages = new BitSet();
+private BitSet previousPages = new BitSet();
   private long resetNanos = System.nanoTime();
 
   /** Reads that have been started. */
@@ -59,10 +61,8 @@ public final class ResidentPages {
   }
 
   private synchronized BitSet findMissingPages(List<Chunk> ranges) {
-    if (System.nanoTime() - resetNanos > EXPIRY_NANOS) {
-      resetNanos = System.nanoTime();
-      pages.clear();
-    }
+    long elapsedNanos = System.nanoTime() - resetNanos;
+if (elapsedNanos > EXPIRY_NANOS) { resetNanos += elapsedNanos; previousPages = elapsedNanos > 2 * EXPIRY_NANOS ? new BitSet() : pages; pages = new BitSet(); }
     BitSet missing = new BitSet();
     for (Chunk range : ranges) {
       missing.set(
@@ -70,7 +70,8 @@ public final class ResidentPages {
           Math.ceilDiv(range.getEnd(), PagePrefetcher.PAGE_BYTES));
     }
     missing.andNot(pages);
-    return missing;
+if (missing.intersects(previousPages)) { BitSet reused = (BitSet) missing.clone(); reused.and(previousPages); pages.or(reused); missing.andNot(reused); }
+return missing;
   }
 
   private List<MemorySegment> slicePages(BitSet selected) {

@@ -1,4 +1,5 @@
 package dev.convoy.storage.segment;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -21,9 +22,9 @@ public final class RunSummarizer {
   private final LongVector[] results;
   private final LongVector valueCounts = new LongVector(SqlType.BIGINT);
   // For each row, 1 if it starts a run.
-  private final byte[] startFlags = new byte[Batch.MAX_ROW_COUNT];
-  private final int[] starts = new int[Batch.MAX_ROW_COUNT + 1];
-  private final long[] prefixes = new long[Batch.MAX_ROW_COUNT + 1];
+  private byte[] startFlags = new byte[0];
+  private int[] starts = new int[1];
+  private long[] prefixes = new long[1];
   private int runCount;
 
   /** The columns of {@code statistics} are LONG columns, except for keys. */
@@ -64,7 +65,9 @@ public final class RunSummarizer {
   }
 
   private void findRuns(Batch rows) {
-    Arrays.fill(startFlags, 0, rows.getRowCount(), (byte) 0);
+    if (startFlags.length < rows.getRowCount()) {
+startFlags = new byte[ScratchArrays.getCapacity(rows.getRowCount())]; starts = new int[startFlags.length + 1]; prefixes = new long[starts.length]; }
+Arrays.fill(startFlags, 0, rows.getRowCount(), (byte) 0);
     startFlags[0] = 1;
     for (Statistic statistic : statistics) {
       if (statistic.kind() == Statistic.Kind.KEY) {

@@ -1,4 +1,8 @@
 package dev.convoy.storage.table;
+import java.util.stream.LongStream;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.convoy.storage.segment.ValueSet;
 import java.util.ArrayList;
@@ -33,6 +37,8 @@ public final class SegmentIndex {
   // Computed on first use. A race computes an equal value twice.
   private @Nullable ColumnRanges ranges;
   private @Nullable ValueSet rowIds;
+// By stored ordinal, the minimum and the maximum of each member.
+private volatile Map<Integer, long[]> memberBounds = Map.of();
 
   /** {@code markBytes} is the heap that the delete marks take. */
   public record Totals(
@@ -82,6 +88,7 @@ public final class SegmentIndex {
     totals = original.totals.add(new Totals(0, 0, addedMarkBytes, Long.MAX_VALUE, Long.MIN_VALUE));
     ranges = original.ranges;
     rowIds = original.rowIds;
+memberBounds = original.memberBounds;
   }
 
   static SegmentIndex of(List<StoredSegment> segments) {
@@ -125,20 +132,45 @@ public final class SegmentIndex {
   /** Returns, in order, the members of the leaves whose whole path passes {@code mayMatch}. */
   public List<StoredSegment> findSegments(Predicate<SegmentIndex> mayMatch) {
     List<StoredSegment> found = new ArrayList<>();
-    collectSegments(mayMatch, found);
-    return found;
-  }
+    visitNodes(mayMatch, node -> found.addAll(node.members)); return found; }
 
-  private void collectSegments(Predicate<SegmentIndex> mayMatch, List<StoredSegment> found) {
-    if (totals.segmentCount() > 0 && mayMatch.test(this)) {
-      found.addAll(members);
-      for (SegmentIndex child : children) {
-        child.collectSegments(mayMatch, found);
-      }
+/** Returns, in order, the segments whose column ranges allow a match of {@code filter}, and possibly others. */
+List<StoredSegment> findCandidates(RowFilter filter) {
+  List<StoredSegment> found = new ArrayList<>();
+  visitNodes(filter::mayMatch, node -> node.collectCandidates(filter, found));
+  return found;
+}
+
+private void collectCandidates(RowFilter filter, List<StoredSegment> found) {
+  boolean[] isExcluded = new boolean[members.size()];
+  filter.getValueSets().forEach((columnIndex, values) -> {
+    if (!values.containsNull()) {
+      long[] bounds = getMemberBounds(filter.getStoredOrdinals()[columnIndex]);
+      for (int i = 0; i < isExcluded.length; i++) { isExcluded[i] = isExcluded[i] || !values.overlaps(bounds[2 * i], bounds[2 * i + 1]); }
     }
-  }
+  });
+  for (int i = 0; i < isExcluded.length; i++) { if (!isExcluded[i]) { found.add(members.get(i)); } }
+}
 
-  public List<StoredSegment> listSegments() {
+private long[] getMemberBounds(int storedOrdinal) {
+  long[] bounds = memberBounds.get(storedOrdinal);
+  if (bounds == null) {
+    bounds = members.stream().map(member -> member.segment().getColumn(storedOrdinal)).flatMapToLong(column -> LongStream.of(column.minimum(), column.maximum())).toArray();
+    Map<Integer, long[]> extended = new HashMap<>(memberBounds);
+    extended.put(storedOrdinal, bounds);
+    memberBounds = Map.copyOf(extended);
+  }
+  return bounds;
+}
+
+private void visitNodes(Predicate<SegmentIndex> mayMatch, Consumer<SegmentIndex> visitor) {
+  if (totals.segmentCount() > 0 && mayMatch.test(this)) {
+    visitor.accept(this);
+    for (SegmentIndex child : children) { child.visitNodes(mayMatch, visitor); }
+  }
+}
+
+public List<StoredSegment> listSegments() {
     return findSegments(_ -> true);
   }
 
@@ -211,6 +243,7 @@ public final class SegmentIndex {
       // Only delete marks have changed.
       nodes.getFirst().ranges = ranges;
       nodes.getFirst().rowIds = rowIds;
+nodes.getFirst().memberBounds = memberBounds;
     }
     return nodes;
   }

@@ -186,7 +186,7 @@ public final class StoredTable {
                 ? recentRows
                 : recentRows.widenTo(filter.getTable()))
             .copyVisibleRows(filter, visibility);
-    return new Contents(segments.findSegments(filter::mayMatch), recent, files.pin());
+    return new Contents(segments.findCandidates(filter), recent, files.pin());
   }
 
   /** Counts the rows that exist if every pending transaction commits. */
