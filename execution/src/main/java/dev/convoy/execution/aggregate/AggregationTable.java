@@ -1,4 +1,5 @@
 package dev.convoy.execution.aggregate;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.expression.Column;
@@ -28,7 +29,7 @@ final class AggregationTable {
   private final @Nullable RowClusterer clusterer;
   private final GroupNumbering groups;
   private final FlatVector[] results;
-  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+  private int[] groupIds = new int[1];
   private final RowSelector rowSelector;
   private final RunDetector runDetector = new RunDetector();
   private final GroupRuns runs = new GroupRuns();
@@ -110,7 +111,8 @@ final class AggregationTable {
       states.ensureGroupCount(groups.getIdCount());
       states.addRuns(batch, runs);
     } else {
-      groups.assignIds(keys, groupIds, true);
+      groupIds = ScratchArrays.reserveRows(groupIds, batch.getRowCount());
+groups.assignIds(keys, groupIds, true);
       states.ensureGroupCount(groups.getIdCount());
       Batch clustered = clusterer == null ? null : clusterer.clusterRows(batch, groupIds, runs);
       if (clustered == null) {
@@ -124,6 +126,7 @@ final class AggregationTable {
   /** Adds the rows whose group exists, and returns the others, borrowed until the next call. */
   Batch addRowsOfExistingGroups(Batch batch) {
     int rowCount = batch.getRowCount();
+groupIds = ScratchArrays.reserveRows(groupIds, rowCount);
     groups.assignIds(batch.selectColumns(keyIndexes), groupIds, false);
     if (missingRows.length == 0) {
       rows = new int[Batch.MAX_ROW_COUNT];
@@ -158,7 +161,8 @@ final class AggregationTable {
     // A text or an array is about as large as its state.
     int maxCount =
         BatchSizes.getMaxRowCount(1 + getRetainedBytes() / Math.max(1, groups.getIdCount()));
-    int count = 0;
+    groupIds = ScratchArrays.reserveRows(groupIds, Math.min(maxCount, groups.getIdCount()));
+int count = 0;
     while (count == 0 && nextOutputGroupId < groups.getIdCount()) {
       int endId = groups.getSectionEnd(nextOutputGroupId);
       while (count < maxCount - maxCount / 4 && nextOutputGroupId < endId) {

@@ -1,4 +1,5 @@
 package dev.convoy.execution.join;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.types.SqlType;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class BuildIndex {
   private final int[] columnIndexes;
   private final GroupIdTable table;
-  private final int[] batchGroupIds = new int[Batch.MAX_ROW_COUNT];
+  private int[] batchGroupIds = new int[0];
   // Null while every row has had a new key, so that its group id is its row number.
   private int @Nullable [] rowGroupIds;
   private int rowCount;
@@ -34,7 +35,8 @@ final class BuildIndex {
 
   void addRows(Batch batch) {
     int count = batch.getRowCount();
-    table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
+    batchGroupIds = ScratchArrays.reserveRows(batchGroupIds, batch.getRowCount());
+table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
     if (table.getGroupCount() < rowCount + count) {
       int[] groupIds = getRowGroupIds();
       if (groupIds.length < rowCount + count) {
@@ -48,7 +50,8 @@ final class BuildIndex {
 
   /** Adds the rows of {@code batch} that have a new key, and returns them. */
   Batch addDistinctRows(Batch batch, RowSelector selector) {
-    table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
+    batchGroupIds = ScratchArrays.reserveRows(batchGroupIds, batch.getRowCount());
+table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
     int newCount = table.getGroupCount() - rowCount;
     rowCount += newCount;
     return newCount == batch.getRowCount()

@@ -1,4 +1,5 @@
 package dev.convoy.execution.join;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.types.vector.Batch;
@@ -22,7 +23,7 @@ final class ExistenceMatcher {
   private final @Nullable ProbeLookup valueLookup;
   private final PairScanner scanner = new PairScanner();
   private final RowPairs pairs = new RowPairs();
-  private final int[] passGroupIds = new int[Batch.MAX_ROW_COUNT];
+  private int[] passGroupIds = new int[0];
   private final int[] activeRows = new int[Batch.MAX_ROW_COUNT];
   private final int[] cursors = new int[Batch.MAX_ROW_COUNT];
 
@@ -71,7 +72,8 @@ final class ExistenceMatcher {
       return;
     }
     int[] groupIds = keyLookup.findGroups(probe);
-    System.arraycopy(groupIds, 0, passGroupIds, 0, rowCount);
+    passGroupIds = ScratchArrays.reserveRows(passGroupIds, rowCount);
+System.arraycopy(groupIds, 0, passGroupIds, 0, rowCount);
     for (int index = keyCount; index < operandEnd; index++) {
       ProbeLookup.clearNullRows(probe.getVector(index), passGroupIds);
     }

@@ -1,4 +1,5 @@
 package dev.convoy.execution.join;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.expression.Column;
@@ -18,8 +19,8 @@ final class JoinOutput {
   private final PairProjection projection;
   private final int[] outputIndexes;
   private final LongVector marks = new LongVector(SqlType.BOOLEAN);
-  private final int[] rows = new int[Batch.MAX_ROW_COUNT];
-  private final int[] nullRows = new int[Batch.MAX_ROW_COUNT];
+  private int[] rows = new int[0];
+  private int[] nullRows = new int[0];
 
   JoinOutput(JoinLayout layout) {
     HashJoin node = layout.node();
@@ -46,7 +47,8 @@ final class JoinOutput {
     if (count == 0) {
       return null;
     }
-    Arrays.fill(nullRows, 0, count, table.getRowCount());
+    nullRows = ScratchArrays.reserveRows(nullRows, count);
+Arrays.fill(nullRows, 0, count, table.getRowCount());
     return appendMarks(
         projection.gatherPairs(probe, rows, table.getPayload(), nullRows, count), states, 0);
   }
@@ -62,7 +64,8 @@ final class JoinOutput {
   }
 
   private int selectRows(byte[] states, int start, int end) {
-    // Bit s is set if a row in state s is returned.
+    rows = ScratchArrays.reserveRows(rows, end - start);
+// Bit s is set if a row in state s is returned.
     int selectedStates =
         switch (kind) {
           case MARK -> -1;

@@ -1,4 +1,5 @@
 package dev.convoy.execution.join;
+import dev.convoy.types.vector.ScratchArrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,7 +20,7 @@ final class PairConditions {
   private final PairProjection testProjection;
   private final @Nullable CompiledFilter residual;
   private final @Nullable CompiledExpression test;
-  private final int[] selectedIndexes = new int[Batch.MAX_ROW_COUNT];
+  private int[] selectedIndexes = new int[0];
 
   PairConditions(JoinLayout layout, EvaluationContext context) {
     Expression predicate = layout.node().residual();
@@ -45,7 +46,8 @@ final class PairConditions {
       Batch batch =
           residualProjection.gatherPairs(
               probe, pairs.probeRows, buildPayload, pairs.buildRows, pairs.count);
-      pairs.retainPairs(selectedIndexes, residual.selectRows(batch, selectedIndexes));
+      selectedIndexes = ScratchArrays.reserveRows(selectedIndexes, pairs.count);
+pairs.retainPairs(selectedIndexes, residual.selectRows(batch, selectedIndexes));
     }
   }
 

@@ -1,10 +1,11 @@
 package dev.convoy.execution.join;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.types.vector.Batch;
 
 /** Enumerates the candidate pairs of a probe batch, by probe row and then by build row. */
 final class PairScanner {
-  private final int[] matchedRows = new int[Batch.MAX_ROW_COUNT];
+  private int[] matchedRows = new int[0];
   private RowChains chains = RowChains.IDENTITY;
   private int[] groupIds = new int[0];
   private int matchedCount;
@@ -14,7 +15,8 @@ final class PairScanner {
   private int buildRow = RowChains.END;
 
   void startBatch(RowChains newChains, int[] newGroupIds, int rowCount) {
-    chains = newChains;
+    matchedRows = ScratchArrays.reserveRows(matchedRows, rowCount);
+chains = newChains;
     groupIds = newGroupIds;
     position = 0;
     buildRow = RowChains.END;

@@ -1,4 +1,5 @@
 package dev.convoy.execution.join;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.plan.node.JoinKey;
@@ -12,7 +13,7 @@ final class ProbeLookup {
   private final GroupIdTable.Finder finder;
   private final int[] columnIndexes;
   private final int[] strictIndexes;
-  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+  private int[] groupIds = new int[0];
 
   /** Looks up the leading probe columns {@code columnIndexes} in {@code table}. */
   ProbeLookup(JoinLayout layout, GroupIdTable table, int[] columnIndexes) {
@@ -34,7 +35,8 @@ final class ProbeLookup {
    * call.
    */
   int[] findGroups(Batch probe) {
-    finder.findGroups(probe.selectColumns(columnIndexes), groupIds);
+    groupIds = ScratchArrays.reserveRows(groupIds, probe.getRowCount());
+finder.findGroups(probe.selectColumns(columnIndexes), groupIds);
     for (int index : strictIndexes) {
       clearNullRows(probe.getVector(index), groupIds);
     }

@@ -1,4 +1,5 @@
 package dev.convoy.execution.sort;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.hash.GroupIdTable;
@@ -29,12 +30,12 @@ final class InsertionTopRows implements TopRows {
   private final RowOrder order;
   private final int count;
   private final GroupIdTable groups;
-  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
-  private final long[] rowPrefixes = new long[Batch.MAX_ROW_COUNT];
-  private final int[] candidates = new int[Batch.MAX_ROW_COUNT];
+  private int[] groupIds = new int[0];
+  private long[] rowPrefixes = new long[0];
+  private int[] candidates = new int[0];
   // The key and the halved prefix of a later candidate, at the low bits of the key's group id.
-  private final int[] slotGroupIds = new int[Batch.MAX_ROW_COUNT];
-  private final long[] slotPrefixes = new long[Batch.MAX_ROW_COUNT];
+  private int[] slotGroupIds = new int[0];
+  private long[] slotPrefixes = new long[0];
   private BatchBuilder buffer;
   // Group g has the entries from g * count. A row past the buffer's end is a candidate of the
   // batch.
@@ -53,7 +54,10 @@ final class InsertionTopRows implements TopRows {
 
   @Override
   public void addBatch(Batch batch) {
-    groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
+    groupIds = ScratchArrays.reserveRows(groupIds, batch.getRowCount());
+rowPrefixes = ScratchArrays.reserveRows(rowPrefixes, batch.getRowCount());
+candidates = ScratchArrays.reserveRows(candidates, batch.getRowCount());
+groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
     reserveEntries(Math.multiplyExact(groups.getGroupCount(), count));
     int rowCount = batch.getRowCount();
     FlatVector[] keys = order.getKeyVectors(batch);
@@ -123,7 +127,9 @@ final class InsertionTopRows implements TopRows {
    */
   private int selectBatchMinima(int candidateCount) {
     int first = candidateCount;
-    Arrays.fill(slotGroupIds, EMPTY);
+    slotGroupIds = ScratchArrays.reserveRows(slotGroupIds, candidateCount);
+slotPrefixes = ScratchArrays.reserveRows(slotPrefixes, candidateCount);
+Arrays.fill(slotGroupIds, EMPTY);
     for (int i = candidateCount - 1; i >= 0; i--) {
       int row = candidates[i];
       int slot = groupIds[row] & (slotGroupIds.length - 1);

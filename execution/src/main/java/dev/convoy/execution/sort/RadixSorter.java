@@ -1,4 +1,5 @@
 package dev.convoy.execution.sort;
+import dev.convoy.types.vector.ScratchArrays;
 
 import java.util.Arrays;
 
@@ -8,7 +9,7 @@ final class RadixSorter {
   private static final int MIN_REVERSED_COUNT = 4;
   private static final int MAX_DIGIT_BITS = 11;
 
-  private final int[] counts = new int[(1 << MAX_DIGIT_BITS) + 1];
+  private int[] counts = new int[0];
   private long[] spareKeys = new long[0];
   private int[] spareRows = new int[0];
 
@@ -80,7 +81,8 @@ final class RadixSorter {
     int[] sourceRows = spareRows;
     System.arraycopy(keys, from, sourceKeys, 0, count);
     System.arraycopy(rows, from, sourceRows, 0, count);
-    Arrays.fill(counts, 0, bucketCount + 1, 0);
+    counts = ScratchArrays.reserveRows(counts, bucketCount + 1);
+Arrays.fill(counts, 0, bucketCount + 1, 0);
     for (int i = 0; i < count; i++) {
       counts[(int) ((sourceKeys[i] - minimum) >>> shift) + 1]++;
     }

@@ -1,4 +1,5 @@
 package dev.convoy.execution.sort;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
@@ -30,8 +31,8 @@ final class SortingTopRows implements TopRows {
   private final long count;
   private final OperatorContext context;
   private final GroupIdTable groups;
-  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
-  private final int[] candidates = new int[Batch.MAX_ROW_COUNT];
+  private int[] groupIds = new int[0];
+  private int[] candidates = new int[0];
   private BatchBuilder buffer;
   private int[] bufferGroupIds = new int[0];
   private int[] thresholdRows = new int[0];
@@ -57,8 +58,9 @@ final class SortingTopRows implements TopRows {
 
   @Override
   public void addBatch(Batch batch) {
-    if (keyIndexes.length > 0 || groups.getGroupCount() == 0) {
-      groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
+    groupIds = ScratchArrays.reserveRows(groupIds, batch.getRowCount());
+candidates = ScratchArrays.reserveRows(candidates, batch.getRowCount());
+if (keyIndexes.length > 0 || groups.getGroupCount() == 0) { groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
     }
     if (thresholdRows.length < groups.getGroupCount()) {
       int oldLength = thresholdRows.length;

@@ -1,4 +1,5 @@
 package dev.convoy.types.aggregate;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
@@ -201,7 +202,7 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   /** Returns false if a value is not small. */
   private boolean computePrefixSums(long[] values, boolean @Nullable [] nulls, int rowCount) {
     if (prefixSums.length <= rowCount) {
-      prefixSums = new long[Batch.MAX_ROW_COUNT + 1];
+      prefixSums = new long[ScratchArrays.getCapacity(rowCount) + 1];
     }
     long[] sums = prefixSums;
     long sum = 0;

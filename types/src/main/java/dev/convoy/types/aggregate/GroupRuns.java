@@ -1,4 +1,5 @@
 package dev.convoy.types.aggregate;
+import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
@@ -9,19 +10,20 @@ import java.util.Arrays;
 public final class GroupRuns {
   private static final int LONG_RUN_LENGTH = 32;
 
-  private final int[] starts = new int[Batch.MAX_ROW_COUNT + 1];
-  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
-  private final int[] rowGroupIds = new int[Batch.MAX_ROW_COUNT];
+  private int[] starts = new int[1];
+  private int[] groupIds = new int[0];
+  private int[] rowGroupIds = new int[0];
   private int runCount;
   private boolean hasRowGroupIds;
 
   public void setSingleRun(int rowCount) {
-    setRunCount(1, rowCount);
+    reserveRuns(1); setRunCount(1, rowCount);
   }
 
   /** Starts a run at each change of {@code keys[0, rowCount)}. */
   public void findRuns(long[] keys, int rowCount) {
-    if (runCount * LONG_RUN_LENGTH < rowCount && tryFindLongRuns(keys, rowCount)) {
+    reserveRuns(Math.max(1, rowCount));
+if (runCount * LONG_RUN_LENGTH < rowCount && tryFindLongRuns(keys, rowCount)) {
       return;
     }
     int[] starts = this.starts;
@@ -59,12 +61,14 @@ public final class GroupRuns {
   /** Adds a run of the next {@code length} rows, unless that is 0. */
   public void appendRun(int groupId, int length) {
     if (length > 0) {
-      groupIds[runCount] = groupId;
+      reserveRuns(runCount + 1); groupIds[runCount] = groupId;
       setRunCount(runCount + 1, starts[runCount] + length);
     }
   }
 
-  private void setRunCount(int count, int rowCount) {
+  private void reserveRuns(int count) { if (groupIds.length < count) { groupIds = Arrays.copyOf(groupIds, ScratchArrays.getCapacity(count)); starts = Arrays.copyOf(starts, groupIds.length + 1); } }
+
+private void setRunCount(int count, int rowCount) {
     runCount = count;
     starts[count] = rowCount;
     hasRowGroupIds = false;
@@ -89,7 +93,8 @@ public final class GroupRuns {
     if (hasRowGroupIds) {
       return rowGroupIds;
     }
-    if (runCount * LONG_RUN_LENGTH < starts[runCount]) {
+    rowGroupIds = ScratchArrays.reserveRows(rowGroupIds, starts[runCount]);
+if (runCount * LONG_RUN_LENGTH < starts[runCount]) {
       for (int run = 0; run < runCount; run++) {
         Arrays.fill(rowGroupIds, starts[run], starts[run + 1], groupIds[run]);
       }

@@ -24,9 +24,7 @@ public final class RowSelector {
           switch (batch.getVector(column)) {
             case ConstantVector constant -> new ConstantVector(constant.getSingleRow(), count);
             case DictionaryVector encoded -> {
-              if (indexes[column].length < count) {
-                indexes[column] = new int[Math.max(count, Batch.MAX_ROW_COUNT)];
-              }
+              indexes[column] = ScratchArrays.reserveRows(indexes[column], count);
               int[] source = encoded.getIndexes();
               int[] target = indexes[column];
               for (int i = 0; i < count; i++) {
