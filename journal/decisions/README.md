@@ -35,6 +35,7 @@
 - [Choosing replicas in a large cluster](execution/replica_choice.md)
 - [Ordering and admitting queries by measured cost](execution/scheduling.md)
 - [The slowest worker of a query](execution/slowest_worker.md)
+- [The cost of a small query under changes](execution/small_query_costs.md)
 - [Operator time of the templates on an index](execution/template_kernels.md)
 - [Several workers per shard](execution/workers_per_shard.md)
 

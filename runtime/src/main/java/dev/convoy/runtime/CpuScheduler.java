@@ -25,6 +25,10 @@ final class CpuScheduler {
   private static final long STALLS_PER_SECOND = 1_000_000_000 / STALL_NANOS;
   private static final int MAX_EXTRA_PERMIT_COUNT = 2;
   private static final long MAX_URGENT_WAIT_NANOS = 500_000_000;
+  // A client with fewer connections, such as PostgreSQL allows by default, slows down by itself,
+  // and needs no early refusal (journal/decisions/execution/small_query_costs.md).
+  private static final int LONG_URGENT_QUEUE_LENGTH = 100;
+  private static final long MAX_LONG_QUEUE_WAIT_NANOS = 25_000_000;
   // A burst or a pause leaves a shorter backlog. The first tasks run uncompiled code, and get more
   // time.
   private static final long OVERLOAD_NANOS = 5_000_000_000L;
@@ -162,9 +166,15 @@ final class CpuScheduler {
   synchronized boolean isOverloaded(long nowNanos) {
     Waiter first = urgent.peek();
     return first != null
-        && nowNanos - first.requestNanos() > MAX_URGENT_WAIT_NANOS
+        && nowNanos - first.requestNanos() > getMaxUrgentWaitNanos()
         && nowNanos - urgentBacklogStartNanos
             > (progressCount < COLD_PROGRESS_COUNT ? COLD_OVERLOAD_NANOS : OVERLOAD_NANOS);
+  }
+
+  synchronized long getMaxUrgentWaitNanos() {
+    return urgent.size() >= LONG_URGENT_QUEUE_LENGTH
+        ? MAX_LONG_QUEUE_WAIT_NANOS
+        : MAX_URGENT_WAIT_NANOS;
   }
 
   synchronized int getRunnableCount() {

@@ -88,6 +88,17 @@ class CpuSchedulerTest {
   }
 
   @Test
+  void longBacklogIsOverloadAtShorterWait() {
+    List.of(FOREGROUND, FOREGROUND).forEach(this::requestPermit);
+    for (int i = 0; i < 99; i++) {
+      requestPermit(new Rank(CpuScheduler.Tier.URGENT, 0));
+    }
+    assertThat(scheduler.getMaxUrgentWaitNanos()).isEqualTo(Duration.ofMillis(500).toNanos());
+    requestPermit(new Rank(CpuScheduler.Tier.URGENT, 0));
+    assertThat(scheduler.getMaxUrgentWaitNanos()).isEqualTo(Duration.ofMillis(25).toNanos());
+  }
+
+  @Test
   void grantsAPermitWhileAllLentOnesAreBlocked() {
     CpuScheduler watched = new CpuScheduler(1, Thread::startVirtualThread);
     for (int i = 0; i < 3; i++) {

@@ -94,6 +94,13 @@ public final class QueryCoordinator implements AutoCloseable {
         request, this, new AttemptPlanner(request, selector, subplanCache, lease), lease);
   }
 
+  /** Raises 53000 if a short query would be refused now, so that its caller need not plan it. */
+  public void checkShortQueryAdmission() {
+    if (resources.isOverloaded()) {
+      throw scheduler.refuseShortQuery();
+    }
+  }
+
   /** Returns the cores that a plan may count on for each of {@code nodeIds}. */
   public int getMinCoreCount(Set<Integer> nodeIds) {
     return selector.getMinCoreCount(nodeIds);

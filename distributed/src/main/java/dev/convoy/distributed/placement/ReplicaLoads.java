@@ -1,10 +1,14 @@
 package dev.convoy.distributed.placement;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Chooses the replica of each shard that would finish a query first. A wide query takes as long as
@@ -30,7 +34,11 @@ public final class ReplicaLoads {
   // The requests of all coordinators should not wait for the tasks of a query.
   private static final double SCHEDULER_NODE_HANDICAP = 1.5;
 
+  // About what the exchanges of a query save within one zone.
+  private static final double CROSS_ZONE_DELAY_NANOS = 6e6;
+
   private final int schedulerNodeId;
+  private final Supplier<List<Set<Integer>>> zones;
   private final Map<Integer, NodeLoad> nodes = new HashMap<>();
   private final LinkedHashMap<Long, Assignment> assignments = new LinkedHashMap<>();
   private long queryCount;
@@ -45,7 +53,9 @@ public final class ReplicaLoads {
   private record Assignment(
       int[] nodeIds, Work work, int relayNodeId, Work relayWork, long startNanos) {}
 
-  public ReplicaLoads(int schedulerNodeId) {
+  /** {@code zones} returns the node ids of each zone. */
+  public ReplicaLoads(int schedulerNodeId, Supplier<List<Set<Integer>>> zones) {
+    this.zones = zones;
     this.schedulerNodeId = schedulerNodeId;
   }
 
@@ -65,7 +75,44 @@ public final class ReplicaLoads {
       getNode(nodeIds[index]).addWork(work, 1);
     }
     addWork(nodeIds, work, -1);
-    return nodeIds;
+    return candidates.prefersFirst() ? nodeIds : moveToOneZone(nodeIds, candidates, work, now);
+  }
+
+  /**
+   * Moves as many shards as possible to one zone, while that delays the query by less than it
+   * saves.
+   */
+  private int[] moveToOneZone(int[] fastestIds, ReplicaCandidates candidates, Work work, long now) {
+    double maxFinishNanos = estimateLastFinishNanos(fastestIds, work, now) + CROSS_ZONE_DELAY_NANOS;
+    List<Set<Integer>> nodeIdsByZone = zones.get();
+    int[] bestIds = fastestIds;
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (int offset = 0; offset < nodeIdsByZone.size(); offset++) {
+      Set<Integer> zone =
+          nodeIdsByZone.get(Math.floorMod(queryCount + offset, nodeIdsByZone.size()));
+      int[] nodeIds = fastestIds.clone();
+      double cost = 0;
+      for (int index = 0; index < nodeIds.length; index++) {
+        for (int nodeId : candidates.nodeIds().get(index)) {
+          if (!zone.contains(nodeIds[index])
+              && zone.contains(nodeId)
+              && !Ints.contains(nodeIds, nodeId)
+              && getNode(nodeId).acceptsWork(work, now)
+              && estimateFinishNanos(nodeId, work, now) <= maxFinishNanos) {
+            nodeIds[index] = nodeId;
+          }
+        }
+        cost +=
+            zone.contains(nodeIds[index])
+                ? estimateFinishNanos(nodeIds[index], work, now)
+                : nodeIds.length * maxFinishNanos;
+      }
+      if (cost < bestCost) {
+        bestCost = cost;
+        bestIds = nodeIds;
+      }
+    }
+    return bestIds;
   }
 
   /**

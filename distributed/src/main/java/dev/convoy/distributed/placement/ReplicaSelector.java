@@ -206,6 +206,11 @@ public final class ReplicaSelector {
     failureNanos.put(nodeId, clock.getAsLong());
   }
 
+  /** Returns the node ids of each zone. */
+  public List<Set<Integer>> getZones() {
+    return zones.getZones();
+  }
+
   public void recordZones(Collection<Set<Integer>> nodeIdsByZone) {
     zones.recordZones(nodeIdsByZone);
   }

@@ -70,6 +70,10 @@ final class ZoneSelector {
     return Optional.of(shardsByNode);
   }
 
+  List<Set<Integer>> getZones() {
+    return zones;
+  }
+
   boolean isInLocalZone(int nodeId) {
     return zones.stream()
         .anyMatch(nodeIds -> nodeIds.contains(localNodeId) && nodeIds.contains(nodeId));

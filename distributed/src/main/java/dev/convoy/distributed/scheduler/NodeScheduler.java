@@ -2,6 +2,7 @@ package dev.convoy.distributed.scheduler;
 
 import dev.convoy.distributed.admission.AdmissionQueue;
 import dev.convoy.distributed.cache.SubplanDirectory;
+import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.transport.TrafficCounters;
@@ -66,8 +67,16 @@ public final class NodeScheduler {
             SHARED_SLOT_SECONDS,
             MAX_SHARED_CORE_NANOS,
             Duration.ofSeconds(4));
-    own = new SchedulerService(nodeId, coreCount, ownLimits, directory, clock);
-    shared = new SchedulerService(nodeId, coreCount, sharedLimits, directory, clock);
+    own =
+        new SchedulerService(
+            new ReplicaLoads(nodeId, selector::getZones), coreCount, ownLimits, directory, clock);
+    shared =
+        new SchedulerService(
+            new ReplicaLoads(nodeId, selector::getZones),
+            coreCount,
+            sharedLimits,
+            directory,
+            clock);
     transport.registerHandler(LeaseMessages.ACQUIRE, this::handleRequest);
     transport.registerReceiver(LeaseMessages.NOTIFY, (_, notice) -> shared.acceptNotice(notice));
     transport.registerReceiver(
@@ -102,6 +111,16 @@ public final class NodeScheduler {
 
   public long getRefusedCount() {
     return refusedCount.sum();
+  }
+
+  /** Counts the refusal of a short query, and returns its error. */
+  public SqlException refuseShortQuery() {
+    recordRefusal();
+    return new SqlException(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "the cluster is overloaded: short queries arrive at node "
+            + transport.getLocalNodeId()
+            + " faster than they end; retry later");
   }
 
   void recordRefusal() {

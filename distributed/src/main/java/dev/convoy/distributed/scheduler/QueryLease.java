@@ -58,12 +58,7 @@ public final class QueryLease {
           && request.mayBeRefused()
           && waiter.getQuery().isNodeOverloaded()
           && request.readsShards()) {
-        scheduler.recordRefusal();
-        throw new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES,
-            "the cluster is overloaded: short queries arrive at node "
-                + scheduler.getTransport().getLocalNodeId()
-                + " faster than they end; retry later");
+        throw scheduler.refuseShortQuery();
       }
       isAdmitted = true;
       return new LeaseGrant(

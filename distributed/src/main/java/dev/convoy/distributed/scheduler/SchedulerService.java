@@ -57,7 +57,7 @@ final class SchedulerService {
   }
 
   SchedulerService(
-      int nodeId,
+      ReplicaLoads loads,
       int coreCount,
       AdmissionQueue.Limits limits,
       SubplanDirectory directory,
@@ -65,7 +65,7 @@ final class SchedulerService {
     this.clock = clock;
     this.directory = directory;
     history = new ShapeHistory(coreCount, limits.maxCoreNanos());
-    loads = new ReplicaLoads(nodeId);
+    this.loads = loads;
     queue = new AdmissionQueue(limits, history::estimateCost, clock);
   }
 

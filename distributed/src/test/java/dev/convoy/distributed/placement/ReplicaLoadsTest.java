@@ -2,10 +2,12 @@ package dev.convoy.distributed.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ReplicaLoadsTest {
@@ -13,7 +15,8 @@ class ReplicaLoadsTest {
   private static final int SCHEDULER_ID = 9;
   private static final long MILLISECOND = 1_000_000;
 
-  private final ReplicaLoads loads = new ReplicaLoads(SCHEDULER_ID);
+  private List<Set<Integer>> zones = List.of();
+  private final ReplicaLoads loads = new ReplicaLoads(SCHEDULER_ID, () -> zones);
   private final Map<Integer, Long> millisByShape = new HashMap<>();
   private long nextQueryId;
 
@@ -108,6 +111,27 @@ class ReplicaLoadsTest {
 
     assertThat(assignFirstShard(3, 0, ReplicaLoads.ASSIGNMENT_NANOS))
         .containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void keepsEachQueryInOneZoneAndUsesAllZones() {
+    zones = List.of(Set.of(1, 5), Set.of(2, 6), Set.of(3, 4));
+    assertThat(List.of(assignQuery(), assignQuery(), assignQuery()))
+        .containsExactlyInAnyOrderElementsOf(zones);
+  }
+
+  @Test
+  void leavesZoneWhoseReplicaWouldDelayQuery() {
+    zones = List.of(Set.of(1, 5), Set.of(2, 6), Set.of(3, 4));
+    loads.addQuery(-1, new int[] {2, 3, 5, 6}, new ReplicaLoads.Work(100 * MILLISECOND, false), 0);
+    assertThat(assignQuery()).containsExactlyInAnyOrder(1, 4);
+  }
+
+  private Set<Integer> assignQuery() {
+    int[] chosen =
+        loads.selectReplicas(nextQueryId, new ReplicaCandidates(CANDIDATES, false), getWork(0), 0);
+    loads.addQuery(nextQueryId++, chosen, getWork(0), 0);
+    return Set.copyOf(Ints.asList(chosen));
   }
 
   private List<Integer> assignFirstShard(int queryCount, int shapeHash, long now) {

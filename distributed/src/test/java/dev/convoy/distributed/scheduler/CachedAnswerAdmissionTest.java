@@ -7,6 +7,7 @@ import dev.convoy.distributed.admission.AdmissionQueue;
 import dev.convoy.distributed.cache.Digest;
 import dev.convoy.distributed.cache.TestDirectories;
 import dev.convoy.distributed.placement.ReplicaCandidates;
+import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.distributed.schedule.QueryShape;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +25,7 @@ class CachedAnswerAdmissionTest {
 
   private final SchedulerService scheduler =
       new SchedulerService(
-          1,
+          new ReplicaLoads(1, List::of),
           1,
           new AdmissionQueue.Limits(SLOT_COUNT, 1, Long.MAX_VALUE, Duration.ofSeconds(4)),
           TestDirectories.createWithAnswer(CACHED),

@@ -1,5 +1,4 @@
 package dev.convoy.execution.aggregate;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.expression.Column;
@@ -11,6 +10,7 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.ScratchArrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,7 @@ final class AggregationTable {
       states.addRuns(batch, runs);
     } else {
       groupIds = ScratchArrays.reserveRows(groupIds, batch.getRowCount());
-groups.assignIds(keys, groupIds, true);
+      groups.assignIds(keys, groupIds, true);
       states.ensureGroupCount(groups.getIdCount());
       Batch clustered = clusterer == null ? null : clusterer.clusterRows(batch, groupIds, runs);
       if (clustered == null) {
@@ -126,7 +126,7 @@ groups.assignIds(keys, groupIds, true);
   /** Adds the rows whose group exists, and returns the others, borrowed until the next call. */
   Batch addRowsOfExistingGroups(Batch batch) {
     int rowCount = batch.getRowCount();
-groupIds = ScratchArrays.reserveRows(groupIds, rowCount);
+    groupIds = ScratchArrays.reserveRows(groupIds, rowCount);
     groups.assignIds(batch.selectColumns(keyIndexes), groupIds, false);
     if (missingRows.length == 0) {
       rows = new int[Batch.MAX_ROW_COUNT];
@@ -162,7 +162,7 @@ groupIds = ScratchArrays.reserveRows(groupIds, rowCount);
     int maxCount =
         BatchSizes.getMaxRowCount(1 + getRetainedBytes() / Math.max(1, groups.getIdCount()));
     groupIds = ScratchArrays.reserveRows(groupIds, Math.min(maxCount, groups.getIdCount()));
-int count = 0;
+    int count = 0;
     while (count == 0 && nextOutputGroupId < groups.getIdCount()) {
       int endId = groups.getSectionEnd(nextOutputGroupId);
       while (count < maxCount - maxCount / 4 && nextOutputGroupId < endId) {

@@ -1,10 +1,10 @@
 package dev.convoy.execution.join;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.ScratchArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -36,7 +36,7 @@ final class BuildIndex {
   void addRows(Batch batch) {
     int count = batch.getRowCount();
     batchGroupIds = ScratchArrays.reserveRows(batchGroupIds, batch.getRowCount());
-table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
+    table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
     if (table.getGroupCount() < rowCount + count) {
       int[] groupIds = getRowGroupIds();
       if (groupIds.length < rowCount + count) {
@@ -51,7 +51,7 @@ table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
   /** Adds the rows of {@code batch} that have a new key, and returns them. */
   Batch addDistinctRows(Batch batch, RowSelector selector) {
     batchGroupIds = ScratchArrays.reserveRows(batchGroupIds, batch.getRowCount());
-table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
+    table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
     int newCount = table.getGroupCount() - rowCount;
     rowCount += newCount;
     return newCount == batch.getRowCount()

@@ -1,8 +1,8 @@
 package dev.convoy.execution.join;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ScratchArrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +73,7 @@ final class ExistenceMatcher {
     }
     int[] groupIds = keyLookup.findGroups(probe);
     passGroupIds = ScratchArrays.reserveRows(passGroupIds, rowCount);
-System.arraycopy(groupIds, 0, passGroupIds, 0, rowCount);
+    System.arraycopy(groupIds, 0, passGroupIds, 0, rowCount);
     for (int index = keyCount; index < operandEnd; index++) {
       ProbeLookup.clearNullRows(probe.getVector(index), passGroupIds);
     }

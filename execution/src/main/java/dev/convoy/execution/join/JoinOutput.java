@@ -1,5 +1,4 @@
 package dev.convoy.execution.join;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.expression.Column;
@@ -9,6 +8,7 @@ import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.ScratchArrays;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ final class JoinOutput {
       return null;
     }
     nullRows = ScratchArrays.reserveRows(nullRows, count);
-Arrays.fill(nullRows, 0, count, table.getRowCount());
+    Arrays.fill(nullRows, 0, count, table.getRowCount());
     return appendMarks(
         projection.gatherPairs(probe, rows, table.getPayload(), nullRows, count), states, 0);
   }
@@ -65,7 +65,7 @@ Arrays.fill(nullRows, 0, count, table.getRowCount());
 
   private int selectRows(byte[] states, int start, int end) {
     rows = ScratchArrays.reserveRows(rows, end - start);
-// Bit s is set if a row in state s is returned.
+    // Bit s is set if a row in state s is returned.
     int selectedStates =
         switch (kind) {
           case MARK -> -1;

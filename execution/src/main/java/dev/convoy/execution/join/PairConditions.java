@@ -1,5 +1,4 @@
 package dev.convoy.execution.join;
-import dev.convoy.types.vector.ScratchArrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.ScratchArrays;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the residual and the mark test on candidate pairs. */
@@ -47,7 +47,7 @@ final class PairConditions {
           residualProjection.gatherPairs(
               probe, pairs.probeRows, buildPayload, pairs.buildRows, pairs.count);
       selectedIndexes = ScratchArrays.reserveRows(selectedIndexes, pairs.count);
-pairs.retainPairs(selectedIndexes, residual.selectRows(batch, selectedIndexes));
+      pairs.retainPairs(selectedIndexes, residual.selectRows(batch, selectedIndexes));
     }
   }
 

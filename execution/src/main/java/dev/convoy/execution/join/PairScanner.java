@@ -1,7 +1,7 @@
 package dev.convoy.execution.join;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ScratchArrays;
 
 /** Enumerates the candidate pairs of a probe batch, by probe row and then by build row. */
 final class PairScanner {
@@ -16,7 +16,7 @@ final class PairScanner {
 
   void startBatch(RowChains newChains, int[] newGroupIds, int rowCount) {
     matchedRows = ScratchArrays.reserveRows(matchedRows, rowCount);
-chains = newChains;
+    chains = newChains;
     groupIds = newGroupIds;
     position = 0;
     buildRow = RowChains.END;

@@ -1,9 +1,9 @@
 package dev.convoy.execution.join;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ScratchArrays;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +36,7 @@ final class ProbeLookup {
    */
   int[] findGroups(Batch probe) {
     groupIds = ScratchArrays.reserveRows(groupIds, probe.getRowCount());
-finder.findGroups(probe.selectColumns(columnIndexes), groupIds);
+    finder.findGroups(probe.selectColumns(columnIndexes), groupIds);
     for (int index : strictIndexes) {
       clearNullRows(probe.getVector(index), groupIds);
     }

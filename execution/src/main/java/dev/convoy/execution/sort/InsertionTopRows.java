@@ -1,5 +1,4 @@
 package dev.convoy.execution.sort;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.hash.GroupIdTable;
@@ -12,6 +11,7 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.ScratchArrays;
 import java.util.Arrays;
 import java.util.List;
 
@@ -55,9 +55,9 @@ final class InsertionTopRows implements TopRows {
   @Override
   public void addBatch(Batch batch) {
     groupIds = ScratchArrays.reserveRows(groupIds, batch.getRowCount());
-rowPrefixes = ScratchArrays.reserveRows(rowPrefixes, batch.getRowCount());
-candidates = ScratchArrays.reserveRows(candidates, batch.getRowCount());
-groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
+    rowPrefixes = ScratchArrays.reserveRows(rowPrefixes, batch.getRowCount());
+    candidates = ScratchArrays.reserveRows(candidates, batch.getRowCount());
+    groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
     reserveEntries(Math.multiplyExact(groups.getGroupCount(), count));
     int rowCount = batch.getRowCount();
     FlatVector[] keys = order.getKeyVectors(batch);
@@ -128,8 +128,8 @@ groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
   private int selectBatchMinima(int candidateCount) {
     int first = candidateCount;
     slotGroupIds = ScratchArrays.reserveRows(slotGroupIds, candidateCount);
-slotPrefixes = ScratchArrays.reserveRows(slotPrefixes, candidateCount);
-Arrays.fill(slotGroupIds, EMPTY);
+    slotPrefixes = ScratchArrays.reserveRows(slotPrefixes, candidateCount);
+    Arrays.fill(slotGroupIds, EMPTY);
     for (int i = candidateCount - 1; i >= 0; i--) {
       int row = candidates[i];
       int slot = groupIds[row] & (slotGroupIds.length - 1);

@@ -1,6 +1,6 @@
 package dev.convoy.execution.sort;
-import dev.convoy.types.vector.ScratchArrays;
 
+import dev.convoy.types.vector.ScratchArrays;
 import java.util.Arrays;
 
 /** A stable sort of row indexes by signed long keys, which move with them. */
@@ -82,7 +82,7 @@ final class RadixSorter {
     System.arraycopy(keys, from, sourceKeys, 0, count);
     System.arraycopy(rows, from, sourceRows, 0, count);
     counts = ScratchArrays.reserveRows(counts, bucketCount + 1);
-Arrays.fill(counts, 0, bucketCount + 1, 0);
+    Arrays.fill(counts, 0, bucketCount + 1, 0);
     for (int i = 0; i < count; i++) {
       counts[(int) ((sourceKeys[i] - minimum) >>> shift) + 1]++;
     }

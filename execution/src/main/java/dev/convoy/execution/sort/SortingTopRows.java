@@ -1,5 +1,4 @@
 package dev.convoy.execution.sort;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
@@ -13,6 +12,7 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.ScratchArrays;
 import java.util.Arrays;
 import java.util.List;
 
@@ -59,8 +59,9 @@ final class SortingTopRows implements TopRows {
   @Override
   public void addBatch(Batch batch) {
     groupIds = ScratchArrays.reserveRows(groupIds, batch.getRowCount());
-candidates = ScratchArrays.reserveRows(candidates, batch.getRowCount());
-if (keyIndexes.length > 0 || groups.getGroupCount() == 0) { groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
+    candidates = ScratchArrays.reserveRows(candidates, batch.getRowCount());
+    if (keyIndexes.length > 0 || groups.getGroupCount() == 0) {
+      groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
     }
     if (thresholdRows.length < groups.getGroupCount()) {
       int oldLength = thresholdRows.length;

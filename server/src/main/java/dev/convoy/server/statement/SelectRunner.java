@@ -45,6 +45,9 @@ public final class SelectRunner {
   }
 
   public StatementResult.Rows runSelect(StatementContext context) {
+    if (context.node().preparedPlans().expectsPlan(parsed.sql())) {
+      context.node().coordinator().checkShortQueryAdmission();
+    }
     Supplier<BoundQuery> query =
         Suppliers.memoize(() -> (BoundQuery) context.bindStatement(statement, parameters));
     QueryRunner runner = new QueryRunner(context);

@@ -79,10 +79,14 @@ abstract sealed class BlockFilter {
           || codes.overlaps(column.minimum(), column.maximum());
     }
 
-    /** Returns whether all rows match whose column of {@code keyReader} has a key of {@code hint}. */
-boolean isImpliedBy(ColumnReader keyReader, KeyHint hint) { return reader.equals(keyReader) && hint.isWithin(codes); }
+    /**
+     * Returns whether all rows match whose column of {@code keyReader} has a key of {@code hint}.
+     */
+    boolean isImpliedBy(ColumnReader keyReader, KeyHint hint) {
+      return reader.equals(keyReader) && hint.isWithin(codes);
+    }
 
-boolean matchesSegment(Segment segment) {
+    boolean matchesSegment(Segment segment) {
       return segment.getColumn(reader.getStoredOrdinal()).isWithin(codes);
     }
 

@@ -1,7 +1,4 @@
 package dev.convoy.storage.scan;
-import dev.convoy.types.vector.LongVector;
-import java.util.Arrays;
-import dev.convoy.types.SqlType;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,9 +11,12 @@ import dev.convoy.storage.segment.SearchKeys;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.TextCodes;
 import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.VectorHasher;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -40,7 +40,7 @@ final class KeyHint {
   private long searchedRowCount;
   private final FlatVector keys;
   private long @Nullable [] hashes;
-private long @Nullable [] directoryCodes;
+  private long @Nullable [] directoryCodes;
   private @Nullable DigitPattern cachedPattern;
   private ValueSet digitCodes = ValueSet.EMPTY;
   private @Nullable ValueSet prefixCodes;
@@ -82,27 +82,34 @@ private long @Nullable [] directoryCodes;
         : reader.findPositions(segment, storedOrdinal, searchKeys);
   }
 
-  /** Returns the positions of the keys in the clustering column, or null if they are unknown or exceed {@code maxCount}. Other rows are among them only if the keys are not LONG. */
-int @Nullable [] findClusteredPositions(Segment segment, SqlType columnType, int maxCount) {
-  if (getKeyCount() > MAX_BLOOM_KEY_COUNT || columnType.getPhysicalType() != keys.getType().getPhysicalType()) { return null; }
-  KeyDirectory directory = KeyDirectory.findDirectory(segment, columnType);
-  return directory == null ? null : directory.findPositions(getDirectoryCodes(), maxCount);
-}
-
-private long[] getDirectoryCodes() {
-  if (directoryCodes == null) {
-    long[] codes = KeyDirectory.computeCodes(keys);
-    directoryCodes = codes.length == 1 ? codes : Arrays.stream(codes).distinct().toArray();
+  /**
+   * Returns the positions of the keys in the clustering column, or null if they are unknown or
+   * exceed {@code maxCount}. Other rows are among them only if the keys are not LONG.
+   */
+  int @Nullable [] findClusteredPositions(Segment segment, SqlType columnType, int maxCount) {
+    if (getKeyCount() > MAX_BLOOM_KEY_COUNT
+        || columnType.getPhysicalType() != keys.getType().getPhysicalType()) {
+      return null;
+    }
+    KeyDirectory directory = KeyDirectory.findDirectory(segment, columnType);
+    return directory == null ? null : directory.findPositions(getDirectoryCodes(), maxCount);
   }
-  return directoryCodes;
-}
 
-/** Returns whether the keys are LONG, and all among {@code values}. */
-boolean isWithin(ValueSet values) {
-  return keys instanceof LongVector && Arrays.stream(getDirectoryCodes()).allMatch(code -> values.overlaps(code, code));
-}
+  private long[] getDirectoryCodes() {
+    if (directoryCodes == null) {
+      long[] codes = KeyDirectory.computeCodes(keys);
+      directoryCodes = codes.length == 1 ? codes : Arrays.stream(codes).distinct().toArray();
+    }
+    return directoryCodes;
+  }
 
-boolean mayMatch(Segment segment, int storedOrdinal) {
+  /** Returns whether the keys are LONG, and all among {@code values}. */
+  boolean isWithin(ValueSet values) {
+    return keys instanceof LongVector
+        && Arrays.stream(getDirectoryCodes()).allMatch(code -> values.overlaps(code, code));
+  }
+
+  boolean mayMatch(Segment segment, int storedOrdinal) {
     return getKeyCount() > MAX_BLOOM_KEY_COUNT || segment.mayContainAny(storedOrdinal, getHashes());
   }
 

@@ -83,7 +83,11 @@ final class ScanPrefetcher {
     for (Chunk range : ranges) {
       rangeBytes += range.length();
     }
-    candidates.add(new Candidate(stored, ranges.isEmpty() ? ResidentPages.Prefetch.DONE : stored.segment().prefetch(ranges), rangeBytes));
+    candidates.add(
+        new Candidate(
+            stored,
+            ranges.isEmpty() ? ResidentPages.Prefetch.DONE : stored.segment().prefetch(ranges),
+            rangeBytes));
     byteCount += rangeBytes;
   }
 

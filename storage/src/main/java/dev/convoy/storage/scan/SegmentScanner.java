@@ -37,12 +37,13 @@ final class SegmentScanner {
   private static final int MIN_BLOCKS_PER_SEARCHED_BLOCK = 10;
 
   // With more rows of its keys, a segment is searched faster by runs, or by its inversions.
-private static final int MAX_CLUSTERED_POSITION_COUNT = 2048;
-private static final int MAX_POSITION_COUNT_WITH_INVERSIONS = 256;
-// For more positions, the bitmap of the deleted rows costs less than a search of the marks for each.
-private static final int MAX_MARK_SEARCH_COUNT = 16;
+  private static final int MAX_CLUSTERED_POSITION_COUNT = 2048;
+  private static final int MAX_POSITION_COUNT_WITH_INVERSIONS = 256;
+  // For more positions, the bitmap of the deleted rows costs less than a search of the marks for
+  // each.
+  private static final int MAX_MARK_SEARCH_COUNT = 16;
 
-private final ScanFilter filter;
+  private final ScanFilter filter;
   private final Visibility visibility;
   private final ColumnReader[] readers;
   private final ColumnReader[] outputReaders;
@@ -54,8 +55,8 @@ private final ScanFilter filter;
   private final PositionIndexReader indexReader = new PositionIndexReader();
   // The results of lookUpKeys for the candidates that have not been opened, by instance id.
   private final Map<Long, Matches> matchesById = new HashMap<>();
-// The value filters that the keys of a hint do not imply.
-private final Map<KeyHint, List<BlockFilter.CodeSet>> remainingFiltersByHint = new HashMap<>();
+  // The value filters that the keys of a hint do not imply.
+  private final Map<KeyHint, List<BlockFilter.CodeSet>> remainingFiltersByHint = new HashMap<>();
   // Not null if no other rows of the open segment match.
   private int @Nullable [] positions;
 
@@ -77,10 +78,12 @@ private final Map<KeyHint, List<BlockFilter.CodeSet>> remainingFiltersByHint = n
   private final List<BlockFilter> orderedFilters = new ArrayList<>();
   private final List<BlockFilter> pureFiltersByCost = new ArrayList<>();
 
-  /** {@code clusteredKeys} is not null if a {@link KeyDirectory} has found the {@code positions}. */
-private record Matches(int[] positions, @Nullable KeyHint clusteredKeys) {}
+  /**
+   * {@code clusteredKeys} is not null if a {@link KeyDirectory} has found the {@code positions}.
+   */
+  private record Matches(int[] positions, @Nullable KeyHint clusteredKeys) {}
 
-SegmentScanner(ScanFilter filter, Visibility visibility) {
+  SegmentScanner(ScanFilter filter, Visibility visibility) {
     this.filter = filter;
     this.visibility = visibility;
     ScanRequest request = filter.getRequest();
@@ -132,34 +135,49 @@ SegmentScanner(ScanFilter filter, Visibility visibility) {
         found = matches;
       }
     }
-    return found == null ? lookUpClusteredKeys(candidate.segment()) : keepMatches(candidate.segment(), new Matches(Arrays.copyOf(found, count), null));
-}
-
-private boolean lookUpClusteredKeys(Segment segment) {
-  for (KeyHint hint : filter.getKeyHints()) {
-    ColumnReader reader = readers[hint.getColumnIndex()];
-    int[] found = reader.getStoredOrdinal() != segment.getClusteringOrdinal() ? null : hint.findClusteredPositions(segment, reader.getType(), MAX_CLUSTERED_POSITION_COUNT);
-    if (found != null && (found.length <= MAX_POSITION_COUNT_WITH_INVERSIONS || InversionFilter.find(filter, segment) == null)) {
-      return keepMatches(segment, new Matches(found, hint));
-    }
+    return found == null
+        ? lookUpClusteredKeys(candidate.segment())
+        : keepMatches(candidate.segment(), new Matches(Arrays.copyOf(found, count), null));
   }
-  return mayMatchBloomFilters(segment);
-}
 
-private boolean keepMatches(Segment segment, Matches matches) {
-  if (matches.positions().length > 0) { matchesById.put(segment.getInstanceId(), matches); }
-  return matches.positions().length > 0;
-}
+  private boolean lookUpClusteredKeys(Segment segment) {
+    for (KeyHint hint : filter.getKeyHints()) {
+      ColumnReader reader = readers[hint.getColumnIndex()];
+      int[] found =
+          reader.getStoredOrdinal() != segment.getClusteringOrdinal()
+              ? null
+              : hint.findClusteredPositions(
+                  segment, reader.getType(), MAX_CLUSTERED_POSITION_COUNT);
+      if (found != null
+          && (found.length <= MAX_POSITION_COUNT_WITH_INVERSIONS
+              || InversionFilter.find(filter, segment) == null)) {
+        return keepMatches(segment, new Matches(found, hint));
+      }
+    }
+    return mayMatchBloomFilters(segment);
+  }
 
-private List<BlockFilter.CodeSet> listRemainingFilters(KeyHint hint) {
-  return valueFilters.stream().filter(codes -> !codes.isImpliedBy(readers[hint.getColumnIndex()], hint)).toList();
-}
+  private boolean keepMatches(Segment segment, Matches matches) {
+    if (matches.positions().length > 0) {
+      matchesById.put(segment.getInstanceId(), matches);
+    }
+    return matches.positions().length > 0;
+  }
+
+  private List<BlockFilter.CodeSet> listRemainingFilters(KeyHint hint) {
+    return valueFilters.stream()
+        .filter(codes -> !codes.isImpliedBy(readers[hint.getColumnIndex()], hint))
+        .toList();
+  }
 
   /** Returns the parts of a candidate of {@link #lookUpKeys} that are worth prefetching. */
   List<Chunk> listPrefetchedRanges(Segment segment, boolean isSearch) {
     Matches found = matchesById.get(segment.getInstanceId());
-// A segment with a key directory is read often, and so is in memory.
-if (found != null && (found.clusteredKeys() != null || found.positions().length * MAX_BLOCKS_PER_PREFETCHED_ROW < segment.getBlockCount())) {
+    // A segment with a key directory is read often, and so is in memory.
+    if (found != null
+        && (found.clusteredKeys() != null
+            || found.positions().length * MAX_BLOCKS_PER_PREFETCHED_ROW
+                < segment.getBlockCount())) {
       return List.of();
     }
     return found == null && isSearch
@@ -211,17 +229,22 @@ if (found != null && (found.clusteredKeys() != null || found.positions().length 
     stored = next;
     deletedPositions = replacedDeletesById.get(next.id());
     Matches matches = matchesById.remove(segment.getInstanceId());
-positions = matches == null ? null : matches.positions();
-KeyHint clusteredKeys = matches == null ? null : matches.clusteredKeys();
-if (clusteredKeys != null && requireNonNull(positions).length > MAX_MARK_SEARCH_COUNT) { deletedPositions = getDeletedPositions(); }
-for (ColumnReader reader : readers) {
+    positions = matches == null ? null : matches.positions();
+    KeyHint clusteredKeys = matches == null ? null : matches.clusteredKeys();
+    if (clusteredKeys != null && requireNonNull(positions).length > MAX_MARK_SEARCH_COUNT) {
+      deletedPositions = getDeletedPositions();
+    }
+    for (ColumnReader reader : readers) {
       reader.open(segment);
     }
     versionReader.open(segment);
     scratch = scratch.length == 0 ? new int[Batch.MAX_ROW_COUNT] : scratch;
     pureFilters.clear();
     orderedFilters.clear();
-    pureFilters.addAll(clusteredKeys == null ? valueFilters : remainingFiltersByHint.computeIfAbsent(clusteredKeys, this::listRemainingFilters));
+    pureFilters.addAll(
+        clusteredKeys == null
+            ? valueFilters
+            : remainingFiltersByHint.computeIfAbsent(clusteredKeys, this::listRemainingFilters));
     for (KeyHint hint : filter.getKeyHints()) {
       addCodeFilter(readers[hint.getColumnIndex()], hint.findCodes(readers[hint.getColumnIndex()]));
     }
@@ -297,7 +320,8 @@ for (ColumnReader reader : readers) {
   }
 
   private void addCodeFilter(ColumnReader reader, @Nullable ValueSet codes) {
-    if (codes != null && !reader.getHeader().isWithin(codes)) { pureFilters.add(new BlockFilter.CodeSet(reader, codes, selector));
+    if (codes != null && !reader.getHeader().isWithin(codes)) {
+      pureFilters.add(new BlockFilter.CodeSet(reader, codes, selector));
     }
   }
 
@@ -341,22 +365,31 @@ for (ColumnReader reader : readers) {
     replacedDeletesById.put(segmentId, deleted);
   }
 
-  /** Returns the first block from {@code firstBlock} on that may have a match, or else the block count. */
-int findNextBlock(int firstBlock) {
-  Segment segment = requireNonNull(stored).segment();
-  for (int block = firstBlock; block < segment.getBlockCount(); block++) {
-    if (positions != null) {
-      int index = findFirstPosition(block);
-      if (index == positions.length) { break; }
-      while (segment.getBlockStart(block + 1) <= positions[index]) { block++; }
+  /**
+   * Returns the first block from {@code firstBlock} on that may have a match, or else the block
+   * count.
+   */
+  int findNextBlock(int firstBlock) {
+    Segment segment = requireNonNull(stored).segment();
+    for (int block = firstBlock; block < segment.getBlockCount(); block++) {
+      if (positions != null) {
+        int index = findFirstPosition(block);
+        if (index == positions.length) {
+          break;
+        }
+        while (segment.getBlockStart(block + 1) <= positions[index]) {
+          block++;
+        }
+      }
+      if (mayMatchBlock(block)) {
+        return block;
+      }
     }
-    if (mayMatchBlock(block)) { return block; }
+    return segment.getBlockCount();
   }
-  return segment.getBlockCount();
-}
 
-/** Returns false only if the statistics of {@code block} show that no row matches. */
-private boolean mayMatchBlock(int block) {
+  /** Returns false only if the statistics of {@code block} show that no row matches. */
+  private boolean mayMatchBlock(int block) {
     for (BlockFilter pureFilter : pureFilters) {
       if (!pureFilter.mayMatchBlock(block)) {
         return false;
@@ -385,7 +418,8 @@ private boolean mayMatchBlock(int block) {
     for (int i = findFirstPosition(block), end = findFirstPosition(block + 1); i < end; i++) {
       int position = requireNonNull(positions)[i];
       boolean isDeleted =
-          deletedPositions != null ? deletedPositions.contains(position)
+          deletedPositions != null
+              ? deletedPositions.contains(position)
               : current.marks().hasMark(position, visibility.seesDelete());
       if (isDeleted == selectsDeletedRows) {
         scratch[count++] = position - current.segment().getBlockStart(block);

@@ -56,7 +56,7 @@ final class SummaryReader {
   private final Map<Integer, long[]> searchedKeysByOrdinal = new HashMap<>();
   private final Map<Integer, ColumnReader> columnReaders = new HashMap<>();
   private final Map<BitSet, List<Statistic>> measuresByNullability = new HashMap<>();
-private final ValueSelector valueSelector = new ValueSelector();
+  private final ValueSelector valueSelector = new ValueSelector();
   private final CorrectedSummary.Scratch scratch = new CorrectedSummary.Scratch();
   // The values of the selected runs. Those of a subkey are codes.
   private final Map<Statistic, LongVector> vectors = new HashMap<>();
@@ -178,12 +178,14 @@ private final ValueSelector valueSelector = new ValueSelector();
 
   /** Returns the statistics from which the requested ones, but the keys, follow. */
   private List<Statistic> listMeasures(Segment segment) {
-BitSet nullableStatistics = new BitSet();
-for (int i = 0; i < storedStatistics.size(); i++) { nullableStatistics.set(i, segment.getColumn(storedStatistics.get(i).column()).hasNulls()); }
-return measuresByNullability.computeIfAbsent(nullableStatistics, _ -> collectMeasures(segment));
-}
+    BitSet nullableStatistics = new BitSet();
+    for (int i = 0; i < storedStatistics.size(); i++) {
+      nullableStatistics.set(i, segment.getColumn(storedStatistics.get(i).column()).hasNulls());
+    }
+    return measuresByNullability.computeIfAbsent(nullableStatistics, _ -> collectMeasures(segment));
+  }
 
-private List<Statistic> collectMeasures(Segment segment) {
+  private List<Statistic> collectMeasures(Segment segment) {
     Set<Statistic> measures = new LinkedHashSet<>();
     measures.add(Statistic.ROW_COUNT);
     for (Statistic statistic : storedStatistics) {

@@ -287,9 +287,12 @@ public final class TableScan implements SplittableScan {
         batchSelection.append(blockSelection);
         blockSelection.clear();
       } else {
-nextBlock = nextBlock == blockCount ? nextBlock : scanner.findNextBlock(nextBlock);
-if (nextBlock == blockCount) { return; }
-selectBlock(nextBlock++); }
+        nextBlock = nextBlock == blockCount ? nextBlock : scanner.findNextBlock(nextBlock);
+        if (nextBlock == blockCount) {
+          return;
+        }
+        selectBlock(nextBlock++);
+      }
     }
   }
 
@@ -304,7 +307,7 @@ selectBlock(nextBlock++); }
   }
 
   private void selectBlock(int block) {
-    if (skippedBlocks.get(block) ) {
+    if (skippedBlocks.get(block)) {
       return;
     }
     task.checkpoint();

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The pages of a mapping that scans have used in the last seconds, so that a scan of warm data makes
- * no system call. Thread-safe.
+ * The pages of a mapping that scans have used in the last seconds, so that a scan of warm data
+ * makes no system call. Thread-safe.
  */
 public final class ResidentPages {
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -20,8 +20,8 @@ public final class ResidentPages {
   private final MemorySegment memory;
   private final Executor guard;
   // The pages that scans have requested in this period and in the previous one.
-private BitSet pages = new BitSet();
-private BitSet previousPages = new BitSet();
+  private BitSet pages = new BitSet();
+  private BitSet previousPages = new BitSet();
   private long resetNanos = System.nanoTime();
 
   /** Reads that have been started. */
@@ -62,7 +62,11 @@ private BitSet previousPages = new BitSet();
 
   private synchronized BitSet findMissingPages(List<Chunk> ranges) {
     long elapsedNanos = System.nanoTime() - resetNanos;
-if (elapsedNanos > EXPIRY_NANOS) { resetNanos += elapsedNanos; previousPages = elapsedNanos > 2 * EXPIRY_NANOS ? new BitSet() : pages; pages = new BitSet(); }
+    if (elapsedNanos > EXPIRY_NANOS) {
+      resetNanos += elapsedNanos;
+      previousPages = elapsedNanos > 2 * EXPIRY_NANOS ? new BitSet() : pages;
+      pages = new BitSet();
+    }
     BitSet missing = new BitSet();
     for (Chunk range : ranges) {
       missing.set(
@@ -70,8 +74,13 @@ if (elapsedNanos > EXPIRY_NANOS) { resetNanos += elapsedNanos; previousPages = e
           Math.ceilDiv(range.getEnd(), PagePrefetcher.PAGE_BYTES));
     }
     missing.andNot(pages);
-if (missing.intersects(previousPages)) { BitSet reused = (BitSet) missing.clone(); reused.and(previousPages); pages.or(reused); missing.andNot(reused); }
-return missing;
+    if (missing.intersects(previousPages)) {
+      BitSet reused = (BitSet) missing.clone();
+      reused.and(previousPages);
+      pages.or(reused);
+      missing.andNot(reused);
+    }
+    return missing;
   }
 
   private List<MemorySegment> slicePages(BitSet selected) {

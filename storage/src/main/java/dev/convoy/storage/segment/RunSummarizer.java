@@ -1,5 +1,4 @@
 package dev.convoy.storage.segment;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -7,6 +6,7 @@ import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowFlags;
 import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.ScratchArrays;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
@@ -66,8 +66,11 @@ public final class RunSummarizer {
 
   private void findRuns(Batch rows) {
     if (startFlags.length < rows.getRowCount()) {
-startFlags = new byte[ScratchArrays.getCapacity(rows.getRowCount())]; starts = new int[startFlags.length + 1]; prefixes = new long[starts.length]; }
-Arrays.fill(startFlags, 0, rows.getRowCount(), (byte) 0);
+      startFlags = new byte[ScratchArrays.getCapacity(rows.getRowCount())];
+      starts = new int[startFlags.length + 1];
+      prefixes = new long[starts.length];
+    }
+    Arrays.fill(startFlags, 0, rows.getRowCount(), (byte) 0);
     startFlags[0] = 1;
     for (Statistic statistic : statistics) {
       if (statistic.kind() == Statistic.Kind.KEY) {

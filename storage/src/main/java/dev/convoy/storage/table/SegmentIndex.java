@@ -1,16 +1,16 @@
 package dev.convoy.storage.table;
-import java.util.stream.LongStream;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.Map;
 
 import dev.convoy.storage.segment.ValueSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +37,8 @@ public final class SegmentIndex {
   // Computed on first use. A race computes an equal value twice.
   private @Nullable ColumnRanges ranges;
   private @Nullable ValueSet rowIds;
-// By stored ordinal, the minimum and the maximum of each member.
-private volatile Map<Integer, long[]> memberBounds = Map.of();
+  // By stored ordinal, the minimum and the maximum of each member.
+  private volatile Map<Integer, long[]> memberBounds = Map.of();
 
   /** {@code markBytes} is the heap that the delete marks take. */
   public record Totals(
@@ -88,7 +88,7 @@ private volatile Map<Integer, long[]> memberBounds = Map.of();
     totals = original.totals.add(new Totals(0, 0, addedMarkBytes, Long.MAX_VALUE, Long.MIN_VALUE));
     ranges = original.ranges;
     rowIds = original.rowIds;
-memberBounds = original.memberBounds;
+    memberBounds = original.memberBounds;
   }
 
   static SegmentIndex of(List<StoredSegment> segments) {
@@ -132,45 +132,66 @@ memberBounds = original.memberBounds;
   /** Returns, in order, the members of the leaves whose whole path passes {@code mayMatch}. */
   public List<StoredSegment> findSegments(Predicate<SegmentIndex> mayMatch) {
     List<StoredSegment> found = new ArrayList<>();
-    visitNodes(mayMatch, node -> found.addAll(node.members)); return found; }
+    visitNodes(mayMatch, node -> found.addAll(node.members));
+    return found;
+  }
 
-/** Returns, in order, the segments whose column ranges allow a match of {@code filter}, and possibly others. */
-List<StoredSegment> findCandidates(RowFilter filter) {
-  List<StoredSegment> found = new ArrayList<>();
-  visitNodes(filter::mayMatch, node -> node.collectCandidates(filter, found));
-  return found;
-}
+  /**
+   * Returns, in order, the segments whose column ranges allow a match of {@code filter}, and
+   * possibly others.
+   */
+  List<StoredSegment> findCandidates(RowFilter filter) {
+    List<StoredSegment> found = new ArrayList<>();
+    visitNodes(filter::mayMatch, node -> node.collectCandidates(filter, found));
+    return found;
+  }
 
-private void collectCandidates(RowFilter filter, List<StoredSegment> found) {
-  boolean[] isExcluded = new boolean[members.size()];
-  filter.getValueSets().forEach((columnIndex, values) -> {
-    if (!values.containsNull()) {
-      long[] bounds = getMemberBounds(filter.getStoredOrdinals()[columnIndex]);
-      for (int i = 0; i < isExcluded.length; i++) { isExcluded[i] = isExcluded[i] || !values.overlaps(bounds[2 * i], bounds[2 * i + 1]); }
+  private void collectCandidates(RowFilter filter, List<StoredSegment> found) {
+    boolean[] isExcluded = new boolean[members.size()];
+    filter
+        .getValueSets()
+        .forEach(
+            (columnIndex, values) -> {
+              if (!values.containsNull()) {
+                long[] bounds = getMemberBounds(filter.getStoredOrdinals()[columnIndex]);
+                for (int i = 0; i < isExcluded.length; i++) {
+                  isExcluded[i] =
+                      isExcluded[i] || !values.overlaps(bounds[2 * i], bounds[2 * i + 1]);
+                }
+              }
+            });
+    for (int i = 0; i < isExcluded.length; i++) {
+      if (!isExcluded[i]) {
+        found.add(members.get(i));
+      }
     }
-  });
-  for (int i = 0; i < isExcluded.length; i++) { if (!isExcluded[i]) { found.add(members.get(i)); } }
-}
-
-private long[] getMemberBounds(int storedOrdinal) {
-  long[] bounds = memberBounds.get(storedOrdinal);
-  if (bounds == null) {
-    bounds = members.stream().map(member -> member.segment().getColumn(storedOrdinal)).flatMapToLong(column -> LongStream.of(column.minimum(), column.maximum())).toArray();
-    Map<Integer, long[]> extended = new HashMap<>(memberBounds);
-    extended.put(storedOrdinal, bounds);
-    memberBounds = Map.copyOf(extended);
   }
-  return bounds;
-}
 
-private void visitNodes(Predicate<SegmentIndex> mayMatch, Consumer<SegmentIndex> visitor) {
-  if (totals.segmentCount() > 0 && mayMatch.test(this)) {
-    visitor.accept(this);
-    for (SegmentIndex child : children) { child.visitNodes(mayMatch, visitor); }
+  private long[] getMemberBounds(int storedOrdinal) {
+    long[] bounds = memberBounds.get(storedOrdinal);
+    if (bounds == null) {
+      bounds =
+          members.stream()
+              .map(member -> member.segment().getColumn(storedOrdinal))
+              .flatMapToLong(column -> LongStream.of(column.minimum(), column.maximum()))
+              .toArray();
+      Map<Integer, long[]> extended = new HashMap<>(memberBounds);
+      extended.put(storedOrdinal, bounds);
+      memberBounds = Map.copyOf(extended);
+    }
+    return bounds;
   }
-}
 
-public List<StoredSegment> listSegments() {
+  private void visitNodes(Predicate<SegmentIndex> mayMatch, Consumer<SegmentIndex> visitor) {
+    if (totals.segmentCount() > 0 && mayMatch.test(this)) {
+      visitor.accept(this);
+      for (SegmentIndex child : children) {
+        child.visitNodes(mayMatch, visitor);
+      }
+    }
+  }
+
+  public List<StoredSegment> listSegments() {
     return findSegments(_ -> true);
   }
 
@@ -243,7 +264,7 @@ public List<StoredSegment> listSegments() {
       // Only delete marks have changed.
       nodes.getFirst().ranges = ranges;
       nodes.getFirst().rowIds = rowIds;
-nodes.getFirst().memberBounds = memberBounds;
+      nodes.getFirst().memberBounds = memberBounds;
     }
     return nodes;
   }

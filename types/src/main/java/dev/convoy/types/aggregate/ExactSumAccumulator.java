@@ -1,5 +1,4 @@
 package dev.convoy.types.aggregate;
-import dev.convoy.types.vector.ScratchArrays;
 
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
@@ -13,6 +12,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
+import dev.convoy.types.vector.ScratchArrays;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;

@@ -1,7 +1,6 @@
 package dev.convoy.types.aggregate;
-import dev.convoy.types.vector.ScratchArrays;
 
-import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ScratchArrays;
 import java.util.Arrays;
 
 /**
@@ -17,13 +16,14 @@ public final class GroupRuns {
   private boolean hasRowGroupIds;
 
   public void setSingleRun(int rowCount) {
-    reserveRuns(1); setRunCount(1, rowCount);
+    reserveRuns(1);
+    setRunCount(1, rowCount);
   }
 
   /** Starts a run at each change of {@code keys[0, rowCount)}. */
   public void findRuns(long[] keys, int rowCount) {
     reserveRuns(Math.max(1, rowCount));
-if (runCount * LONG_RUN_LENGTH < rowCount && tryFindLongRuns(keys, rowCount)) {
+    if (runCount * LONG_RUN_LENGTH < rowCount && tryFindLongRuns(keys, rowCount)) {
       return;
     }
     int[] starts = this.starts;
@@ -61,14 +61,20 @@ if (runCount * LONG_RUN_LENGTH < rowCount && tryFindLongRuns(keys, rowCount)) {
   /** Adds a run of the next {@code length} rows, unless that is 0. */
   public void appendRun(int groupId, int length) {
     if (length > 0) {
-      reserveRuns(runCount + 1); groupIds[runCount] = groupId;
+      reserveRuns(runCount + 1);
+      groupIds[runCount] = groupId;
       setRunCount(runCount + 1, starts[runCount] + length);
     }
   }
 
-  private void reserveRuns(int count) { if (groupIds.length < count) { groupIds = Arrays.copyOf(groupIds, ScratchArrays.getCapacity(count)); starts = Arrays.copyOf(starts, groupIds.length + 1); } }
+  private void reserveRuns(int count) {
+    if (groupIds.length < count) {
+      groupIds = Arrays.copyOf(groupIds, ScratchArrays.getCapacity(count));
+      starts = Arrays.copyOf(starts, groupIds.length + 1);
+    }
+  }
 
-private void setRunCount(int count, int rowCount) {
+  private void setRunCount(int count, int rowCount) {
     runCount = count;
     starts[count] = rowCount;
     hasRowGroupIds = false;
@@ -94,7 +100,7 @@ private void setRunCount(int count, int rowCount) {
       return rowGroupIds;
     }
     rowGroupIds = ScratchArrays.reserveRows(rowGroupIds, starts[runCount]);
-if (runCount * LONG_RUN_LENGTH < starts[runCount]) {
+    if (runCount * LONG_RUN_LENGTH < starts[runCount]) {
       for (int run = 0; run < runCount; run++) {
         Arrays.fill(rowGroupIds, starts[run], starts[run + 1], groupIds[run]);
       }

@@ -1,13 +1,18 @@
 package dev.convoy.types.vector;
 
-
-/** Sizes the arrays that an operator reuses for each batch, so that a query of a few rows does not allocate them for a full one. */
+/**
+ * Sizes the arrays that an operator reuses for each batch, so that a query of a few rows does not
+ * allocate them for a full one.
+ */
 public final class ScratchArrays {
   private static final int SMALL_ROW_COUNT = 128;
 
   private ScratchArrays() {}
 
-  /** Returns a length for at least {@code rowCount} rows. An array grows at most once within a batch's size. */
+  /**
+   * Returns a length for at least {@code rowCount} rows. An array grows at most once within a
+   * batch's size.
+   */
   public static int getCapacity(int rowCount) {
     return rowCount <= SMALL_ROW_COUNT ? SMALL_ROW_COUNT : Math.max(rowCount, Batch.MAX_ROW_COUNT);
   }
