@@ -143,8 +143,8 @@ final class IndexedTableWriter {
     BitSet rejectedShards = new BitSet();
     PrepareSender.combineWrites(
         () -> table.sendLastBuffers(usesBackgroundWrites ? MAX_PIPELINED_ROW_COUNT : 0));
-    try {
-      participants.await(participants.drain());
+    participants.getLockWaits().setRetryPartial(true);
+try { participants.await(participants.drain());
     } catch (SqlException failure) {
       if (failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE) {
         throw failure;
@@ -160,8 +160,8 @@ final class IndexedTableWriter {
       participants.discardRejectedWrites(
           rejectedShards.stream().mapToObj(context.getShardMap()::getGroupId).toList(),
           context.statementNumber().getAsInt());
-    }
-    return rejectedShards;
+    } finally { participants.getLockWaits().setRetryPartial(false); }
+return rejectedShards;
   }
 
   /** Queues the check that no other transaction has deleted these rows. */

@@ -16,7 +16,8 @@ final class LockWaits {
   private final Map<Object, LockStatus.Wait> waits = new HashMap<>();
 
   private volatile Duration lockTimeout = Duration.ZERO;
-  private long retryNanos;
+  private volatile boolean isRetryPartial;
+private long retryNanos;
 
   /** On a clock that stops during waits. */
   private long attemptStartNanos;
@@ -119,4 +120,9 @@ final class LockWaits {
   synchronized long getTotalNanos() {
     return totalNanos;
   }
+
+/** Returns whether a conflict would now repeat only the rejected rows. */
+boolean isRetryPartial() { return isRetryPartial; }
+
+void setRetryPartial(boolean isPartial) { isRetryPartial = isPartial; }
 }

@@ -244,7 +244,18 @@ final class Participants {
     await(watchFuture(getBackgroundFuture(isIncluded)));
   }
 
-  void awaitAllBackgroundWrites() {
+  /** Call once no statement can be rolled back, and no earlier one reads. */
+void mergeDeferredWrites() {
+  List<DeferredIndexWrites.ShardWrite> absorbed = deferredWrites.mergeWrites();
+  synchronized (this) {
+    for (DeferredIndexWrites.ShardWrite entry : absorbed) {
+      NavigableMap<Integer, Long> fingerprints = Objects.requireNonNull(shards.get(entry.shardId())).fingerprints;
+      fingerprints.merge(fingerprints.lastKey(), -ReadSnapshot.hashWriteNumber(entry.write().writeNumber()), Long::sum);
+    }
+  }
+}
+
+void awaitAllBackgroundWrites() {
     awaitBackgroundWrites(_ -> true, true);
   }
 
@@ -388,7 +399,7 @@ final class Participants {
       completeRequest(
           shard,
           request,
-          gateway.getChannel(shardId).sendCommands(rollback, List.of(), 0, request.getResult()));
+          gateway.getChannel(shardId).sendCommands(rollback, List.of(), request.getResult()));
     }
   }
 
@@ -448,7 +459,7 @@ final class Participants {
                 shard,
                 gateway
                     .getChannel(shardId)
-                    .sendCommands(List.of(rollback), List.of(), 0, request.getResult()));
+                    .sendCommands(List.of(rollback), List.of(), request.getResult()));
           }
         });
     // The position must cover the rollback, or a replica could show the discarded rows.

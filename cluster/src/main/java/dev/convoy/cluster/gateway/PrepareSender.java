@@ -24,10 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** Sends the prepares of one transaction, each until no lock blocks it. Thread-safe. */
 final class PrepareSender {
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(60);
-  private static final long MAX_BACKOFF_MILLIS = 50;
+  /** The reply names one lock. Another row may have got a conflict meanwhile. */
+private static final Duration RESEND_INTERVAL = Duration.ofSeconds(2);
+
+private static final long MAX_BACKOFF_MILLIS = 50;
   private static final long MAX_URGENT_BACKOFF_MILLIS = 10;
   private static final long URGENT_WAIT_MILLIS = 500;
-  private static final int MAX_COMBINED_BYTES = ShardClient.MAX_CONTROL_BYTES / 2;
+  static final int MAX_COMBINED_BYTES = ShardClient.MAX_CONTROL_BYTES / 2;
   private static final ScopedValue<Map<ShardChannel, List<Attempts>>> COMBINED =
       ScopedValue.newInstance();
 
@@ -73,7 +76,7 @@ final class PrepareSender {
                 .filter(write -> !write.table().isIndexStorage())
                 .map(EncodedWrite::locks)
                 .toList(),
-            writes.size() == 1 ? writes.getFirst().backoffMillis : 0,
+            
             writes.getFirst().request.getResult());
     for (int i = 0; i < writes.size(); i++) {
       writes.get(i).awaitReply(entry, i);
@@ -111,8 +114,10 @@ final class PrepareSender {
     private volatile long firstBlockedNanos;
     private long backoffMillis;
 
-    /** The time from the first block to the latest attempt. */
-    private long sendOffsetMillis;
+    private long lastSendNanos;
+
+/** If this blocks the prepare again, the leader cannot wait for it. */
+private CommandResult.@Nullable Blocked releasedLock;
 
     Attempts(
         ShardChannel channel,
@@ -143,7 +148,8 @@ final class PrepareSender {
       if (!request.mayContinue()) {
         return;
       }
-      if (write.isPipelined() && backoffMillis == 0) {
+      lastSendNanos = System.nanoTime();
+if (write.isPipelined() && backoffMillis == 0) {
         sendPipelined();
       } else if (COMBINED.isBound() && write.estimateBytes() <= MAX_COMBINED_BYTES) {
         COMBINED.get().computeIfAbsent(channel, _ -> new ArrayList<>()).add(this);
@@ -198,7 +204,7 @@ final class PrepareSender {
       }
     }
 
-    /** The next attempt carries new metadata, and so the holder's outcome if there is one. */
+    
     private void retryLater(CommandResult.Blocked blocked) {
       if (backoffMillis == 0) {
         firstBlockedNanos = System.nanoTime();
@@ -225,20 +231,29 @@ final class PrepareSender {
         case FAIL -> throw DeadlockBreaker.createFailure(write.table().name());
       }
       long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstBlockedNanos);
-      // The leader has already waited for a prepare that it could check without the log.
-      long remainingMillis = Math.max(0, backoffMillis - (waitedMillis - sendOffsetMillis));
-      sendOffsetMillis = waitedMillis + remainingMillis;
+      
       // A deadlock probe advances by one transaction for each attempt.
       boolean isUrgent = write.deletedRowIds().length > 1 && waitedMillis < URGENT_WAIT_MILLIS;
       backoffMillis =
           Math.min(
               2 * backoffMillis + 1, isUrgent ? MAX_URGENT_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS);
       var _ =
-          Futures.delay(remainingMillis)
-              .thenCompose(_ -> gateway.readMetadata())
-              .thenRun(this::sendPrepare)
-              .whenComplete((_, cause) -> failIfPresent(cause));
-    }
+          (blocked.equals(releasedLock) ? Futures.delay(backoffMillis).thenApply(_ -> false) : channel.awaitLock(blocked, backoffMillis))
+ .thenCompose(isHeld -> gateway.readMetadata().thenRun(() -> continueWait(blocked, isHeld && !channel.carriesCommit(blocked.holder()))))
+ .whenComplete((_, cause) -> failIfPresent(cause)); }
+
+ private void continueWait(CommandResult.Blocked blocked, boolean isHeld) {
+releasedLock = isHeld ? null : blocked;
+if (!isHeld && waits.isRetryPartial() && write.deletedRowIds().length > 0 && write.statementNumber() >= waits.getRestartStatement()) {
+     // Unless the holder has aborted, the shard would log the prepare only to reject it.
+     throw SqlException.createConcurrentUpdate(null);
+   }
+   if (!isHeld || System.nanoTime() - lastSendNanos > RESEND_INTERVAL.toNanos()) {
+     sendPrepare();
+   } else if (request.mayContinue()) {
+     retryLater(blocked);
+   }
+ }
 
     private static SqlException createConflict(String cause) {
       return new SqlException(

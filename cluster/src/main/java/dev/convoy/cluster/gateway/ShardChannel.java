@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.storage.CommandResult;
 import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ProvisionalReplies;
 import dev.convoy.cluster.shard.Resolution;
@@ -44,9 +45,9 @@ final class ShardChannel {
   CompletableFuture<ShardReply.Applied> sendCommands(
       List<ShardCommand> commands,
       List<LockSet> locks,
-      long lockWaitMillis,
+      
       CompletableFuture<?> cancellation) {
-    return append(commands, new ShardClient.Options(locks, 0, lockWaitMillis, cancellation));
+    return append(commands, new ShardClient.Options(locks, 0, cancellation));
   }
 
   /** Sends a prepare, and runs {@code listener} if the leader accepts it provisionally. */
@@ -56,11 +57,19 @@ final class ShardChannel {
         previewId ->
             append(
                 List.of(prepare),
-                new ShardClient.Options(List.of(locks), previewId, 0, cancellation)),
+                new ShardClient.Options(List.of(locks), previewId, cancellation)),
         listener);
   }
 
-  /** See {@link ShardClient#appendChunk}. */
+  /** See {@link ShardClient#awaitLock}. */
+CompletableFuture<Boolean> awaitLock(CommandResult.Blocked lock, long timeoutMillis) { return shards.awaitLock(groupId, lock, timeoutMillis); }
+
+/** Returns whether the next entry would carry the commit of {@code transaction}. */
+boolean carriesCommit(TransactionId transaction) {
+ return metadataReader.getLatestMetadata().getResolution(groupId).outcomes().stream().anyMatch(outcome -> outcome.transaction().equals(transaction));
+}
+
+/** See {@link ShardClient#appendChunk}. */
   CompletableFuture<ShardReply.Applied> sendChunk(
       Supplier<ShardCommand> chunk, CompletableFuture<?> cancellation) {
     return shards.appendChunk(groupId, chunk, cancellation);

@@ -48,7 +48,8 @@ final class TransactionCommit {
   }
 
   private long sendCommit(Participants participants) {
-    participants.awaitAllBackgroundWrites();
+    participants.mergeDeferredWrites();
+participants.awaitAllBackgroundWrites();
     CommitRequest request =
         new CommitRequest(
             participants.getTransaction(),

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.storage.CommandResult;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -52,21 +53,19 @@ public final class ShardClient {
    * @param locks what the entry's prepares lock in tables
    * @param previewId if not 0, asks for a {@linkplain ProvisionalReplies provisional reply} to the
    *     entry's only prepare
-   * @param lockWaitMillis if not 0, the entry repeats one blocked prepare. The leader need not log
-   *     it, and waits this long for the holder.
+   
    * @param cancellation once it is done, a large entry is no longer queued or repeated
    */
   public record Options(
       List<LockSet> locks,
       long previewId,
-      long lockWaitMillis,
+      
       CompletableFuture<?> cancellation) {}
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
     leaders.relayEndpoints(
-        ShardProtocol.APPEND,
-        ShardProtocol.RESERVE,
+        ShardProtocol.APPEND, ShardProtocol.AWAIT_LOCK, ShardProtocol.RESERVE,
         ShardProtocol.BULK_APPEND,
         ShardProtocol.MEASURE,
         ShardProtocol.LIST_TABLES,
@@ -75,7 +74,7 @@ public final class ShardClient {
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */
   public CompletableFuture<ShardReply.Applied> append(int groupId, ShardEntry entry) {
-    return append(groupId, entry, new Options(List.of(), 0, 0, new CompletableFuture<>()));
+    return append(groupId, entry, new Options(List.of(), 0, new CompletableFuture<>()));
   }
 
   public CompletableFuture<ShardReply.Applied> append(
@@ -98,8 +97,7 @@ public final class ShardClient {
                             hasInserts,
                             bytes,
                             options.locks(),
-                            options.previewId(),
-                            options.lockWaitMillis()),
+                            options.previewId()),
                         REPLY_TIMEOUT));
     return appended.thenApply(reply -> requireApplied(groupId, reply));
   }
@@ -117,11 +115,17 @@ public final class ShardClient {
             true,
             ShardCommand.MAX_CHUNK_BYTES,
             entry,
-            new Options(List.of(), 0, 0, cancellation))
+            new Options(List.of(), 0, cancellation))
         .thenApply(reply -> requireApplied(groupId, reply));
   }
 
-  private static ShardReply.Applied requireApplied(int groupId, ShardReply reply) {
+  /** Completes once {@code lock} is released, or else after the timeout, with whether it is still held. */
+public CompletableFuture<Boolean> awaitLock(int groupId, CommandResult.Blocked lock, long timeoutMillis) {
+ ShardProtocol.LockWait request = new ShardProtocol.LockWait(groupId, lock, timeoutMillis);
+ return leaders.callQueued(groupId, TIMEOUT, attempt -> attempt.send(ShardProtocol.AWAIT_LOCK, request, REPLY_TIMEOUT)).thenApply(ShardProtocol.LockState::isHeld);
+}
+
+private static ShardReply.Applied requireApplied(int groupId, ShardReply reply) {
     return switch (reply) {
       case ShardReply.Applied applied -> applied;
       case ShardReply.Incomplete _ -> throw ShardState.createLossFailure(groupId);
@@ -146,7 +150,7 @@ public final class ShardClient {
                     new ShardProtocol.Reserve(groupId, ticketId, byteCount),
                     () ->
                         new ShardProtocol.Append(
-                            groupId, ticketId, hasInserts, entry.get(), options.locks(), 0, 0),
+                            groupId, ticketId, hasInserts, entry.get(), options.locks(), 0),
                     cancellation))
         .whenComplete((_, _) -> shardWindow.release(ticketId));
   }

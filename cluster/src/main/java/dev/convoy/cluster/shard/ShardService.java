@@ -42,7 +42,7 @@ public final class ShardService {
 
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOSS_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration HOLDER_POLL_INTERVAL = Duration.ofMillis(2);
+  
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(1);
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -73,7 +73,8 @@ public final class ShardService {
     this.localNodeId = transport.getLocalNodeId();
     this.transport = transport;
     diskSpace = new DiskSpace(directory);
-    transport.registerHandler(ShardProtocol.APPEND, this::appendUnlessBlocked);
+    transport.registerHandler(ShardProtocol.APPEND, this::append);
+transport.registerHandler(ShardProtocol.AWAIT_LOCK, (_, wait) -> getLeader(wait.groupId()).getState().getRowLockWaiters().awaitRelease(wait));
     transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
     transport.registerHandler(ShardProtocol.BULK_APPEND, this::appendReserved);
     transport.registerHandler(
@@ -295,35 +296,6 @@ public final class ShardService {
 
   private SqlException createNotLeader(int groupId) {
     return Futures.createUnavailable("node " + localNodeId + " does not lead shard " + groupId);
-  }
-
-  private CompletableFuture<ShardReply> appendUnlessBlocked(
-      int senderId, ShardProtocol.Append request) {
-    if (request.lockWaitMillis() == 0) {
-      return append(senderId, request);
-    }
-    ShardState state = getLeader(request.groupId()).getState();
-    return CompletableFuture.supplyAsync(
-            () -> state.findBlockingLock(request.entry()), Thread::startVirtualThread)
-        .thenCompose(
-            lock ->
-                lock.isEmpty()
-                    ? append(senderId, request)
-                    : appendAfterHolder(senderId, request, state.getStore(), lock.get()));
-  }
-
-  private CompletableFuture<ShardReply> appendAfterHolder(
-      int senderId, ShardProtocol.Append request, ReplicaStore store, CommandResult.Blocked lock) {
-    BooleanSupplier isHeld = () -> store.isPending(lock.holder());
-    return Futures.pollWhile(
-            isHeld, HOLDER_POLL_INTERVAL, Duration.ofMillis(request.lockWaitMillis()))
-        .thenCompose(
-            _ ->
-                isHeld.getAsBoolean()
-                    ? CompletableFuture.completedFuture(
-                        new ShardReply.Applied(
-                            LogPosition.START, store.getResolvedVersion(), List.of(lock)))
-                    : append(senderId, request));
   }
 
   /** Delays an entry with rows while compaction is behind. */

@@ -39,13 +39,13 @@ public final class ShardState implements ReplicatedState {
   /** The highest version that a skipped entry would have resolved. Not replicated state. */
   private volatile long skippedVersion;
 
-  /** The pending transactions that have blocked a prepare. A hint, not replicated state. */
-  private final Set<TransactionId> contendedTransactions = ConcurrentHashMap.newKeySet();
+  private final RowLockWaiters rowLockWaiters;
 
   private ShardState(int groupId, BooleanSupplier hasPeers, ReplicaStore store) {
     this.hasPeers = hasPeers;
     this.groupId = groupId;
     this.store = store;
+rowLockWaiters = new RowLockWaiters(store);
   }
 
   public static Factory<ShardState> createFactory(
@@ -77,10 +77,9 @@ public final class ShardState implements ReplicatedState {
 
   /** Returns and forgets the transactions that have blocked a prepare since the last call. */
   public Set<TransactionId> drainContendedTransactions() {
-    Set<TransactionId> transactions = Set.copyOf(contendedTransactions);
-    contendedTransactions.removeAll(transactions);
-    return transactions;
-  }
+    return rowLockWaiters.drainContendedTransactions(); }
+
+RowLockWaiters getRowLockWaiters() { return rowLockWaiters; }
 
   /** Returns a reader. The token's position must have been applied. */
   TableReader createReader(ReadToken token) {
@@ -106,28 +105,8 @@ public final class ShardState implements ReplicatedState {
 
   /** Returns true only if the applied state would accept the only prepare of {@code entry}. */
   boolean isAcceptable(byte[] entry) {
-    return predictResult(RecordCodec.decode(entry, ShardEntry.class))
-        instanceof CommandResult.Accepted;
-  }
-
-  /**
-   * Returns a lock that blocks the only prepare of an entry, and that the entry does not resolve.
-   */
-  Optional<CommandResult.Blocked> findBlockingLock(byte[] bytes) {
-    ShardEntry entry = RecordCodec.decode(bytes, ShardEntry.class);
-    if (predictResult(entry) instanceof CommandResult.Blocked blocked
-        && entry.resolution().outcomes().stream()
-            .map(Outcome::transaction)
-            .noneMatch(blocked.holder()::equals)) {
-      contendedTransactions.add(blocked.holder());
-      return Optional.of(blocked);
-    }
-    return Optional.empty();
-  }
-
-  private @Nullable CommandResult predictResult(ShardEntry entry) {
-    return store.predictResult((ShardCommand.Prepare) entry.commands().getFirst()).orElse(null);
-  }
+    ShardCommand prepare = RecordCodec.decode(entry, ShardEntry.class).commands().getFirst();
+return store.predictResult((ShardCommand.Prepare) prepare).orElse(null) instanceof CommandResult.Accepted; }
 
   @Override
   public Object apply(byte[] command, LogPosition position) {
@@ -156,10 +135,8 @@ public final class ShardState implements ReplicatedState {
     for (ShardCommand shardCommand : entry.commands()) {
       CommandResult result = store.apply(shardCommand);
       if (result instanceof CommandResult.Blocked(TransactionId holder, _)) {
-        contendedTransactions.add(holder);
-      }
-      results.add(result);
-    }
+        rowLockWaiters.recordContention(holder); } results.add(result); }
+rowLockWaiters.checkLocks();
     return new ShardReply.Applied(position, store.getResolvedVersion(), results);
   }
 
