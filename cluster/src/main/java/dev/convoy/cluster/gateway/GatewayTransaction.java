@@ -382,8 +382,7 @@ final class GatewayTransaction implements Transaction {
       context.requireNoAcceptedLoss();
       reads.checkRemovals();
       recordExclusiveWrites();
-      return OptionalLong.of(commit.commit());
-    } finally {
+      return OptionalLong.of(commit.commit()); } catch (SqlException e) { throw checkLocksAfterConflict(e); } finally {
       close();
     }
   }
