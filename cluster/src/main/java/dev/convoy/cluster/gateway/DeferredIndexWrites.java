@@ -1,12 +1,12 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.HashMap;
 import com.google.common.collect.Lists;
-import java.util.Map;
-import dev.convoy.storage.write.RowLists;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
+import dev.convoy.storage.write.RowLists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
@@ -88,28 +88,40 @@ final class DeferredIndexWrites {
     return false;
   }
 
-  /** Merges the writes to one index on one shard, which can then no longer be rolled back by statement. Returns the writes whose numbers are gone. */
-synchronized List<ShardWrite> mergeWrites() {
-  List<ShardWrite> absorbed = new ArrayList<>();
-  Map<Map.Entry<Integer, Long>, List<ShardWrite>> groups = new HashMap<>();
-  for (ShardWrite entry : writes) {
-    groups.computeIfAbsent(Map.entry(entry.shardId(), entry.write().table().tableId()), _ -> new ArrayList<>()).add(entry);
-  }
-  writes.clear();
-  for (List<ShardWrite> group : groups.values()) {
-    List<EncodedWrite> parts = Lists.transform(group, ShardWrite::write);
-    if (group.size() > 1 && parts.stream().allMatch(part -> part.table().equals(parts.getLast().table()) && RowLists.canConcatenate(part.payload()))
-        && parts.stream().mapToLong(EncodedWrite::estimateBytes).sum() <= PrepareSender.MAX_COMBINED_BYTES) {
-      writes.add(new ShardWrite(group.getLast().shardId(), EncodedWrite.mergeIndexWrites(parts)));
-      absorbed.addAll(group.subList(0, group.size() - 1));
-    } else {
-      writes.addAll(group);
+  /**
+   * Merges the writes to one index on one shard, which can then no longer be rolled back by
+   * statement. Returns the writes whose numbers are gone.
+   */
+  synchronized List<ShardWrite> mergeWrites() {
+    List<ShardWrite> absorbed = new ArrayList<>();
+    Map<Map.Entry<Integer, Long>, List<ShardWrite>> groups = new HashMap<>();
+    for (ShardWrite entry : writes) {
+      groups
+          .computeIfAbsent(
+              Map.entry(entry.shardId(), entry.write().table().tableId()), _ -> new ArrayList<>())
+          .add(entry);
     }
+    writes.clear();
+    for (List<ShardWrite> group : groups.values()) {
+      List<EncodedWrite> parts = Lists.transform(group, ShardWrite::write);
+      if (group.size() > 1
+          && parts.stream()
+              .allMatch(
+                  part ->
+                      part.table().equals(parts.getLast().table())
+                          && RowLists.canConcatenate(part.payload()))
+          && parts.stream().mapToLong(EncodedWrite::estimateBytes).sum()
+              <= PrepareSender.MAX_COMBINED_BYTES) {
+        writes.add(new ShardWrite(group.getLast().shardId(), EncodedWrite.mergeIndexWrites(parts)));
+        absorbed.addAll(group.subList(0, group.size() - 1));
+      } else {
+        writes.addAll(group);
+      }
+    }
+    return absorbed;
   }
-  return absorbed;
-}
 
-/** Discards the writes of the statements from {@code firstStatement} on. */
+  /** Discards the writes of the statements from {@code firstStatement} on. */
   synchronized void discardWrites(int firstStatement) {
     writes.removeIf(entry -> entry.write().statementNumber() >= firstStatement);
   }

@@ -1,9 +1,7 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.List;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import dev.convoy.storage.write.RowLists;
 import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -11,7 +9,9 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.DeletedRange;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.write.RowLists;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,16 +49,29 @@ record EncodedWrite(
         range);
   }
 
-  /** Returns one write with the rows of {@code writes}, which commute, and with the numbers of the last. */
-static EncodedWrite mergeIndexWrites(List<EncodedWrite> writes) {
- EncodedWrite last = writes.getLast();
- return writes.size() == 1 ? last : new EncodedWrite(last.table, last.statementNumber, last.writeNumber,
-   Longs.concat(writes.stream().map(EncodedWrite::deletedRowIds).toArray(long[][]::new)),
-   RowLists.concatenatePayloads(Lists.transform(writes, EncodedWrite::payload)), new long[0],
-   writes.stream().anyMatch(EncodedWrite::isDeleteOptional), new LockSet(last.table.tableId(), null), false, 0, null);
-}
+  /**
+   * Returns one write with the rows of {@code writes}, which commute, and with the numbers of the
+   * last.
+   */
+  static EncodedWrite mergeIndexWrites(List<EncodedWrite> writes) {
+    EncodedWrite last = writes.getLast();
+    return writes.size() == 1
+        ? last
+        : new EncodedWrite(
+            last.table,
+            last.statementNumber,
+            last.writeNumber,
+            Longs.concat(writes.stream().map(EncodedWrite::deletedRowIds).toArray(long[][]::new)),
+            RowLists.concatenatePayloads(Lists.transform(writes, EncodedWrite::payload)),
+            new long[0],
+            writes.stream().anyMatch(EncodedWrite::isDeleteOptional),
+            new LockSet(last.table.tableId(), null),
+            false,
+            0,
+            null);
+  }
 
-/** See {@link RetainedWrites}. A checked row is not locked, so its check does not last. */
+  /** See {@link RetainedWrites}. A checked row is not locked, so its check does not last. */
   boolean isRetainable() {
     return table.distribution() == TableDistribution.SHARDED
         && !table.isIndexStorage()

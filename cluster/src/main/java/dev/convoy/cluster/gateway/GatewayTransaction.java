@@ -382,7 +382,10 @@ final class GatewayTransaction implements Transaction {
       context.requireNoAcceptedLoss();
       reads.checkRemovals();
       recordExclusiveWrites();
-      return OptionalLong.of(commit.commit()); } catch (SqlException e) { throw checkLocksAfterConflict(e); } finally {
+      return OptionalLong.of(commit.commit());
+    } catch (SqlException e) {
+      throw checkLocksAfterConflict(e);
+    } finally {
       close();
     }
   }

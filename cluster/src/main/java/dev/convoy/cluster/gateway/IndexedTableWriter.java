@@ -144,7 +144,8 @@ final class IndexedTableWriter {
     PrepareSender.combineWrites(
         () -> table.sendLastBuffers(usesBackgroundWrites ? MAX_PIPELINED_ROW_COUNT : 0));
     participants.getLockWaits().setRetryPartial(true);
-try { participants.await(participants.drain());
+    try {
+      participants.await(participants.drain());
     } catch (SqlException failure) {
       if (failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE) {
         throw failure;
@@ -160,8 +161,10 @@ try { participants.await(participants.drain());
       participants.discardRejectedWrites(
           rejectedShards.stream().mapToObj(context.getShardMap()::getGroupId).toList(),
           context.statementNumber().getAsInt());
-    } finally { participants.getLockWaits().setRetryPartial(false); }
-return rejectedShards;
+    } finally {
+      participants.getLockWaits().setRetryPartial(false);
+    }
+    return rejectedShards;
   }
 
   /** Queues the check that no other transaction has deleted these rows. */

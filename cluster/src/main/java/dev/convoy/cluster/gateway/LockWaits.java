@@ -17,7 +17,7 @@ final class LockWaits {
 
   private volatile Duration lockTimeout = Duration.ZERO;
   private volatile boolean isRetryPartial;
-private long retryNanos;
+  private long retryNanos;
 
   /** On a clock that stops during waits. */
   private long attemptStartNanos;
@@ -121,8 +121,12 @@ private long retryNanos;
     return totalNanos;
   }
 
-/** Returns whether a conflict would now repeat only the rejected rows. */
-boolean isRetryPartial() { return isRetryPartial; }
+  /** Returns whether a conflict would now repeat only the rejected rows. */
+  boolean isRetryPartial() {
+    return isRetryPartial;
+  }
 
-void setRetryPartial(boolean isPartial) { isRetryPartial = isPartial; }
+  void setRetryPartial(boolean isPartial) {
+    isRetryPartial = isPartial;
+  }
 }

@@ -245,17 +245,21 @@ final class Participants {
   }
 
   /** Call once no statement can be rolled back, and no earlier one reads. */
-void mergeDeferredWrites() {
-  List<DeferredIndexWrites.ShardWrite> absorbed = deferredWrites.mergeWrites();
-  synchronized (this) {
-    for (DeferredIndexWrites.ShardWrite entry : absorbed) {
-      NavigableMap<Integer, Long> fingerprints = Objects.requireNonNull(shards.get(entry.shardId())).fingerprints;
-      fingerprints.merge(fingerprints.lastKey(), -ReadSnapshot.hashWriteNumber(entry.write().writeNumber()), Long::sum);
+  void mergeDeferredWrites() {
+    List<DeferredIndexWrites.ShardWrite> absorbed = deferredWrites.mergeWrites();
+    synchronized (this) {
+      for (DeferredIndexWrites.ShardWrite entry : absorbed) {
+        NavigableMap<Integer, Long> fingerprints =
+            Objects.requireNonNull(shards.get(entry.shardId())).fingerprints;
+        fingerprints.merge(
+            fingerprints.lastKey(),
+            -ReadSnapshot.hashWriteNumber(entry.write().writeNumber()),
+            Long::sum);
+      }
     }
   }
-}
 
-void awaitAllBackgroundWrites() {
+  void awaitAllBackgroundWrites() {
     awaitBackgroundWrites(_ -> true, true);
   }
 

@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** Sends the prepares of one transaction, each until no lock blocks it. Thread-safe. */
 final class PrepareSender {
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(60);
-  /** The reply names one lock. Another row may have got a conflict meanwhile. */
-private static final Duration RESEND_INTERVAL = Duration.ofSeconds(2);
 
-private static final long MAX_BACKOFF_MILLIS = 50;
+  /** The reply names one lock. Another row may have got a conflict meanwhile. */
+  private static final Duration RESEND_INTERVAL = Duration.ofSeconds(2);
+
+  private static final long MAX_BACKOFF_MILLIS = 50;
   private static final long MAX_URGENT_BACKOFF_MILLIS = 10;
   private static final long URGENT_WAIT_MILLIS = 500;
   static final int MAX_COMBINED_BYTES = ShardClient.MAX_CONTROL_BYTES / 2;
@@ -76,7 +77,6 @@ private static final long MAX_BACKOFF_MILLIS = 50;
                 .filter(write -> !write.table().isIndexStorage())
                 .map(EncodedWrite::locks)
                 .toList(),
-            
             writes.getFirst().request.getResult());
     for (int i = 0; i < writes.size(); i++) {
       writes.get(i).awaitReply(entry, i);
@@ -116,8 +116,8 @@ private static final long MAX_BACKOFF_MILLIS = 50;
 
     private long lastSendNanos;
 
-/** If this blocks the prepare again, the leader cannot wait for it. */
-private CommandResult.@Nullable Blocked releasedLock;
+    /** If this blocks the prepare again, the leader cannot wait for it. */
+    private CommandResult.@Nullable Blocked releasedLock;
 
     Attempts(
         ShardChannel channel,
@@ -149,7 +149,7 @@ private CommandResult.@Nullable Blocked releasedLock;
         return;
       }
       lastSendNanos = System.nanoTime();
-if (write.isPipelined() && backoffMillis == 0) {
+      if (write.isPipelined() && backoffMillis == 0) {
         sendPipelined();
       } else if (COMBINED.isBound() && write.estimateBytes() <= MAX_COMBINED_BYTES) {
         COMBINED.get().computeIfAbsent(channel, _ -> new ArrayList<>()).add(this);
@@ -204,7 +204,6 @@ if (write.isPipelined() && backoffMillis == 0) {
       }
     }
 
-    
     private void retryLater(CommandResult.Blocked blocked) {
       if (backoffMillis == 0) {
         firstBlockedNanos = System.nanoTime();
@@ -231,29 +230,42 @@ if (write.isPipelined() && backoffMillis == 0) {
         case FAIL -> throw DeadlockBreaker.createFailure(write.table().name());
       }
       long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstBlockedNanos);
-      
+
       // A deadlock probe advances by one transaction for each attempt.
       boolean isUrgent = write.deletedRowIds().length > 1 && waitedMillis < URGENT_WAIT_MILLIS;
       backoffMillis =
           Math.min(
               2 * backoffMillis + 1, isUrgent ? MAX_URGENT_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS);
       var _ =
-          (blocked.equals(releasedLock) ? Futures.delay(backoffMillis).thenApply(_ -> false) : channel.awaitLock(blocked, backoffMillis))
- .thenCompose(isHeld -> gateway.readMetadata().thenRun(() -> continueWait(blocked, isHeld && !channel.carriesCommit(blocked.holder()))))
- .whenComplete((_, cause) -> failIfPresent(cause)); }
+          (blocked.equals(releasedLock)
+                  ? Futures.delay(backoffMillis).thenApply(_ -> false)
+                  : channel.awaitLock(blocked, backoffMillis))
+              .thenCompose(
+                  isHeld ->
+                      gateway
+                          .readMetadata()
+                          .thenRun(
+                              () ->
+                                  continueWait(
+                                      blocked, isHeld && !channel.carriesCommit(blocked.holder()))))
+              .whenComplete((_, cause) -> failIfPresent(cause));
+    }
 
- private void continueWait(CommandResult.Blocked blocked, boolean isHeld) {
-releasedLock = isHeld ? null : blocked;
-if (!isHeld && waits.isRetryPartial() && write.deletedRowIds().length > 0 && write.statementNumber() >= waits.getRestartStatement()) {
-     // Unless the holder has aborted, the shard would log the prepare only to reject it.
-     throw SqlException.createConcurrentUpdate(null);
-   }
-   if (!isHeld || System.nanoTime() - lastSendNanos > RESEND_INTERVAL.toNanos()) {
-     sendPrepare();
-   } else if (request.mayContinue()) {
-     retryLater(blocked);
-   }
- }
+    private void continueWait(CommandResult.Blocked blocked, boolean isHeld) {
+      releasedLock = isHeld ? null : blocked;
+      if (!isHeld
+          && waits.isRetryPartial()
+          && write.deletedRowIds().length > 0
+          && write.statementNumber() >= waits.getRestartStatement()) {
+        // Unless the holder has aborted, the shard would log the prepare only to reject it.
+        throw SqlException.createConcurrentUpdate(null);
+      }
+      if (!isHeld || System.nanoTime() - lastSendNanos > RESEND_INTERVAL.toNanos()) {
+        sendPrepare();
+      } else if (request.mayContinue()) {
+        retryLater(blocked);
+      }
+    }
 
     private static SqlException createConflict(String cause) {
       return new SqlException(

@@ -1,12 +1,12 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.storage.CommandResult;
 import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ProvisionalReplies;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.cluster.shard.ShardReply;
+import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
@@ -43,10 +43,8 @@ final class ShardChannel {
    * Sends one entry. A large one is no longer queued or repeated once {@code cancellation} is done.
    */
   CompletableFuture<ShardReply.Applied> sendCommands(
-      List<ShardCommand> commands,
-      List<LockSet> locks,
-      
-      CompletableFuture<?> cancellation) {
+      List<ShardCommand> commands, List<LockSet> locks, CompletableFuture<?> cancellation) {
+
     return append(commands, new ShardClient.Options(locks, 0, cancellation));
   }
 
@@ -56,20 +54,22 @@ final class ShardChannel {
     return provisionalReplies.sendRequest(
         previewId ->
             append(
-                List.of(prepare),
-                new ShardClient.Options(List.of(locks), previewId, cancellation)),
+                List.of(prepare), new ShardClient.Options(List.of(locks), previewId, cancellation)),
         listener);
   }
 
   /** See {@link ShardClient#awaitLock}. */
-CompletableFuture<Boolean> awaitLock(CommandResult.Blocked lock, long timeoutMillis) { return shards.awaitLock(groupId, lock, timeoutMillis); }
+  CompletableFuture<Boolean> awaitLock(CommandResult.Blocked lock, long timeoutMillis) {
+    return shards.awaitLock(groupId, lock, timeoutMillis);
+  }
 
-/** Returns whether the next entry would carry the commit of {@code transaction}. */
-boolean carriesCommit(TransactionId transaction) {
- return metadataReader.getLatestMetadata().getResolution(groupId).outcomes().stream().anyMatch(outcome -> outcome.transaction().equals(transaction));
-}
+  /** Returns whether the next entry would carry the commit of {@code transaction}. */
+  boolean carriesCommit(TransactionId transaction) {
+    return metadataReader.getLatestMetadata().getResolution(groupId).outcomes().stream()
+        .anyMatch(outcome -> outcome.transaction().equals(transaction));
+  }
 
-/** See {@link ShardClient#appendChunk}. */
+  /** See {@link ShardClient#appendChunk}. */
   CompletableFuture<ShardReply.Applied> sendChunk(
       Supplier<ShardCommand> chunk, CompletableFuture<?> cancellation) {
     return shards.appendChunk(groupId, chunk, cancellation);

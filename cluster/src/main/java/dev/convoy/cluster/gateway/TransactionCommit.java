@@ -49,7 +49,7 @@ final class TransactionCommit {
 
   private long sendCommit(Participants participants) {
     participants.mergeDeferredWrites();
-participants.awaitAllBackgroundWrites();
+    participants.awaitAllBackgroundWrites();
     CommitRequest request =
         new CommitRequest(
             participants.getTransaction(),

@@ -1,9 +1,9 @@
 package dev.convoy.cluster.shard;
 
-import dev.convoy.storage.CommandResult;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.TableSummary;
@@ -53,19 +53,16 @@ public final class ShardClient {
    * @param locks what the entry's prepares lock in tables
    * @param previewId if not 0, asks for a {@linkplain ProvisionalReplies provisional reply} to the
    *     entry's only prepare
-   
    * @param cancellation once it is done, a large entry is no longer queued or repeated
    */
-  public record Options(
-      List<LockSet> locks,
-      long previewId,
-      
-      CompletableFuture<?> cancellation) {}
+  public record Options(List<LockSet> locks, long previewId, CompletableFuture<?> cancellation) {}
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
     leaders.relayEndpoints(
-        ShardProtocol.APPEND, ShardProtocol.AWAIT_LOCK, ShardProtocol.RESERVE,
+        ShardProtocol.APPEND,
+        ShardProtocol.AWAIT_LOCK,
+        ShardProtocol.RESERVE,
         ShardProtocol.BULK_APPEND,
         ShardProtocol.MEASURE,
         ShardProtocol.LIST_TABLES,
@@ -92,12 +89,7 @@ public final class ShardClient {
                     attempt.send(
                         ShardProtocol.APPEND,
                         new ShardProtocol.Append(
-                            groupId,
-                            0,
-                            hasInserts,
-                            bytes,
-                            options.locks(),
-                            options.previewId()),
+                            groupId, 0, hasInserts, bytes, options.locks(), options.previewId()),
                         REPLY_TIMEOUT));
     return appended.thenApply(reply -> requireApplied(groupId, reply));
   }
@@ -119,13 +111,22 @@ public final class ShardClient {
         .thenApply(reply -> requireApplied(groupId, reply));
   }
 
-  /** Completes once {@code lock} is released, or else after the timeout, with whether it is still held. */
-public CompletableFuture<Boolean> awaitLock(int groupId, CommandResult.Blocked lock, long timeoutMillis) {
- ShardProtocol.LockWait request = new ShardProtocol.LockWait(groupId, lock, timeoutMillis);
- return leaders.callQueued(groupId, TIMEOUT, attempt -> attempt.send(ShardProtocol.AWAIT_LOCK, request, REPLY_TIMEOUT)).thenApply(ShardProtocol.LockState::isHeld);
-}
+  /**
+   * Completes once {@code lock} is released, or else after the timeout, with whether it is still
+   * held.
+   */
+  public CompletableFuture<Boolean> awaitLock(
+      int groupId, CommandResult.Blocked lock, long timeoutMillis) {
+    ShardProtocol.LockWait request = new ShardProtocol.LockWait(groupId, lock, timeoutMillis);
+    return leaders
+        .callQueued(
+            groupId,
+            TIMEOUT,
+            attempt -> attempt.send(ShardProtocol.AWAIT_LOCK, request, REPLY_TIMEOUT))
+        .thenApply(ShardProtocol.LockState::isHeld);
+  }
 
-private static ShardReply.Applied requireApplied(int groupId, ShardReply reply) {
+  private static ShardReply.Applied requireApplied(int groupId, ShardReply reply) {
     return switch (reply) {
       case ShardReply.Applied applied -> applied;
       case ShardReply.Incomplete _ -> throw ShardState.createLossFailure(groupId);

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.shard;
 
-import dev.convoy.storage.CommandResult;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.transport.Endpoint;
@@ -16,8 +16,9 @@ final class ShardProtocol {
       new Endpoint<>("shard.append", TrafficClass.CONTROL, Append.class, ShardReply.class);
   static final Endpoint<Append, ShardReply> BULK_APPEND =
       new Endpoint<>("shard.bulkAppend", TrafficClass.BULK, Append.class, ShardReply.class);
-  static final Endpoint<LockWait, LockState> AWAIT_LOCK = new Endpoint<>("shard.awaitLock", TrafficClass.CONTROL, LockWait.class, LockState.class);
-static final Endpoint<Summarize, TableSummary> SUMMARIZE =
+  static final Endpoint<LockWait, LockState> AWAIT_LOCK =
+      new Endpoint<>("shard.awaitLock", TrafficClass.CONTROL, LockWait.class, LockState.class);
+  static final Endpoint<Summarize, TableSummary> SUMMARIZE =
       new Endpoint<>("shard.summarize", TrafficClass.BULK, Summarize.class, TableSummary.class);
 
   static final Endpoint<Reserve, Reserved> RESERVE =
@@ -46,12 +47,12 @@ static final Endpoint<Summarize, TableSummary> SUMMARIZE =
       List<LockSet> locks,
       long previewId) {}
 
-/** Asks the leader to reply once {@code lock} is released, or after the timeout. */
-@Tag("LockWait")
-record LockWait(int groupId, CommandResult.Blocked lock, long timeoutMillis) {}
+  /** Asks the leader to reply once {@code lock} is released, or after the timeout. */
+  @Tag("LockWait")
+  record LockWait(int groupId, CommandResult.Blocked lock, long timeoutMillis) {}
 
-@Tag("LockState")
-record LockState(boolean isHeld) {}
+  @Tag("LockState")
+  record LockState(boolean isHeld) {}
 
   @Tag("ProvisionalReply")
   record ProvisionalReply(long previewId) {}

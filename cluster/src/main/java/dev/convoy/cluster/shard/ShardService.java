@@ -5,11 +5,9 @@ import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.runtime.MemoryPool;
-import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.TableReader;
@@ -42,7 +40,7 @@ public final class ShardService {
 
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOSS_POLL_INTERVAL = Duration.ofMillis(20);
-  
+
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(1);
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -74,7 +72,9 @@ public final class ShardService {
     this.transport = transport;
     diskSpace = new DiskSpace(directory);
     transport.registerHandler(ShardProtocol.APPEND, this::append);
-transport.registerHandler(ShardProtocol.AWAIT_LOCK, (_, wait) -> getLeader(wait.groupId()).getState().getRowLockWaiters().awaitRelease(wait));
+    transport.registerHandler(
+        ShardProtocol.AWAIT_LOCK,
+        (_, wait) -> getLeader(wait.groupId()).getState().getRowLockWaiters().awaitRelease(wait));
     transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
     transport.registerHandler(ShardProtocol.BULK_APPEND, this::appendReserved);
     transport.registerHandler(

@@ -23,12 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Applies {@link ShardEntry} records to a {@link ReplicaStore}. */
 public final class ShardState implements ReplicatedState {
@@ -45,7 +43,7 @@ public final class ShardState implements ReplicatedState {
     this.hasPeers = hasPeers;
     this.groupId = groupId;
     this.store = store;
-rowLockWaiters = new RowLockWaiters(store);
+    rowLockWaiters = new RowLockWaiters(store);
   }
 
   public static Factory<ShardState> createFactory(
@@ -77,9 +75,12 @@ rowLockWaiters = new RowLockWaiters(store);
 
   /** Returns and forgets the transactions that have blocked a prepare since the last call. */
   public Set<TransactionId> drainContendedTransactions() {
-    return rowLockWaiters.drainContendedTransactions(); }
+    return rowLockWaiters.drainContendedTransactions();
+  }
 
-RowLockWaiters getRowLockWaiters() { return rowLockWaiters; }
+  RowLockWaiters getRowLockWaiters() {
+    return rowLockWaiters;
+  }
 
   /** Returns a reader. The token's position must have been applied. */
   TableReader createReader(ReadToken token) {
@@ -106,7 +107,9 @@ RowLockWaiters getRowLockWaiters() { return rowLockWaiters; }
   /** Returns true only if the applied state would accept the only prepare of {@code entry}. */
   boolean isAcceptable(byte[] entry) {
     ShardCommand prepare = RecordCodec.decode(entry, ShardEntry.class).commands().getFirst();
-return store.predictResult((ShardCommand.Prepare) prepare).orElse(null) instanceof CommandResult.Accepted; }
+    return store.predictResult((ShardCommand.Prepare) prepare).orElse(null)
+        instanceof CommandResult.Accepted;
+  }
 
   @Override
   public Object apply(byte[] command, LogPosition position) {
@@ -135,8 +138,11 @@ return store.predictResult((ShardCommand.Prepare) prepare).orElse(null) instance
     for (ShardCommand shardCommand : entry.commands()) {
       CommandResult result = store.apply(shardCommand);
       if (result instanceof CommandResult.Blocked(TransactionId holder, _)) {
-        rowLockWaiters.recordContention(holder); } results.add(result); }
-rowLockWaiters.checkLocks();
+        rowLockWaiters.recordContention(holder);
+      }
+      results.add(result);
+    }
+    rowLockWaiters.checkLocks();
     return new ShardReply.Applied(position, store.getResolvedVersion(), results);
   }
 

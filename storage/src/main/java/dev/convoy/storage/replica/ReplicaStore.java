@@ -187,13 +187,18 @@ public final class ReplicaStore implements AutoCloseable {
 
   public boolean isPending(TransactionId transaction) {
     TransactionState found = state.transactions.get(transaction);
-    return found != null && found.isPending(); }
+    return found != null && found.isPending();
+  }
 
-/** Returns whether the statement that has blocked a prepare is still pending. Does not block. */
-public boolean isHeld(CommandResult.Blocked lock) {
- TransactionState holder = state.transactions.get(lock.holder());
- return holder != null && holder.isPending() && holder.stampsByWriteNumber.values().stream().anyMatch(stamp -> stamp.getStatementNumber() == lock.statementNumber() && stamp.isPending());
-}
+  /** Returns whether the statement that has blocked a prepare is still pending. Does not block. */
+  public boolean isHeld(CommandResult.Blocked lock) {
+    TransactionState holder = state.transactions.get(lock.holder());
+    return holder != null
+        && holder.isPending()
+        && holder.stampsByWriteNumber.values().stream()
+            .anyMatch(
+                stamp -> stamp.getStatementNumber() == lock.statementNumber() && stamp.isPending());
+  }
 
   public List<TransactionId> getPendingTransactions() {
     return listTransactions(TransactionState::isPending);
