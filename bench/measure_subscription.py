@@ -2,7 +2,7 @@
 """Measures a Convoy and a PostgreSQL subscriber of one source that receives the live load's changes.
 
 Each subscriber runs alone on --subscriber-cores, with the freight indexes. Only Convoy also answers the queries.
-Needs psycopg. Exits with 1 if a subscriber's rows differ from the source's.
+The drivers' reports go to commands.log in the directory. Needs psycopg. Exits with 1 if a subscriber's rows differ from the source's.
 """
 
 import argparse
@@ -40,6 +40,7 @@ def parse_options():
         ("shared-buffers", "4GB", "of each PostgreSQL server"),
         ("shipments-per-day", 200_000, "for 45 days"),
         ("change-rate", 20_000, "rows a second"),
+        ("change-connections", 4, "to the source; on small tables, many cause deadlocks"),
         ("warm-up", 60, "unmeasured seconds"),
         ("duration", 120, "seconds in which the lag is measured"),
         ("backlog-seconds", 100, "how long the changes continue while the subscription is disabled"),
@@ -104,8 +105,8 @@ def write_changes(seconds):
     run_driver(
         options.port,
         "changes",
-        f"run --postgres --rate 0 --connections 1 --change-rate {options.change_rate} --change-form values"
-        f" --change-connections 16 --warm-up 0 --duration {seconds}",
+        f"run --postgres --rate 0 --connections 1 --change-rate {options.change_rate} --change-form batch"
+        f" --change-connections {options.change_connections} --warm-up 0 --duration {seconds}",
     )
 
 

@@ -162,6 +162,11 @@ class SubscriptionTest {
     assertChangeArrives("ALTER TABLE t ADD idle int[] DEFAULT '{1,2}'", "TABLE t");
     assertChangeArrives(
         "INSERT INTO t VALUES (2); TRUNCATE t; INSERT INTO t VALUES (2), (3)", "TABLE t");
+    assertChangeArrives(
+        "ALTER TABLE t RENAME TO u; INSERT INTO u VALUES (4); CREATE TABLE t AS SELECT 1 AS id",
+        "TABLE u");
+    assertThat(convoy.queryValue("SELECT ignored_tables FROM convoy.subscriptions"))
+        .isEqualTo("{" + name + ".t}");
   }
 
   @ParameterizedTest
@@ -187,6 +192,34 @@ class SubscriptionTest {
     assertChangeArrives(
         "CREATE TABLE late (LIKE t); INSERT INTO late VALUES (35); ALTER TABLE t ATTACH PARTITION late DEFAULT",
         "TABLE t");
+  }
+
+  @Test
+  void keepsUnchangedValuesBeyondMemory() throws SQLException {
+    source.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, note text); INSERT INTO t SELECT i, 0, repeat(md5(i::text), 30000) FROM generate_series(1, 600) i");
+    createSubscription();
+    assertChangeArrives(
+        "UPDATE t SET n = 1", "SELECT id, n, left(note, 9), octet_length(note) FROM t");
+  }
+
+  @Test
+  void maintainsLocalIndexesAndPolicies() throws SQLException {
+    source.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, code int); INSERT INTO t SELECT i, i FROM generate_series(1, 30000) i");
+    convoy.execute(
+        "CREATE SCHEMA " + name + "; CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE)");
+    createSubscription();
+    convoy.execute("CREATE INDEX small ON t (code) INCLUDE (id) WHERE id < 9");
+    convoy.execute(
+        "CREATE POLICY first ON t USING (id = 1); ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE t FORCE ROW LEVEL SECURITY; ALTER TABLE t RENAME TO own; CREATE VIEW t AS TABLE own");
+    assertChangeArrives(
+        "UPDATE t SET code = 30001 - code",
+        "TABLE t",
+        "SELECT id FROM t WHERE code = 29999 AND id < 9");
+    assertChangeArrives(
+        "TRUNCATE t; INSERT INTO t VALUES (1, 5); ALTER TABLE t ADD x int DEFAULT 1; UPDATE t SET code = 6",
+        "SELECT id FROM t WHERE code = 6");
   }
 
   @Test

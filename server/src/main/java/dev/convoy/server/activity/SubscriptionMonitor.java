@@ -43,8 +43,9 @@ public record SubscriptionMonitor(Transport transport) {
       long copiedRowCount,
       long appliedChangeCount,
       @Nullable String lastError,
-      int failureCount) {
-    public static final Progress NONE = new Progress(null, null, 0, 0, 0, null, 0);
+      int failureCount,
+      List<String> ignoredTables) {
+    public static final Progress NONE = new Progress(null, null, 0, 0, 0, null, 0, List.of());
   }
 
   /** A row of {@code convoy.subscriptions}. */

@@ -19,7 +19,10 @@ record SubscribedTableGuard(StatementContext context) {
         switch (bound) {
           case BoundStatement.Write write -> List.of(write.table());
           case BoundStatement.CopyFrom copy -> List.of(copy.table());
-          case BoundStatement.AlterTable alter -> List.of(alter.oldTable());
+          case BoundStatement.AlterTable alter
+              when alter.rows() != null
+                  || !alter.newTable().columns().equals(alter.oldTable().columns()) ->
+              List.of(alter.oldTable());
           case BoundStatement.Truncate truncate -> truncate.tables();
           default -> List.of();
         };

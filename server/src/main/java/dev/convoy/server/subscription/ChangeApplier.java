@@ -29,9 +29,6 @@ final class ChangeApplier {
   private static final int ROW_OVERHEAD_BYTES = 160;
   private static final int VALUE_OVERHEAD_BYTES = 20;
 
-  /** The assumed size of a value that must be read from the stored row. */
-  private static final int UNCHANGED_VALUE_BYTES = 32 << 10;
-
   private final SubscriberSession session;
   private final TableDefinitions definitions;
   private final SchemaTracker schema;
@@ -58,9 +55,8 @@ final class ChangeApplier {
             });
   }
 
-  /** See {@link SchemaTracker#checkDefinitions}. */
-  boolean checkDefinitions(long lsn) {
-    return schema.checkDefinitions(lsn);
+  SchemaTracker getSchema() {
+    return schema;
   }
 
   void describeRelation(SourceMessage.Relation relation, long commitLsn) {
@@ -87,10 +83,7 @@ final class ChangeApplier {
             change.oldRow() == null ? null : change.oldRow().selectValues(layout.fieldIndexes()),
             newRow);
     bufferedBytes +=
-        byteCount
-            + ROW_OVERHEAD_BYTES
-            + (long) VALUE_OVERHEAD_BYTES * layout.fieldIndexes().length
-            + (newRow == null ? 0 : (long) UNCHANGED_VALUE_BYTES * newRow.countUnchanged());
+        byteCount + ROW_OVERHEAD_BYTES + (long) VALUE_OVERHEAD_BYTES * layout.fieldIndexes().length;
     if (bufferedBytes > MAX_BUFFERED_BYTES) {
       writeChanges();
     }
@@ -120,13 +113,15 @@ final class ChangeApplier {
     }
     StatementContext context = session.startWrite(changesByRelationId.keySet());
     try (Snapshot snapshot = context.snapshot()) {
-      changesByRelationId.forEach(
-          (relationId, changes) ->
-              new ChangeWriter(
-                      context,
-                      SubscriberSession.getTable(snapshot.getContents(), relationId),
-                      changes)
-                  .writeChanges());
+      ChangeWriter.writeTables(
+          changesByRelationId.entrySet().stream()
+              .map(
+                  entry ->
+                      new ChangeWriter(
+                          context,
+                          SubscriberSession.getTable(snapshot.getContents(), entry.getKey()),
+                          entry.getValue()))
+              .toList());
       context.transaction().flush();
     }
     changesByRelationId.clear();

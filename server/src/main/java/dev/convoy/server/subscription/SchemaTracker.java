@@ -144,6 +144,16 @@ final class SchemaTracker {
         .findFirst();
   }
 
+  /** Returns the published tables that are not followed. */
+  List<String> listIgnoredTables() {
+    Set<Long> followedOids =
+        tables.values().stream().map(table -> table.source().oid()).collect(Collectors.toSet());
+    return observation.tables().values().stream()
+        .filter(table -> !followedOids.contains(table.oid()))
+        .map(PublishedTable::getLabel)
+        .toList();
+  }
+
   PublishedTable getSource(long relationId) {
     return requireNonNull(tables.get(relationId)).source();
   }
@@ -192,6 +202,7 @@ final class SchemaTracker {
       alterListener.run();
       definitions.alterTable(relationId, previous, current, initialValues);
     }
+    definitions.renameTable(relationId, previous, current);
     SubscribedTable table =
         new SubscribedTable(
             requireNonNull(tables.get(relationId)).subscriptionName(), current, false);

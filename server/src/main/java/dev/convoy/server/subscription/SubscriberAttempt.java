@@ -64,8 +64,9 @@ record SubscriberAttempt(
           commitAge.reset().start();
           if ((cursor.getLsn() > positions.getPosition().lsn()
                   || positionAge.elapsed().compareTo(MAX_COMMIT_INTERVAL) >= 0)
-              && cursor.getApplier().checkDefinitions(cursor.getLsn())) {
+              && cursor.getApplier().getSchema().checkDefinitions(cursor.getLsn())) {
             positionAge.reset().start();
+            progress.setIgnoredTables(cursor.getApplier().getSchema().listIgnoredTables());
             cursor.getApplier().writeChanges();
             positions.commitLsn(cursor.getLsn(), cursor.getCommitTimeMillis());
             stream.confirmLsn(cursor.getLsn());
@@ -116,6 +117,7 @@ record SubscriberAttempt(
               (relationId, table) -> {
                 PublishedTable current = SchemaTracker.getPublishedTable(published, table.source());
                 getDefinitions().truncateTable(relationId);
+                getDefinitions().renameTable(relationId, table.source(), current);
                 getDefinitions().alterTable(relationId, table.source(), current, Map.of());
                 session.changeCatalog(
                     transaction ->

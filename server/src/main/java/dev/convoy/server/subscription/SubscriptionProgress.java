@@ -2,6 +2,7 @@ package dev.convoy.server.subscription;
 
 import dev.convoy.cluster.schema.SubscriptionPosition;
 import dev.convoy.server.activity.SubscriptionMonitor;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,6 +22,11 @@ final class SubscriptionProgress {
   private long appliedChangeCount;
   private @Nullable String lastError;
   private int failureCount;
+  private List<String> ignoredTables = List.of();
+
+  synchronized void setIgnoredTables(List<String> names) {
+    ignoredTables = names;
+  }
 
   synchronized void recordSourceLsn(long lsn) {
     if (sampleTimesByLsn.size() == MAX_SAMPLE_COUNT) {
@@ -72,6 +78,7 @@ final class SubscriptionProgress {
         copiedRowCount,
         appliedChangeCount,
         lastError,
-        failureCount);
+        failureCount,
+        ignoredTables);
   }
 }

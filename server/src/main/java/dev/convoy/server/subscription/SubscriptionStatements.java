@@ -294,6 +294,9 @@ public record SubscriptionStatements(
         // A slot of the same name on another system is not this subscription's.
         if (connection.readDatabaseId().equals(subscription.source().databaseId())) {
           new ReplicationSlot(connection, subscription.source()).dropSlot();
+        } else {
+          notices.accept(
+              "the connection names another source, so the replication slot remains on the original one");
         }
       } catch (SqlException failure) {
         throw new SqlException(

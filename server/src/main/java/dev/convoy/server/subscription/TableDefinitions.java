@@ -115,6 +115,27 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
     return type.equals(required) || TypeCoercion.isWidening(required, type);
   }
 
+  /** Follows a rename, unless the user has given the local table a name of its own. */
+  void renameTable(long relationId, PublishedTable previous, PublishedTable current) {
+    if (!CatalogContents.Name.of(getTable(relationId))
+        .equals(new CatalogContents.Name(previous.schema(), previous.name()))) {
+      return;
+    }
+    if (!previous.name().equals(current.name())) {
+      session.executeSql(
+          "ALTER TABLE %s RENAME TO %s"
+              .formatted(
+                  formatName(previous.schema(), previous.name()),
+                  SourceConnection.quoteName(current.name())));
+    }
+    if (!previous.schema().equals(current.schema())) {
+      String schema = SourceConnection.quoteName(current.schema());
+      session.executeSql("CREATE SCHEMA IF NOT EXISTS " + schema);
+      session.executeSql(
+          "ALTER TABLE " + formatName(previous.schema(), current.name()) + " SET SCHEMA " + schema);
+    }
+  }
+
   void truncateTable(long relationId) {
     TableDescriptor table = getTable(relationId);
     session.executeSql("TRUNCATE " + formatName(table.schema(), table.name()));

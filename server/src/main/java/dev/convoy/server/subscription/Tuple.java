@@ -42,12 +42,13 @@ final class Tuple {
     return values[index] == UNCHANGED;
   }
 
-  int countUnchanged() {
-    int count = 0;
+  boolean isComplete() {
     for (int index = 0; index < values.length; index++) {
-      count += isUnchanged(index) ? 1 : 0;
+      if (isUnchanged(index)) {
+        return false;
+      }
     }
-    return count;
+    return true;
   }
 
   /** Takes the unchanged values from an earlier version of the row. */

@@ -34,6 +34,10 @@ final class SubscriptionTables {
             "node_id",
             SqlType.INTEGER,
             status -> status.position().nodeId() == 0 ? null : status.position().nodeId())
+        .addColumn(
+            "ignored_tables",
+            SqlType.createArray(SqlType.TEXT),
+            status -> status.progress().ignoredTables())
         .addColumn("slot_name", SqlType.TEXT, status -> status.subscription().source().slotName())
         .addColumn(
             "publications",
