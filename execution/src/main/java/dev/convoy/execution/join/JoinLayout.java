@@ -53,7 +53,7 @@ record JoinLayout(HashJoin node, JoinSide build, JoinSide probe, Expression pair
   /** Returns the conjuncts of {@code test} as left = right, or none unless all can be hashed. */
   private static List<Comparison> findEqualities(
       Expression test, List<Column> left, List<Column> right) {
-    if (ExpressionFailures.canFail(test) || Expressions.isVolatile(test)) {
+    if (ExpressionFailures.hasRaise(test) || Expressions.isVolatile(test)) {
       return List.of();
     }
     List<Comparison> equalities = new ArrayList<>();

@@ -198,7 +198,7 @@ final class Grouping {
             ? null
             : builder.computeColumn(invocation.filter());
     Expression guard = filter == null ? Constant.TRUE : filter;
-    // A strict plan guards the date arithmetic of an unordered call. A guard here would keep a
+    // ErrorColumns guards the date arithmetic of an unordered call. A guard here would keep a
     // correlated filter from becoming a join condition.
     Predicate<Expression> needsGuard =
         invocation.order().isEmpty() ? ExpressionFailures::canFail : ExpressionFailures::needsGuard;

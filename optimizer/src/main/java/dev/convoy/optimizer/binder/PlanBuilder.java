@@ -23,7 +23,6 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.Values;
-import dev.convoy.plan.property.FailingItems;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -205,8 +204,8 @@ final class PlanBuilder {
               expression,
               guard,
               operand -> new Coalesce(List.of(operand, Constant.TRUE)),
-              this::needsGuard);
-      case Or _ -> prepareSequence(expression, guard, PlanBuilder::createNotTrue, this::needsGuard);
+              context.deferredValues::containsFailingValue);
+      case Or _ -> prepareSequence(expression, guard, PlanBuilder::createNotTrue, context.deferredValues::containsFailingValue);
       default -> {
         List<Expression> operands = expression.getOperands();
         findReusedValues(operands).forEach(values -> prepareAll(values, guard));
@@ -215,17 +214,6 @@ final class PlanBuilder {
     };
   }
 
-  /**
-   * Returns whether a deferred value of {@code operand} can fail, or reads a select-list item that
-   * can. The optimizer moves such an item under the value's guard.
-   */
-  private boolean needsGuard(Expression operand) {
-    DeferredValues values = context.deferredValues;
-    return values.containsFailingValue(operand)
-        || (isIncomplete(operand)
-            && FailingItems.dependsOnFailingItem(
-                values.getBaseColumns(values.getMissingColumns(operand, columns)), plan));
-  }
 
   private List<Expression> prepareAll(List<? extends Expression> values, Expression guard) {
     return values.stream().map(value -> prepare(value, guard)).toList();

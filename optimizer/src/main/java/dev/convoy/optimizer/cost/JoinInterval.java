@@ -141,7 +141,7 @@ public record JoinInterval(
   private static boolean isPosition(Expression value, RelationEstimate side) {
     return value.type().getPhysicalType() == PhysicalType.LONG
         && JoinEstimator.readsOnly(value, side)
-        && !ExpressionFailures.canFail(value)
+        && !ExpressionFailures.hasRaise(value)
         && !Expressions.isVolatile(value);
   }
 

@@ -72,7 +72,7 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
     PlanNode input =
-        expression instanceof Filter filter && !ExpressionFailures.canFail(filter.predicate())
+        expression instanceof Filter filter && !ExpressionFailures.hasRaise(filter.predicate())
             ? rewriteJoin(filter.input(), filter.predicate(), memo)
             : null;
     return input == null ? List.of() : List.of(expression.withInputs(List.of(input)));

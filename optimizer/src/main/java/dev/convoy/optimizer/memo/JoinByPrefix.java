@@ -48,7 +48,7 @@ final class JoinByPrefix implements ExplorationRule {
   private static boolean isOperand(Expression value, RelationEstimate side) {
     return value.type().kind() != TypeKind.CHAR
         && JoinEstimator.readsOnly(value, side)
-        && !ExpressionFailures.canFail(value);
+        && !ExpressionFailures.hasRaise(value);
   }
 
   private static PlanNode createJoin(

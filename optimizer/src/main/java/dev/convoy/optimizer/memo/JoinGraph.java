@@ -114,7 +114,7 @@ final class JoinGraph {
       long read = getRelations(Expressions.getColumns(conjunct));
       conjuncts.add(
           new Conjunct(
-              conjunct, read == 0 || ExpressionFailures.canFail(conjunct) ? subtree : read));
+              conjunct, read == 0 || ExpressionFailures.hasRaise(conjunct) ? subtree : read));
     }
     return subtree;
   }

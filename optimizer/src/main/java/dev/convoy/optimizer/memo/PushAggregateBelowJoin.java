@@ -137,7 +137,7 @@ final class PushAggregateBelowJoin implements ExplorationRule {
                           item.column(), Expressions.substitute(item.expression(), definitions)))
               .toList();
       // Below the join, an argument is also evaluated for rows without a match.
-      if (inlined.stream().anyMatch(item -> ExpressionFailures.canFail(item.expression()))) {
+      if (inlined.stream().anyMatch(item -> ExpressionFailures.hasRaise(item.expression()))) {
         return null;
       }
       List<Assignment> kept =

@@ -37,7 +37,7 @@ final class SplitDisjunctiveJoin implements ExplorationRule {
     for (Expression conjunct : pairwise.getConjuncts()) {
       if (conjunct instanceof Or or
           && or.operands().size() <= MAX_OPERAND_COUNT
-          && !ExpressionFailures.canRaise(or)
+          && !ExpressionFailures.hasRaise(or)
           && or.operands().stream().allMatch(operand -> hasKey(operand, pairwise))) {
         return pairwise.join().kind() == JoinKind.INNER
             ? List.of(createUnion(pairwise, or, memo))

@@ -54,7 +54,7 @@ final class SummarizeMarkNulls implements ExplorationRule {
     if (test == null
         || test.operator() != ComparisonOperator.EQUAL
         || !(test.right() instanceof Column value)
-        || ExpressionFailures.canFail(test)
+        || ExpressionFailures.hasRaise(test)
         || Expressions.isVolatile(test)) {
       return List.of();
     }

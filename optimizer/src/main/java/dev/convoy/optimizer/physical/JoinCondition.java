@@ -3,11 +3,9 @@ package dev.convoy.optimizer.physical;
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.evaluation.ExpressionFailures;
-import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
-import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Assignment;
@@ -59,12 +57,7 @@ record JoinCondition(
       mark = new Mark(mark.output(), Expressions.createConjunction(tests));
     }
 
-    boolean hasSafeKey =
-        conjuncts.stream()
-            .anyMatch(
-                conjunct ->
-                    JoinEstimator.findEquality(conjunct, left, right) != null
-                        && ExpressionFailures.canOnlyOverflow(conjunct));
+    
     List<JoinKey> keys = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
     List<Assignment> leftAssignments = new ArrayList<>();
@@ -73,12 +66,12 @@ record JoinCondition(
       Comparison equality = JoinEstimator.findEquality(conjunct, left, right);
       if (equality == null
           || Expressions.isVolatile(conjunct)
-          || (hasSafeKey && !ExpressionFailures.canOnlyOverflow(conjunct))) {
+          || ExpressionFailures.hasRaise(conjunct)) {
         residual.add(conjunct);
         continue;
       }
-      Expression leftValue = guardFailure(equality.left(), conjuncts, left);
-      Expression rightValue = guardFailure(equality.right(), conjuncts, right);
+      Expression leftValue = equality.left();
+      Expression rightValue = equality.right();
       boolean isNullSafe =
           equality.operator().isNullSafe() && !hasNonNullLeft.or(hasNonNullRight).test(equality);
       keys.add(
@@ -110,27 +103,6 @@ record JoinCondition(
         testKeys);
   }
 
-  /**
-   * Evaluates a failing key only on the rows that pass the conjuncts over its own side, such as a
-   * subquery's guard.
-   */
-  private static Expression guardFailure(
-      Expression key, List<Expression> conjuncts, RelationEstimate side) {
-    if (!ExpressionFailures.canFail(key)) {
-      return key;
-    }
-    List<Expression> guards =
-        conjuncts.stream()
-            .filter(
-                conjunct ->
-                    side.columns().keySet().containsAll(Expressions.getColumns(conjunct))
-                        && !Expressions.isVolatile(conjunct))
-            .toList();
-    return guards.isEmpty()
-        ? key
-        : new Case(
-            List.of(Expressions.createConjunction(guards), key, new Constant(key.type(), null)));
-  }
 
   private static boolean isNonNull(Expression value, PlanNode side, PlanningContext context) {
     return value instanceof Column column

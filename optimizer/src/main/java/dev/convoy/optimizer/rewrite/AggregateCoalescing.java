@@ -77,7 +77,7 @@ final class AggregateCoalescing {
     }
     Projection input =
         context.createProjection(
-            new PredicatePushdown(context, false)
+            new PredicatePushdown(context)
                 .rewrite(new Filter(aggregate.input(), new Or(conditions))));
     Map<Expression, Column> filters = new HashMap<>();
     List<AggregateCall> calls = new ArrayList<>();

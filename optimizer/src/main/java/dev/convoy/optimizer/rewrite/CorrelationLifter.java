@@ -175,7 +175,7 @@ final class CorrelationLifter {
     List<Expression> kept = new ArrayList<>();
     conjuncts.forEach(
         conjunct ->
-            (Predicates.readsAny(conjunct, outerColumns) || ExpressionFailures.canFail(conjunct)
+            (Predicates.readsAny(conjunct, outerColumns) || ExpressionFailures.hasRaise(conjunct)
                     ? lifted
                     : kept)
                 .add(conjunct));

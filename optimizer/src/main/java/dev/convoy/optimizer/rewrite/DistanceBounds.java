@@ -251,7 +251,7 @@ final class DistanceBounds {
                   new Interval(0, 0, limit.movePointRight(MICROSECOND_SCALE).longValueExact()))
               : amount);
     }
-    // Only a bigint near its limits overflows here, which a strict plan resolves.
+    // Only a bigint near its limits overflows here, which ErrorColumns resolves.
     Expression widened =
         outer.type().isInteger()
             ? context.factory.coerce(outer, SqlType.BIGINT, CoercionContext.IMPLICIT)

@@ -82,11 +82,7 @@ final class DomainPushdown {
     }
     return switch (node) {
       case Values values -> push(toProjections(values, context));
-      case Filter filter
-          when PlanProperties.canNodeFail(filter)
-              && !properties.isCorrelated(filter.input())
-              && !properties.isVolatile(filter) ->
-          pushIntoFailingFilter(filter);
+      
       case Filter _, Sort _, Expand _ ->
           pushIntoFirstInput(node, (input, _) -> Plans.replaceFirstInput(node, input));
       case Project project ->
@@ -185,21 +181,6 @@ final class DomainPushdown {
         bindings);
   }
 
-  /**
-   * Computes failing join operands in the uncorrelated input, where their unreached errors are
-   * suppressed.
-   */
-  private Domain.Bound pushIntoFailingFilter(Filter filter) {
-    CorrelationLifter.Lifted lifted =
-        CorrelationLifter.liftCorrelation(filter, context).orElseThrow();
-    Projection operands = context.createProjection(lifted.plan());
-    Correlation correlation =
-        Correlation.classify(lifted.conjuncts(), properties.getOutputColumns(lifted.plan()))
-            .guardOuterOperands()
-            .projectFailingOperands(operands);
-    Domain.Bound input = push(operands.build());
-    return bind(Plans.createFilter(input.plan(), correlation.getConjuncts()), input.bindings());
-  }
 
   private Domain.Bound pushIntoAggregate(Aggregate aggregate) {
     GroupedRanges grouped =

@@ -2,7 +2,6 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
@@ -118,7 +117,7 @@ final class ExistenceRewrites {
     }
     Correlation correlation =
         Correlation.classify(lifted.conjuncts(), properties.getOutputColumns(lifted.plan()))
-            .guardOuterOperands();
+            ;
     List<Comparison> bounds = correlation.inequalities();
     Comparison summarized =
         bounds.size() < 2 || !correlation.residual().isEmpty()
@@ -149,12 +148,7 @@ final class ExistenceRewrites {
     Comparison test = RangeCorrelation.countDimensions(bounds) == 1 ? null : summarized;
     List<Expression> conjuncts = new ArrayList<>(correlation.getConjuncts());
     conjuncts.removeIf(conjunct -> conjunct.equals(test));
-    // A condition on the inner row, such as the filter of a view, may protect the other conjuncts.
-    if (test != null
-        && context.isComputable(test, lifted.plan())
-        && conjuncts.stream().anyMatch(ExpressionFailures::canFail)) {
-      conjuncts.addFirst(Predicates.createTrueOrFailing(test));
-    }
+    
     Projection input = context.createProjection(Plans.createFilter(lifted.plan(), conjuncts));
     ExtremeSummary summary =
         test == null

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -63,9 +64,14 @@ public final class ExpressionSimplifier {
     Cancellation.checkCancellation();
     return Predicates.isLeaf(expression)
         ? expression
-        : Expressions.rewrite(
-            ConstantEvaluator.foldConstants(expression, literalColumns, evaluation),
-            this::simplifyNode);
+        : simplifyTree(ConstantEvaluator.foldConstants(expression, literalColumns, evaluation));
+  }
+
+  /** Skips expressions whose errors are caught, since an identity may add or remove an error. */
+  private Expression simplifyTree(Expression node) {
+    return Predicates.isLeaf(node) || DeferredErrors.catchesErrors(node)
+        ? node
+        : simplifyNode(node.withOperands(node.getOperands().stream().map(this::simplifyTree).toList()));
   }
 
   /** Simplifies a predicate of which only "true" is observed, and returns its conjuncts. */
@@ -133,7 +139,7 @@ public final class ExpressionSimplifier {
                 new Coalesce(
                     List.of(
                         new Comparison(ComparisonOperator.NOT_EQUAL, left, right), Constant.TRUE)))
-        || !Predicates.isPure(branches)) {
+        || !Predicates.isTotal(branches)) {
       return null;
     }
     Expression rest =
@@ -324,7 +330,7 @@ public final class ExpressionSimplifier {
     }
     List<Expression> common = new ArrayList<>(Expressions.getConjuncts(operands.getFirst()));
     operands.forEach(operand -> common.retainAll(Expressions.getConjuncts(operand)));
-    common.removeIf(conjunct -> !Predicates.isPure(conjunct));
+    common.removeIf(conjunct -> !Predicates.isTotal(conjunct));
     if (common.isEmpty()) {
       return expression;
     }

@@ -2,10 +2,6 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.plan.evaluation.DeferredErrors;
-import dev.convoy.plan.evaluation.ExpressionFailures;
-import dev.convoy.plan.expression.Coalesce;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
@@ -13,7 +9,6 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Apply;
-import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
@@ -180,12 +175,11 @@ final class FormGenerator {
     List<Expression> conjuncts = new ArrayList<>(Expressions.getConjuncts(apply.guard()));
     conjuncts.addAll(lifted.conjuncts());
     conjuncts.addAll(Expressions.getConjuncts(apply.condition()));
-    Projection operands = context.createProjection(lifted.plan());
+    
     Correlation correlation =
         Correlation.classify(conjuncts, properties.getOutputColumns(lifted.plan()))
-            .guardOuterOperands()
-            .projectFailingOperands(operands);
-    PlanNode inner = suppressUnreachedErrors(operands.build());
+            ;
+    PlanNode inner = suppressUnreachedErrors(lifted.plan());
     List<Form> forms = new ArrayList<>();
     if (!canSummarize(inner, correlation)) {
       addJoinForms(inner, correlation, forms);
@@ -286,7 +280,7 @@ final class FormGenerator {
     PlanNode right =
         keys.isEmpty()
             ? lifted.plan()
-            : new PredicatePushdown(context, false)
+            : new PredicatePushdown(context)
                 .rewrite(Plans.createFilter(lifted.plan(), keys));
     conjuncts.addAll(0, Expressions.getConjuncts(apply.guard()));
     // An outer row that fails a conjunct on outer columns has no match, so it needs no binding.
@@ -303,84 +297,14 @@ final class FormGenerator {
         createJoin(
             inner.plan(),
             Correlation.classify(conjuncts, properties.getOutputColumns(inner.plan()))
-                .guardOuterOperands()
+                
                 .getConjuncts()));
   }
 
   private PlanNode createJoin(PlanNode inner, List<Expression> conjuncts) {
-    Mark mark = apply.mark();
-    List<Expression> failingOperands =
-        mark == null ? List.of() : listFailingOperands(mark.test(), inner);
-    if (mark != null && !failingOperands.isEmpty()) {
-      return createJoinWithDeferredErrors(inner, conjuncts, mark, failingOperands);
-    }
-    if (mark != null) {
-      mark =
-          new Mark(
-              mark.output(),
-              Predicates.replaceTopDown(
-                  mark.test(),
-                  part ->
-                      context.readsOutput(part, inner)
-                          ? Optional.empty()
-                          : Optional.of(
-                              ExpressionFailures.canFail(part)
-                                  ? Predicates.createGuarded(apply.guard(), part)
-                                  : part)));
-    }
-    Join join =
-        new Join(apply.kind(), outerRows, inner, Expressions.createConjunction(conjuncts), mark);
+    Join join = new Join(apply.kind(), outerRows, inner, Expressions.createConjunction(conjuncts), apply.mark());
     return new PerKeyEvaluation(context).narrowComparisons(join);
   }
 
-  /** Returns the outer operands that can fail, if {@code test} consists of equalities. */
-  private List<Expression> listFailingOperands(Expression test, PlanNode inner) {
-    List<Expression> conjuncts = Expressions.getConjuncts(test);
-    return Expressions.isVolatile(test)
-            || !conjuncts.stream()
-                .allMatch(
-                    conjunct ->
-                        conjunct instanceof Comparison comparison
-                            && comparison.operator() == ComparisonOperator.EQUAL
-                            && comparison.getOperands().stream()
-                                .allMatch(
-                                    operand ->
-                                        !context.readsOutput(operand, inner)
-                                            || Predicates.isPure(operand)))
-        ? List.of()
-        : conjuncts.stream()
-            .flatMap(conjunct -> conjunct.getOperands().stream())
-            .filter(ExpressionFailures::canFail)
-            .toList();
-  }
 
-  /**
-   * A join hashes only operands that cannot fail. An operand that fails becomes NULL, and raises
-   * its error if it makes the mark NULL, which it does only if the subquery has a row to compare.
-   */
-  private PlanNode createJoinWithDeferredErrors(
-      PlanNode inner, List<Expression> conjuncts, Mark mark, List<Expression> failingOperands) {
-    Column matched = context.copyColumn(mark.output());
-    Expression test =
-        Predicates.replaceTopDown(
-            mark.test(),
-            part ->
-                failingOperands.contains(part)
-                    ? Optional.of(
-                        DeferredErrors.createTry(Predicates.createGuarded(apply.guard(), part)))
-                    : Optional.empty());
-    Join join =
-        new Join(
-            apply.kind(),
-            outerRows,
-            inner,
-            Expressions.createConjunction(conjuncts),
-            new Mark(matched, test));
-    List<Expression> results = new ArrayList<>(List.of(matched));
-    failingOperands.forEach(
-        operand -> results.add(DeferredErrors.createRaise(DeferredErrors.createErrorOf(operand))));
-    return Plans.appendColumns(
-        new PerKeyEvaluation(context).narrowComparisons(join),
-        List.of(new Assignment(mark.output(), new Coalesce(List.copyOf(results)))));
-  }
 }

@@ -2,7 +2,6 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -40,13 +39,13 @@ final class JoinPushdown {
   private final RewriteContext context;
   private final PlanProperties properties;
   private final PredicatePushdown pushdown;
-  private final boolean movesFailingConjuncts;
+  
 
-  JoinPushdown(RewriteContext context, PredicatePushdown pushdown, boolean movesFailingConjuncts) {
+  JoinPushdown(RewriteContext context, PredicatePushdown pushdown) {
     this.context = context;
     this.properties = context.properties;
     this.pushdown = pushdown;
-    this.movesFailingConjuncts = movesFailingConjuncts;
+    
   }
 
   PlanNode pushIntoJoin(Join join, List<Expression> conjuncts, OuterScope scope) {
@@ -117,25 +116,9 @@ final class JoinPushdown {
       boolean filtersLeft = kind == JoinKind.INNER || kind == JoinKind.SEMI;
       List<Expression> leftConjuncts = new ArrayList<>();
       if (filtersLeft) {
-        leftConjuncts.addAll(removeMovable(condition, this::belongsToLeft, !isDependent));
+        leftConjuncts.addAll(removeMovable(condition, this::belongsToLeft));
       }
-      List<Expression> protectedConjuncts = listProtectedConjuncts();
-      // A conjunct that can fail stays above EXCEPT, which may remove the rows that it fails on.
-      leftConjuncts.addAll(
-          removeMovable(
-              above,
-              conjunct -> belongsToLeft(conjunct) && !protectedConjuncts.contains(conjunct),
-              isDependent || kind != JoinKind.ANTI));
-      // A copy that cannot fail still reduces the left input, and protects its expressions.
-      for (Expression conjunct : protectedConjuncts) {
-        if (readsFailingItem(conjunct, original.left())) {
-          continue;
-        }
-        leftConjuncts.addAll(
-            context.simplifier.simplifyToConjuncts(Predicates.createTrueOrFailing(conjunct)));
-        // The copy hides that the conjunct rejects NULLs, which reduces outer joins.
-        leftConjuncts.addAll(listNullTests(conjunct));
-      }
+      leftConjuncts.addAll(removeMovable(above, this::belongsToLeft));
       // A comparison with an uncorrelated value joins the condition, where it becomes a runtime
       // filter.
       boolean isCorrelatedValue =
@@ -144,13 +127,8 @@ final class JoinPushdown {
               && Plans.hasExactlyOneRow(original.right());
       if (kind == JoinKind.INNER && !isCorrelatedValue) {
         condition.addAll(
-            removeMovable(above, conjunct -> !protectedConjuncts.contains(conjunct), !isDependent));
-        // A failing equality must be in the condition to serve as a key; otherwise the join is a
-        // cross product.
-        List<Expression> keys =
-            above.stream().filter(conjunct -> !isDependent && isJoinKey(conjunct)).toList();
-        above.removeAll(keys);
-        condition.addAll(keys);
+            removeMovable(above, _ -> true));
+        
       }
       if (filtersLeft) {
         leftConjuncts.addAll(deriveFromDisjunctions(original.left()));
@@ -163,12 +141,12 @@ final class JoinPushdown {
       List<Expression> rightConjuncts =
           new ArrayList<>(
               removeMovable(
-                  condition, conjunct -> !context.readsOutput(conjunct, left), !isDependent));
+                  condition, conjunct -> !context.readsOutput(conjunct, left)));
       rightConjuncts.addAll(
           pushdown.infer(condition, context.ranges.getRanges(left), original.right()));
       rightConjuncts.addAll(deriveFromDisjunctions(original.right()));
       rightConjuncts.addAll(deriveNotNull(original.right()));
-      if (kind == JoinKind.SEMI && !isDependent && movesFailingConjuncts) {
+      if (kind == JoinKind.SEMI && !isDependent) {
         rightConjuncts.addAll(copyToIntersectedInput(leftConjuncts));
       }
       PlanNode right = pushdown.push(original.right(), rightConjuncts, rightScope);
@@ -187,77 +165,9 @@ final class JoinPushdown {
           Plans.appendColumns(isDependent ? result : Plans.toJoin(result), constantMark), above);
     }
 
-    /**
-     * Returns the conjuncts with a division or cast that follow a condition on an uncorrelated
-     * scalar subquery. PostgreSQL treats its value as a constant, so that condition protects them.
-     * Inside another subquery, they would become residuals of its correlation and compare all
-     * pairs.
-     */
-    private List<Expression> listProtectedConjuncts() {
-      PlanNode subquery = original.right();
-      if (!isDependent
-          || scope.isSubquery()
-          || properties.isCorrelated(subquery)
-          || !(kind == JoinKind.SINGLE
-              || ((kind == JoinKind.INNER || kind == JoinKind.LEFT)
-                  && properties.isUnique(subquery, Set.of())))) {
-        return List.of();
-      }
-      boolean hasCondition = original.kind() == JoinKind.INNER;
-      List<Expression> following =
-          above.stream().dropWhile(conjunct -> !hasCondition && belongsToLeft(conjunct)).toList();
-      // A conjunct on a failing item is sorted first, as if it could not fail.
-      return above.stream()
-          .filter(
-              conjunct ->
-                  ((movesFailingConjuncts
-                              && following.contains(conjunct)
-                              && !ExpressionFailures.canOnlyOverflow(conjunct))
-                          || (!following.isEmpty() && readsFailingItem(conjunct, original.left())))
-                      && !Expressions.isVolatile(conjunct)
-                      && readsOneLeftRelation(conjunct))
-          .toList();
-    }
 
-    /** Returns conjuncts of IS NOT NULL tests that {@code conjunct} implies. */
-    private static List<Expression> listNullTests(Expression conjunct) {
-      Set<Column> columns = Expressions.getColumns(conjunct);
-      List<Expression> tests =
-          columns.stream()
-              .filter(column -> Nullability.rejectsNull(conjunct, Set.of(column)))
-              .map(Predicates::createIsNotNull)
-              .toList();
-      return tests.isEmpty() && columns.size() > 1 && Nullability.rejectsNull(conjunct, columns)
-          ? List.of(new Or(columns.stream().map(Predicates::createIsNotNull).toList()))
-          : tests;
-    }
 
-    /**
-     * Returns whether {@code conjunct} reads a division or cast of a select list at {@code node}.
-     */
-    private static boolean readsFailingItem(Expression conjunct, PlanNode node) {
-      return switch (node) {
-        case Filter filter -> readsFailingItem(conjunct, filter.input());
-        case Project project -> {
-          Map<Column, Expression> items = Plans.getDefinitions(project);
-          yield Expressions.getColumns(conjunct).stream()
-                  .map(column -> items.getOrDefault(column, column))
-                  .anyMatch(item -> !ExpressionFailures.canOnlyOverflow(item))
-              || readsFailingItem(Expressions.substitute(conjunct, items), project.input());
-        }
-        default -> false;
-      };
-    }
 
-    /** A conjunct on several relations may be the key of their join, which it has to reach. */
-    private boolean readsOneLeftRelation(Expression conjunct) {
-      return Plans.containsMatch(
-          original.left(),
-          node ->
-              context.isComputable(conjunct, node)
-                  && !Plans.containsMatch(
-                      node, part -> part instanceof Join || part instanceof Apply));
-    }
 
     /** A filter of INTERSECT precedes the select lists of both operands. */
     private List<Expression> copyToIntersectedInput(List<Expression> leftConjuncts) {
@@ -275,7 +185,7 @@ final class JoinPushdown {
           .filter(
               copy ->
                   context.isComputable(copy, original.right())
-                      && pushdown.canMoveBelow(copy, original.right()))
+                      && Predicates.isPure(copy))
           .toList();
     }
 
@@ -287,7 +197,7 @@ final class JoinPushdown {
       // The guard only prevents errors: no row that it excludes reads the subquery's result.
       if (!guard.equals(Constant.TRUE)
           && kind != JoinKind.SINGLE
-          && !(context.keepsItemGuards && GuardedItems.guardsFailingItem(original, context))
+          
           && !properties.canFail(original.right())
           && condition.stream().allMatch(Predicates::isPure)
           && (mark == null || Predicates.isPure(mark.test()))) {
@@ -327,14 +237,6 @@ final class JoinPushdown {
       mark = null;
     }
 
-    private boolean isJoinKey(Expression conjunct) {
-      Comparison key =
-          Correlation.findOrientedComparison(
-              conjunct, properties.getOutputColumns(original.right()));
-      return key != null
-          && Predicates.isEquality(key.operator())
-          && context.readsOutput(key.right(), original.left());
-    }
 
     /**
      * Returns IS NOT NULL for the columns that an outer join in {@code input} extends and the
@@ -369,14 +271,12 @@ final class JoinPushdown {
     }
 
     private List<Expression> removeMovable(
-        List<Expression> conjuncts, Predicate<Expression> isSelected, boolean allowsFailure) {
+        List<Expression> conjuncts, Predicate<Expression> isSelected) {
       List<Expression> removed = new ArrayList<>();
       for (Iterator<Expression> iterator = conjuncts.iterator(); iterator.hasNext(); ) {
         Expression conjunct = iterator.next();
         if (isSelected.test(conjunct)
-            && ((allowsFailure && movesFailingConjuncts)
-                ? !Expressions.isVolatile(conjunct)
-                : Predicates.isPure(conjunct))) {
+            && Predicates.isPure(conjunct)) {
           removed.add(conjunct);
           iterator.remove();
         }

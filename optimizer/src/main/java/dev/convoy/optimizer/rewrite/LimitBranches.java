@@ -1,6 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -10,7 +10,6 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Limit;
-import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.types.ImmutableLists;
@@ -108,14 +107,11 @@ final class LimitBranches {
   }
 
   /**
-   * The values are now also computed for the rejected row. A strict plan resolves the overflow of a
-   * distance.
+   * The values are now also computed for the rejected row.
    */
   private static boolean hasFailingValue(Limit limit) {
     return limit.input() instanceof Project project
-        && NodeExpressions.getExpressions(project).stream()
-            .anyMatch(
-                value -> ExpressionFailures.canFail(value) && !Distance.isAbsoluteDistance(value));
+        && PlanProperties.canNodeFail(project);
   }
 
   /**

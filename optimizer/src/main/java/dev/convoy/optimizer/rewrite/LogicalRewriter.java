@@ -8,7 +8,6 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -28,7 +27,7 @@ public final class LogicalRewriter {
         canonicalizer.rewrite(
             RepeatedAggregates.shareAggregates(
                 Plans.rewriteBottomUp(
-                    TimeDifferenceSpeculation.rewrite(boundPlan, context),
+                    boundPlan,
                     node -> UncorrelatedScalars.rewrite(node, context)),
                 context),
             true);
@@ -38,7 +37,7 @@ public final class LogicalRewriter {
             .toList();
     List<Column> required =
         boundPlan.getOutputColumns().stream().map(canonicalizer::getSource).toList();
-    plan = normalizeAndMoveItems(plan, required, context);
+    plan = normalize(plan, required, context);
     plan = applyRule(plan, new SpoolRestriction(context)::rewrite, required, context);
     plan = applyRule(plan, new SpoolKeyRestriction(context)::rewrite, required, context);
     plan = applyRule(plan, new ZeroCounts(plan, required, context)::rewrite, required, context);
@@ -59,29 +58,6 @@ public final class LogicalRewriter {
         : new Project(plan, results);
   }
 
-  /** Normalizes {@code original}, and moves its failing select-list items to their readers. */
-  private static PlanNode normalizeAndMoveItems(
-      PlanNode original, List<Column> required, RewriteContext context) {
-    context.keepsItemGuards = true;
-    PlanNode plan = normalize(original, required, context);
-    context.keepsItemGuards = false;
-    PlanNode moved = LateEvaluation.rewrite(plan, context);
-    PlanNode guarded = GuardedItems.rewrite(moved, required, context);
-    // An item that has passed a filter may now pass the nodes above it.
-    PlanNode late =
-        Plans.isSameNode(guarded, moved)
-            ? moved
-            : LateEvaluation.rewrite(
-                ColumnPruning.pruneColumns(guarded, required, context), context);
-    if (!Plans.isSameNode(late, plan)) {
-      plan = ColumnPruning.pruneColumns(late, required, context);
-    }
-    // The second normalization removes the guards that only the items needed.
-    Predicate<PlanNode> hasItemGuard = node -> GuardedItems.guardsFailingItem(node, context);
-    return Plans.containsMatch(original, hasItemGuard) || Plans.containsMatch(plan, hasItemGuard)
-        ? normalize(plan, required, context)
-        : plan;
-  }
 
   /**
    * Rewrites the lookups that would compare all pairs of rows into forms that have keys or ranges.
@@ -111,9 +87,7 @@ public final class LogicalRewriter {
     return plan;
   }
 
-  /**
-   * Follows the last normalization, which would move conjuncts that can fail below the new joins.
-   */
+  
   private static PlanNode joinKeyLists(PlanNode plan, RewriteContext context) {
     return Plans.rewriteBottomUp(plan, node -> KeyListJoins.rewrite(node, context));
   }
@@ -126,6 +100,6 @@ public final class LogicalRewriter {
 
   private static PlanNode normalize(PlanNode plan, List<Column> required, RewriteContext context) {
     return ColumnPruning.pruneColumns(
-        new PredicatePushdown(context, true).rewrite(plan), required, context);
+        new PredicatePushdown(context).rewrite(plan), required, context);
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
@@ -86,10 +87,9 @@ final class PerKeyEvaluation {
                     !Predicates.isLeaf(part)
                             && context.readsOutput(part, source)
                             && context.isComputable(part, source)
-                            && Predicates.isPure(part)
+                            && Predicates.isTotal(part)
                             && Nullability.isNullOn(part, columns)
-                        ? Optional.of(projection.addColumn("per_key", part))
-                        : Optional.empty()));
+                        ? Optional.of(projection.addColumn("per_key", part)) : Optional.of(part).filter(DeferredErrors::catchesErrors)));
   }
 
   private static boolean isGrouped(PlanNode node) {

@@ -2,7 +2,6 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -56,17 +55,10 @@ import java.util.stream.Collectors;
 final class PredicatePushdown {
   private final RewriteContext context;
   private final JoinPushdown joins;
-  private final boolean movesFailingConjuncts;
-
-  /**
-   * @param movesFailingConjuncts whether a conjunct that can fail moves below a join, as it does in
-   *     PostgreSQL. It must be false once subqueries have become joins, whose inputs hold rows that
-   *     nested evaluation never reads.
-   */
-  PredicatePushdown(RewriteContext context, boolean movesFailingConjuncts) {
-    this.context = context;
-    this.movesFailingConjuncts = movesFailingConjuncts;
-    this.joins = new JoinPushdown(context, this, movesFailingConjuncts);
+  
+PredicatePushdown(RewriteContext context) {
+this.context = context;
+this.joins = new JoinPushdown(context, this);
   }
 
   PlanNode rewrite(PlanNode plan) {
@@ -162,7 +154,7 @@ final class PredicatePushdown {
     RangeAnalysis.addRanges(conjuncts, ranges);
     for (Expression conjunct :
         RangeAnalysis.mergeRanges(conjuncts, context.ranges.getRanges(input))) {
-      List<Expression> target = Predicates.isPure(conjunct) ? kept : impure;
+      List<Expression> target = Predicates.isTotal(conjunct) ? kept : impure;
       boolean isImplied =
           context.ranges.isImpliedCheck(conjunct, ranges)
               || (conjunct instanceof Not(IsNull(Column column))
@@ -219,51 +211,20 @@ final class PredicatePushdown {
                           || (keys.contains(column)
                               && (isPlainComparison || column.type().isEqualityIdentity())));
         };
-    // A conjunct that stays above may protect one that can fail.
-    boolean movesAll = conjuncts.stream().allMatch(keepsGroups);
-    return pushIntoFirstInput(
-        node,
-        conjuncts,
-        conjunct ->
-            movesAll
-                ? canMoveBelow(conjunct, node)
-                : Predicates.isPure(conjunct) && keepsGroups.test(conjunct),
-        scope);
+    return pushIntoFirstInput(node, conjuncts, keepsGroups.and(Predicates::isPure), scope);
   }
 
-  /**
-   * Returns whether {@code conjunct} may be evaluated on the input rows of {@code node}. One that
-   * can fail then precedes the select lists below, as in PostgreSQL, but must not precede a
-   * correlation.
-   */
-  boolean canMoveBelow(Expression conjunct, PlanNode node) {
-    return Predicates.isPure(conjunct)
-        || (movesFailingConjuncts
-            && !Expressions.isVolatile(conjunct)
-            && context.isComputable(conjunct, node)
-            && !context.properties.isCorrelated(node));
-  }
+  
 
   private PlanNode pushIntoProject(Project project, List<Expression> conjuncts, OuterScope scope) {
     Map<Column, Expression> definitions = Plans.getDefinitions(project);
-    // A failing select list must stay above the correlation that selects its rows.
-    Set<Column> pinned = new HashSet<>();
-    if (!movesFailingConjuncts || context.properties.isCorrelated(project.input())) {
-      definitions.forEach(
-          (column, definition) -> {
-            if (ExpressionFailures.canFail(definition)) {
-              pinned.add(column);
-            }
-          });
-    }
     List<Expression> moved = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       Expression inlined = Expressions.substitute(conjunct, definitions);
       if (inlined.equals(conjunct) && !Expressions.isVolatile(conjunct)) {
         moved.add(conjunct);
-      } else if (!Expressions.isVolatile(inlined)
-          && !Predicates.readsAny(conjunct, pinned)
+      } else if (Predicates.isPure(inlined)
           && Expressions.isSmall(inlined)) {
         moved.addAll(context.simplifier.simplifyToConjuncts(inlined));
       } else {
@@ -277,7 +238,7 @@ final class PredicatePushdown {
   private PlanNode pushIntoUnion(UnionAll union, List<Expression> conjuncts, OuterScope scope) {
     Expression moved =
         Expressions.createConjunction(
-            conjuncts.stream().filter(conjunct -> canMoveBelow(conjunct, union)).toList());
+            conjuncts.stream().filter(Predicates::isPure).toList());
     List<PlanNode> inputs = new ArrayList<>();
     for (int branch = 0; branch < union.inputs().size(); branch++) {
       Map<Column, Column> sources = Plans.getBranchColumns(union, branch);
@@ -289,6 +250,6 @@ final class PredicatePushdown {
     }
     return createFilter(
         union.withInputs(List.copyOf(inputs)),
-        conjuncts.stream().filter(conjunct -> !canMoveBelow(conjunct, union)).toList());
+        conjuncts.stream().filter(conjunct -> !Predicates.isPure(conjunct)).toList());
   }
 }

@@ -1,9 +1,7 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Case;
-import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -49,15 +47,6 @@ public final class Predicates {
         : new Case(List.of(guard, value, createNull(value.type())));
   }
 
-  /** Returns a predicate that cannot fail, and is true where {@code condition} is true or fails. */
-  static Expression createTrueOrFailing(Expression condition) {
-    return ExpressionFailures.canFail(condition)
-        ? new Coalesce(
-            List.of(
-                DeferredErrors.createTry(new Coalesce(List.of(condition, Constant.FALSE))),
-                Constant.TRUE))
-        : condition;
-  }
 
   static boolean readsAny(Expression expression, Set<Column> columns) {
     return Expressions.containsMatch(
@@ -72,6 +61,11 @@ public final class Predicates {
 
   /** Returns whether {@code expression} may be evaluated on additional rows, or more than once. */
   static boolean isPure(Expression expression) {
+    return !ExpressionFailures.hasRaise(expression) && !Expressions.isVolatile(expression);
+  }
+
+  /** Returns whether {@code expression} is pure, and has a value for every row. */
+  static boolean isTotal(Expression expression) {
     return !ExpressionFailures.canFail(expression) && !Expressions.isVolatile(expression);
   }
 

@@ -37,14 +37,13 @@ record RangeCorrelation(
     return CorrelationLifter.liftCorrelation(input, context)
         .flatMap(
             lifted -> {
-              Projection operands = context.createProjection(lifted.plan());
+              
               Correlation correlation =
                   Correlation.classify(
                           ImmutableLists.concatenate(
                               Expressions.getConjuncts(guard), lifted.conjuncts()),
                           context.properties.getOutputColumns(lifted.plan()))
-                      .guardOuterOperands()
-                      .projectFailingOperands(operands);
+                      ;
               if (!correlation.residual().isEmpty()
                   || correlation.inequalities().isEmpty()
                   || countDimensions(correlation.inequalities()) > MAX_DIMENSION_COUNT) {
@@ -52,7 +51,7 @@ record RangeCorrelation(
               }
               return Optional.of(
                   new RangeCorrelation(
-                      operands.build(),
+                      lifted.plan(),
                       Expressions.createConjunction(correlation.outerConjuncts()),
                       correlation.equalities(),
                       groupBounds(correlation.inequalities())));

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.property.PlanProperties;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
@@ -26,9 +27,7 @@ import java.util.Set;
 
 /**
  * Evaluates equal aggregations, windows and limits of a bound plan once if their results depend on
- * the order of their input, as for a view with a floating-point sum that a query names twice. The
- * filters of the readers then no longer protect the input from errors, which a strict plan
- * resolves.
+ * the order of their input, as for a view with a floating-point sum that a query names twice.
  */
 final class RepeatedAggregates {
   private final RewriteContext context;
@@ -55,13 +54,9 @@ final class RepeatedAggregates {
     return result;
   }
 
-  /** Returns an equivalent plan in which no such subplan that can fail equals another one. */
-  static PlanNode separateFailingAggregates(PlanNode plan, RewriteContext context) {
-    return new RepeatedAggregates(plan, context).addDistinctTags(plan);
-  }
 
   private void countOccurrences(PlanNode node) {
-    if (dependsOnInputOrder(node)
+    if (dependsOnInputOrder(node, context.properties)
         && !context.properties.isCorrelated(node)
         && !context.properties.isVolatile(node)
         && isSelfContained(node, Set.of())) {
@@ -72,22 +67,22 @@ final class RepeatedAggregates {
     node.getInputs().forEach(this::countOccurrences);
   }
 
-  private boolean dependsOnInputOrder(PlanNode node) {
+  static boolean dependsOnInputOrder(PlanNode node, PlanProperties properties) {
     return switch (node) {
       case Aggregate aggregate -> aggregate.aggregates().stream().anyMatch(Determinism::canDiffer);
       case Window window ->
           window.calls().stream().anyMatch(Determinism::dependsOnOrderOfPeers)
-              && hasTies(window.input(), window.partitionKeys(), window.order());
-      case TopNPerKey top -> hasTies(top.input(), top.keys(), top.order());
-      case Limit limit -> !limit.withTies() && hasTies(limit.input(), List.of(), limit.order());
+              && hasTies(properties, window.input(), window.partitionKeys(), window.order());
+      case TopNPerKey top -> hasTies(properties, top.input(), top.keys(), top.order());
+      case Limit limit -> !limit.withTies() && hasTies(properties, limit.input(), List.of(), limit.order());
       default -> false;
     };
   }
 
-  private boolean hasTies(PlanNode input, List<Column> keys, List<SortKey> order) {
+  private static boolean hasTies(PlanProperties properties, PlanNode input, List<Column> keys, List<SortKey> order) {
     Set<Column> columns = new HashSet<>(keys);
     order.forEach(key -> columns.add(key.column()));
-    return !context.properties.isUnique(input, columns);
+    return !properties.isUnique(input, columns);
   }
 
   private static boolean isSelfContained(PlanNode node, Set<Integer> spoolIds) {
@@ -128,15 +123,4 @@ final class RepeatedAggregates {
         : reader;
   }
 
-  /** The tag is an unread input column, which pruning removes. */
-  private PlanNode addDistinctTags(PlanNode original) {
-    PlanNode node = Plans.mapInputs(original, this::addDistinctTags);
-    if (!isRepeated(original) || !context.properties.canFail(original)) {
-      return node;
-    }
-    Projection input = context.createProjection(node.getInputs().getFirst());
-    input.addColumn("tag", Predicates.createBigint(context.ids.allocateId()));
-    return Plans.selectColumns(
-        Plans.replaceFirstInput(node, input.build()), node.getOutputColumns());
-  }
 }

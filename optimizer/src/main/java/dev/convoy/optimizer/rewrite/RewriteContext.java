@@ -29,8 +29,7 @@ final class RewriteContext {
   /** The spools that {@link RepeatedAggregates} has introduced. */
   final Set<Integer> repeatedSpoolIds = new HashSet<>();
 
-  /** Whether {@link GuardedItems} has yet to run, and needs the guards of subqueries. */
-  boolean keepsItemGuards;
+  
 
   RewriteContext(IdAllocator ids, EvaluationContext evaluation) {
     this.ids = ids;

@@ -50,7 +50,7 @@ final class SpoolRestriction {
         ? node
         : new With(
             with.spoolId(),
-            new PredicatePushdown(context, false)
+            new PredicatePushdown(context)
                 .rewrite(Plans.createFilter(with.producer(), conjuncts)),
             with.body());
   }

@@ -57,8 +57,7 @@ final class SubqueryNormalizer {
                 });
     result = rewriteScalarAggregates(result, new ConditionalArguments(context)::convertToFilters);
     result = new AggregateCoalescing(context).coalesceAggregates(result);
-    result = separateOuterConditions(result);
-    result = rewriteScalarAggregates(result, new ErrorDeferral(context)::deferErrors);
+    
     result = rewriteScalarAggregates(result, new CorrelationSplitting(context)::split);
     return rewriteScalarAggregates(result, this::groupScalarAggregate);
   }
@@ -197,48 +196,16 @@ final class SubqueryNormalizer {
         || new RangeJoins(context).findForAggregate(aggregate, Constant.TRUE).isPresent()) {
       return apply;
     }
-    return joinGroup(apply, aggregate.input(), aggregate.aggregates(), Constant.TRUE);
-  }
-
-  /**
-   * Makes a condition on the outer row filter the domain instead of widening it, if the join with
-   * the domain then removes the unread inner rows, whose errors would otherwise be caught. Nested
-   * subqueries are skipped: one that can fail would prevent a range join of the enclosing level.
-   */
-  private PlanNode separateOuterConditions(PlanNode plan) {
-    PlanNode node =
-        plan instanceof Apply original
-            ? Plans.replaceFirstInput(plan, separateOuterConditions(original.left()))
-            : Plans.mapInputs(plan, this::separateOuterConditions);
-    if (!(node instanceof Apply apply
-        && Plans.findScalarAggregate(apply) instanceof Aggregate aggregate)) {
-      return node;
-    }
-    return new ErrorDeferral(context)
-        .findSeparableCondition(apply, aggregate)
-        .map(split -> joinGroup(apply, split.rest(), aggregate.aggregates(), split.condition()))
-        .orElse(apply);
-  }
-
-  /**
-   * Appends {@code calls} over {@code rows} to the outer rows of {@code apply}. Those that fail
-   * {@code condition} get the results for an empty input.
-   */
-  private PlanNode joinGroup(
-      Apply apply, PlanNode rows, List<AggregateCall> calls, Expression condition) {
-    EmptyGroups groups = EmptyGroups.prepare(calls, context);
-    Projection input = context.createProjection(rows);
+    
+    EmptyGroups groups = EmptyGroups.prepare(aggregate.aggregates(), context);
+Projection input = context.createProjection(aggregate.input());
     Column key = input.addColumn("group", Constant.TRUE);
     return groups.restore(
         new Apply(
             JoinKind.LEFT,
             apply.left(),
             Plans.createAggregate(input.build(), List.of(key), groups.calls()),
-            condition,
-            null,
-            condition.equals(Constant.TRUE)
-                ? apply.guard()
-                : Predicates.createGuarded(apply.guard(), condition)));
+            Constant.TRUE, null, apply.guard()));
   }
 
   /**

@@ -8,7 +8,6 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
-import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
@@ -29,8 +28,7 @@ import java.util.Set;
  * <pre>Apply[SINGLE](R, S) = Apply[LEFT](R, Aggregate[any_value, count](S))</pre>
  *
  * A comparison with its value then becomes a join that can be reordered and that filters a scan. A
- * count above 1 raises 21000 even if R is empty, so that error is speculative: the statement runs
- * again with the result of {@link #requireOuterRow}.
+ * count above 1 raises 21000 even if R is empty; {@link ErrorColumns} then decides whether a row reads it.
  */
 final class UncorrelatedScalars {
   private UncorrelatedScalars() {}
@@ -55,12 +53,13 @@ final class UncorrelatedScalars {
     return new Apply(JoinKind.LEFT, apply.left(), value, Constant.TRUE, null, Constant.TRUE);
   }
 
-  /** Returns an equivalent of the bound {@code node} to which {@link #rewrite} does not apply. */
-  static PlanNode requireOuterRow(PlanNode node, RewriteContext context) {
-    return node instanceof Apply apply && isApplicable(apply, context)
-        ? new Apply(
-            apply.kind(), apply.left(), apply.right(), Constant.TRUE, null, new Not(Constant.FALSE))
-        : node;
+
+  /** Returns the error of a scalar subquery with {@code rowCount} rows, as a value. */
+  static Expression createCardinalityError(Column rowCount) {
+    return DeferredErrors.createError(
+        new Comparison(ComparisonOperator.GREATER, rowCount, Predicates.createBigint(1)),
+        SqlState.CARDINALITY_VIOLATION,
+        "more than one row returned by a subquery used as an expression");
   }
 
   private static boolean isApplicable(Apply apply, RewriteContext context) {
@@ -76,12 +75,7 @@ final class UncorrelatedScalars {
    * Returns a condition that is true, or raises 21000. The optimizer assumes that it cannot fail.
    */
   private static Expression createCardinalityCheck(Column rowCount) {
-    Call raise =
-        (Call)
-            DeferredErrors.createRaise(
-                new Comparison(ComparisonOperator.GREATER, rowCount, Predicates.createBigint(1)),
-                SqlState.CARDINALITY_VIOLATION,
-                "more than one row returned by a subquery used as an expression");
+    Call raise = (Call) DeferredErrors.createRaise(createCardinalityError(rowCount));
     return new IsNull(
         new Call(
             new FunctionSignature(

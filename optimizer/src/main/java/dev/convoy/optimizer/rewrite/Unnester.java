@@ -200,7 +200,7 @@ final class Unnester {
           forms.size() == 1 ? mode : form.usesDomain() ? Mode.WITH_DOMAIN : Mode.WITHOUT_DOMAIN;
       PlanNode body =
           ColumnPruning.pruneColumns(
-              new PredicatePushdown(context, false)
+              new PredicatePushdown(context)
                   .rewrite(renumberSpools(form.plan(), apply.right())),
               columns,
               context);

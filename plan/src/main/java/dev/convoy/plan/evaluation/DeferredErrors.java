@@ -49,15 +49,20 @@ public final class DeferredErrors {
    * Returns a boolean that raises an error where {@code condition} is true, and is NULL elsewhere.
    */
   public static Expression createRaise(Expression condition, SqlState state, String message) {
-    return createRaise(
-        new Case(
-            List.of(
-                condition,
-                new Constant(SqlType.TEXT, encodeError(state, message)),
-                new Constant(SqlType.TEXT, null))));
+    return createRaise(createError(condition, state, message));
   }
 
-  /** Returns the value of {@code expression}, which the optimizer then treats as able to fail. */
+  /** Returns an encoded error where {@code condition} is true, and NULL elsewhere. */
+  public static Expression createError(Expression condition, SqlState state, String message) {
+    return new Case(List.of(condition, new Constant(SqlType.TEXT, encodeError(state, message)), new Constant(SqlType.TEXT, null)));
+  }
+
+  /** Returns an expression that raises {@code error}, and is {@code value} if that is NULL. */
+  public static Expression createChecked(Expression error, Expression value) {
+    return new Case(List.of(createRaise(error), new Constant(value.type(), null), value));
+  }
+
+  /** Returns the value of {@code expression}, which the optimizer moves no more than a raise. */
   public static Expression markFailing(Expression expression) {
     return createCall(MAY_FAIL, expression, expression.type(), true);
   }
@@ -66,7 +71,7 @@ public final class DeferredErrors {
     return state.name() + " " + message;
   }
 
-  static boolean catchesErrors(Expression expression) {
+  public static boolean catchesErrors(Expression expression) {
     return expression instanceof Call call
         && (call.function().name().equals(TRY) || call.function().name().equals(ERROR_OF));
   }

@@ -1,5 +1,9 @@
 package dev.convoy.plan.evaluation;
 
+import java.util.Collections;
+import dev.convoy.types.PhysicalType;
+import java.util.function.Predicate;
+import dev.convoy.types.SqlState;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Coalesce;
@@ -17,6 +21,8 @@ import java.util.Set;
  * not count.
  */
 public final class ExpressionFailures {
+  public static final Set<SqlState> OVERFLOW_STATES = Set.of(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, SqlState.DATETIME_FIELD_OVERFLOW);
+
   private static final Set<String> OVERFLOWING_OPERATORS = Set.of("+", "-", "*");
   private static final Set<String> TIME_ARITHMETIC = Set.of("+", "-", "date_trunc");
   private static final Set<TypeKind> TIME_KINDS =
@@ -25,7 +31,51 @@ public final class ExpressionFailures {
   private ExpressionFailures() {}
 
   public static boolean canFail(Expression expression) {
-    return containsFailure(expression, Set.of());
+    return containsUncaught(expression, ExpressionFailures::canNodeFail);
+  }
+
+  /**
+   * Returns whether {@code expression} raises an error explicitly. The optimizer must not evaluate it on additional rows, as it may any other expression that can fail.
+   */
+  public static boolean hasRaise(Expression expression) {
+    return containsUncaught(expression, node -> node instanceof Call call && call.function().canFail() && DeferredErrors.isApplicable(call));
+  }
+
+  /** Returns whether {@code expression}, or one that the optimizer derives from it, can fail. */
+  public static boolean canRaiseAfterRewrite(Expression expression) {
+    return canRaiseAny(expression, OVERFLOW_STATES);
+  }
+
+  /** Returns false only if neither {@code expression} nor one that the optimizer derives from it can raise one of the data errors {@code states}. */
+  public static boolean canRaiseAny(Expression expression, Set<SqlState> states) {
+    return containsUncaught(expression, node -> canNodeRaiseAny(node, states));
+  }
+
+  private static boolean canNodeRaiseAny(Expression node, Set<SqlState> states) {
+    // A range join derives checked casts of its bounds from the cast of a comparison.
+    if (states.contains(SqlState.DATETIME_FIELD_OVERFLOW)
+        && (canExceedTimeRange(node) || (node instanceof Cast cast && cast.mode() == CastMode.COMPARISON))) {
+      return true;
+    }
+    boolean canOnlyOverflow = node instanceof Call call && OVERFLOWING_OPERATORS.contains(call.function().name()) && call.type().getPhysicalType() != PhysicalType.TEXT && call.type().getPhysicalType() != PhysicalType.OBJECT;
+    return canNodeFail(node) && !(canOnlyOverflow && Collections.disjoint(states, OVERFLOW_STATES));
+  }
+
+  private static boolean canNodeFail(Expression node) {
+    return (node instanceof Cast cast && Casts.canFail(cast.operand().type(), cast.type()))
+        || (node instanceof Call call && call.function().canFail());
+  }
+
+  private static boolean containsUncaught(Expression node, Predicate<Expression> predicate) {
+    if (DeferredErrors.catchesErrors(node)) {
+      return false;
+    }
+    for (Expression operand : node.getOperands()) {
+      if (containsUncaught(operand, predicate)) {
+        return true;
+      }
+    }
+    return predicate.test(node);
   }
 
   /**
@@ -37,10 +87,9 @@ public final class ExpressionFailures {
   }
 
   /**
-   * Returns whether {@code node} itself raises 22008 for a time near an end of its range. The
-   * optimizer moves it as if it could not, and a strict plan confirms its error.
+   * Returns whether {@code node} itself raises 22008 for a time near an end of its range.
    */
-  public static boolean canExceedTimeRange(Expression node) {
+  private static boolean canExceedTimeRange(Expression node) {
     return switch (node) {
       case Cast cast ->
           cast.mode() != CastMode.COMPARISON
@@ -60,7 +109,7 @@ public final class ExpressionFailures {
 
   /**
    * Returns whether {@code expression} is a predicate that is true unless it raises an error, and
-   * that the optimizer moves as if it could not fail. A strict plan confirms its error.
+   * that the optimizer moves as if it could not fail.
    */
   public static boolean isSpeculativeCheck(Expression expression) {
     return expression instanceof Call call && call.function().name().equals("require_finite");
@@ -73,27 +122,5 @@ public final class ExpressionFailures {
         && isSpeculativeCheck(operands.getFirst());
   }
 
-  /**
-   * Returns whether {@code expression} fails at most by overflow. The order of conjuncts is
-   * unspecified, so any equality may be a key, but users rely on one key to protect a division or
-   * cast in another conjunct.
-   */
-  public static boolean canOnlyOverflow(Expression expression) {
-    return !containsFailure(expression, OVERFLOWING_OPERATORS);
-  }
 
-  private static boolean containsFailure(Expression node, Set<String> ignoredFunctions) {
-    if (DeferredErrors.catchesErrors(node)) {
-      return false;
-    }
-    for (Expression operand : node.getOperands()) {
-      if (containsFailure(operand, ignoredFunctions)) {
-        return true;
-      }
-    }
-    return (node instanceof Cast cast && Casts.canFail(cast.operand().type(), cast.type()))
-        || (node instanceof Call call
-            && call.function().canFail()
-            && !ignoredFunctions.contains(call.function().name()));
-  }
 }

@@ -125,7 +125,7 @@ public final class PlanProperties {
           default -> false;
         };
     return canOperatorFail
-        || NodeExpressions.getExpressions(node).stream().anyMatch(ExpressionFailures::canFail);
+        || NodeExpressions.getExpressions(node).stream().anyMatch(ExpressionFailures::hasRaise);
   }
 
   /**

@@ -145,11 +145,12 @@ public final class QueryRunner {
   }
 
   private BatchSource openWithRetry(AdaptivePlan plan, Supplier<BoundQuery> query) {
-    return new StrictRetry(
+    return new ErrorConfirmation(
         openPlan(plan, false),
         query,
         context.evaluation(),
-        strict -> openPlan(optimizeQuery(strict), false));
+        rewritten -> openPlan(optimizeQuery(rewritten), false),
+        new ReturnedRows(() -> context.node().resources().openQuery(0).createReservation()));
   }
 
   private static BoundQuery getExplainedQuery(BoundStatement statement, boolean isAnalyze) {

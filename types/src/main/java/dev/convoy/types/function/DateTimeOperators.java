@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Arithmetic on dates, timestamps and intervals. Every result is range-checked. Adding a constant
  * of at most a century is still not marked as failing, so that the optimizer may move it: it fails
- * only within that distance of an end of the range, and a strict plan confirms that error.
+ * only within that distance of an end of the range.
  */
 final class DateTimeOperators {
   private static final long MAX_MOVABLE_DAYS = 36_525;

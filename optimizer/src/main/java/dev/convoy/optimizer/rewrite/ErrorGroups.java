@@ -1,0 +1,221 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import java.util.ArrayList;
+import java.util.Collections;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.evaluation.DeferredErrors;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import java.util.HashMap;
+import dev.convoy.types.ImmutableLists;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.node.Limit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.convoy.plan.node.NodeExpressions;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.SqlType;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.types.TypeKind;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.WindowCall;
+import dev.convoy.plan.node.WindowFrame;
+import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
+import static dev.convoy.optimizer.rewrite.ErrorRelation.mergeErrors;
+
+/** The part of {@link ErrorColumns} for one operator whose results depend on several input rows. */
+final class ErrorGroups {
+  private final ErrorRelation input;
+  private final ErrorScope scope;
+  private final RewriteContext context;
+  private final Projection rows;
+
+  /** The call that aggregates each error column of {@code rows}. */
+  private final Map<Column, AggregateCall> errorCalls = new LinkedHashMap<>();
+
+  ErrorGroups(ErrorRelation input, ErrorScope scope, RewriteContext context) {
+    this.input = input;
+    this.scope = scope;
+    this.context = context;
+    rows = context.createProjection(input.plan());
+  }
+
+  /** A row whose key has failed forms a group of its own, in which every column fails. */
+  ErrorRelation rewriteAggregate(Aggregate aggregate) {
+    List<Column> keys = new ArrayList<>(aggregate.keys());
+    Expression keyError = addErrorKey(keys);
+    Expression rowError = mergeErrors(aggregateError(input.getRowError()), keyError);
+    Map<Column, Expression> errors = new HashMap<>();
+    for (Column key : aggregate.keys()) {
+      errors.put(key, input.valueErrors().containsKey(key) ? keyError : NO_ERROR);
+    }
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : aggregate.aggregates()) {
+      Expression error =
+          mergeErrors(input.getFirstError(call.arguments()), input.getOrderError(call.order()));
+      errors.put(call.output(), mergeErrors(rowError, aggregateCallError(error, call.filter())));
+      calls.add(
+          new AggregateCall(
+              call.output(),
+              call.name(),
+              call.order().isEmpty() ? guardOverflow(call.arguments(), aggregate) : call.arguments(),
+              call.isDistinct(),
+              call.filter(),
+              call.order()));
+    }
+    calls.addAll(errorCalls.values());
+    return ErrorRelation.create(
+        Plans.createAggregate(rows.build(), keys, List.copyOf(calls)), errors, rowError, context);
+  }
+
+  /** An error of one row is an error of the results of its whole partition. */
+  ErrorRelation rewriteWindow(Window window) {
+    List<Column> keys = new ArrayList<>(window.partitionKeys());
+    Expression partitionError =
+        mergeErrors(
+            aggregateError(mergeErrors(input.getRowError(), input.getOrderError(window.order()))),
+            addErrorKey(keys));
+    Map<Column, Expression> errors = new HashMap<>(input.valueErrors());
+    List<WindowCall> calls = new ArrayList<>();
+    for (WindowCall call : window.calls()) {
+      Expression error =
+          mergeErrors(
+              input.getFirstError(call.arguments()),
+              input.getError(call.frame().start().value()),
+              input.getError(call.frame().end().value()));
+      errors.put(
+          call.output(), mergeErrors(partitionError, aggregateCallError(error, call.filter())));
+      List<Column> arguments = guardOverflow(call.arguments(), window);
+      calls.add(new WindowCall(call.output(), call.name(), arguments, call.filter(), call.frame()));
+    }
+    return ErrorRelation.create(
+        new Window(appendPartitionErrors(keys), keys, window.order(), calls),
+        errors,
+        input.getRowError(),
+        context);
+  }
+
+  ErrorRelation rewriteSort(Sort sort) {
+    return ErrorRelation.create(
+        new Sort(input.plan(), sort.order()),
+        input.valueErrors(),
+        mergeErrors(input.getRowError(), input.getOrderError(sort.order())),
+        context);
+  }
+
+  ErrorRelation rewriteLimit(Limit original) {
+    Limit limit = (Limit) NodeExpressions.mapExpressions(original, scope::createRaising);
+    Expression error = mergeErrors(input.getRowError(), input.getOrderError(limit.order()));
+    boolean skipsRows =
+        !(limit.offset() instanceof Constant offset
+            && (offset.value() == null || offset.equals(Predicates.ZERO)));
+    List<SortKey> order = limit.order();
+    if (skipsRows) {
+      error = aggregateError(error);
+    } else if (!order.isEmpty()) {
+      order = sortErrorsFirst(error, order);
+    }
+    PlanNode limited =
+        new Limit(
+            appendPartitionErrors(List.of()), order, limit.count(), limit.offset(), limit.withTies());
+    return failColumns(limited, limit.getOutputColumns(), error);
+  }
+
+  ErrorRelation rewriteTopN(TopNPerKey top) {
+    List<Column> keys = new ArrayList<>(top.keys());
+    Expression error =
+        mergeErrors(input.getRowError(), addErrorKey(keys), input.getOrderError(top.order()));
+    List<SortKey> order = sortErrorsFirst(error, top.order());
+    return failColumns(
+        new TopNPerKey(rows.build(), keys, order, top.count(), top.isPartial()),
+        top.getOutputColumns().stream().filter(column -> !keys.contains(column)).toList(),
+        error);
+  }
+
+  /**
+   * A failed row may have displaced another row, so no later condition on its {@code columns} may
+   * remove its {@code error}.
+   */
+  private ErrorRelation failColumns(PlanNode plan, List<Column> columns, Expression error) {
+    return ErrorRelation.create(plan, input.addError(columns, error), error, context);
+  }
+
+  private List<SortKey> sortErrorsFirst(Expression error, List<SortKey> order) {
+    return error.equals(NO_ERROR)
+        ? order
+        : ImmutableLists.concatenate(
+            List.of(new SortKey(rows.addColumn("is_valid", new IsNull(error)), false, false)),
+            order);
+  }
+
+  /** Adds the error of {@code keys} to them, which separates failed keys from NULL; returns it. */
+  private Expression addErrorKey(List<Column> keys) {
+    Expression error = input.getFirstError(keys);
+    if (error.equals(NO_ERROR)) {
+      return NO_ERROR;
+    }
+    keys.add(rows.addColumn("error", error));
+    return keys.getLast();
+  }
+
+  private Expression aggregateCallError(Expression argumentError, @Nullable Column filter) {
+    return aggregateError(
+        mergeErrors(
+            input.getError(filter),
+            filter == null || argumentError.equals(NO_ERROR)
+                ? argumentError
+                : Predicates.createGuarded(filter, argumentError)));
+  }
+
+  private Expression aggregateError(Expression error) {
+    return error.equals(NO_ERROR)
+        ? NO_ERROR
+        : errorCalls
+            .computeIfAbsent(
+                rows.addColumn("error", error), column -> context.createAggregate("min", column))
+            .output();
+  }
+
+  private PlanNode appendPartitionErrors(List<Column> keys) {
+    List<WindowCall> calls =
+        errorCalls.values().stream()
+            .map(
+                call ->
+                    new WindowCall(
+                        call.output(), call.name(), call.arguments(), null, WindowFrame.DEFAULT))
+            .toList();
+    return calls.isEmpty() ? rows.build() : new Window(rows.build(), keys, List.of(), calls);
+  }
+
+  /**
+   * An aggregate raises its own overflow. Makes each argument that can cause one read the outer
+   * columns of {@code node} as an immovable expression, so that only the groups of outer rows are
+   * aggregated.
+   */
+  private List<Column> guardOverflow(List<Column> arguments, PlanNode node) {
+    if (Collections.disjoint(scope.observedStates(), ExpressionFailures.OVERFLOW_STATES)) {
+      return arguments;
+    }
+    List<Column> guarded = new ArrayList<>();
+    for (Column argument : arguments) {
+      SqlType type = argument.type();
+      Expression value = argument;
+      if (type.getPhysicalType() == PhysicalType.DOUBLE || type.kind() == TypeKind.INTERVAL) {
+        List<Expression> tests = new ArrayList<>(List.of(Predicates.createIsNotNull(argument)));
+        context.properties.getFreeColumns(node).forEach(column -> tests.add(new IsNull(column)));
+        value = DeferredErrors.markFailing(Predicates.createGuarded(new Or(tests), argument));
+      }
+      guarded.add(rows.addColumn(argument.name(), value));
+    }
+    return List.copyOf(guarded);
+  }
+}

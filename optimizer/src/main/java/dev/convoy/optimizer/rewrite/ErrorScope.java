@@ -1,0 +1,127 @@
+package dev.convoy.optimizer.rewrite;
+
+import java.util.ArrayList;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.evaluation.DeferredErrors;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Expressions;
+import java.util.HashMap;
+import dev.convoy.plan.expression.IsNull;
+import java.util.List;
+import java.util.Map;
+import dev.convoy.plan.expression.Or;
+import java.util.Set;
+import dev.convoy.types.SqlState;
+import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
+
+/**
+ * Splits expressions into a value and an error, neither of which can fail. A volatile expression
+ * cannot be evaluated twice, so it is not split, and raises its errors.
+ *
+ * @param columnErrors the error column of each visible column that has one
+ * @param observedStates the errors that earlier executions of the statement have raised
+ */
+record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates) {
+  ErrorScope addColumns(ErrorRelation relation) {
+    Map<Column, Column> errors = new HashMap<>(columnErrors);
+    errors.putAll(relation.valueErrors());
+    return new ErrorScope(errors, observedStates);
+  }
+
+  /** Returns {@code expression}, raising the error of each column at the point that reads it. */
+  Expression createRaising(Expression expression) {
+    return Expressions.rewrite(
+        expression,
+        part ->
+            part instanceof Column column && columnErrors.get(column) instanceof Column error
+                ? DeferredErrors.createChecked(error, column)
+                : part);
+  }
+
+  /** Returns the value of {@code expression}, which is NULL where it fails. */
+  Expression createValue(Expression expression) {
+    if (expression instanceof Column column && columnErrors.get(column) instanceof Column error) {
+      return Predicates.createGuarded(new IsNull(error), column);
+    }
+    if (expression instanceof Comparison comparison
+        && !comparison.operator().isNullSafe()
+        && isCaught(expression)) {
+      // The comparison stays visible to the optimizer, as a key or a range.
+      return expression.withOperands(
+          expression.getOperands().stream().map(this::createValue).toList());
+    }
+    Expression raising = createRaising(expression);
+    return isCaught(expression) ? DeferredErrors.createTry(raising) : raising;
+  }
+
+  Expression createError(Expression expression) {
+    if (expression instanceof Column column && columnErrors.get(column) instanceof Column error) {
+      return error;
+    }
+    if (!isCaught(expression)) {
+      return NO_ERROR;
+    }
+    return expression instanceof Comparison(_, Expression left, Expression right)
+        ? ErrorRelation.mergeErrors(createError(left), createError(right))
+        : DeferredErrors.createErrorOf(createRaising(expression));
+  }
+
+  /** Returns the error of a row that passes {@link #createTrueOrFailed}. */
+  Expression createConditionError(Expression condition) {
+    return ErrorRelation.mergeErrors(
+        Expressions.getConjuncts(condition).stream().map(this::createError).toList());
+  }
+
+  /** Returns a predicate that holds where each conjunct of {@code condition} is true or fails. */
+  Expression createTrueOrFailed(Expression condition) {
+    return Expressions.createConjunction(
+        Expressions.getConjuncts(condition).stream().map(this::relaxConjunct).toList());
+  }
+
+  private Expression relaxConjunct(Expression conjunct) {
+    if (!isCaught(conjunct)) {
+      return createRaising(conjunct);
+    }
+    if (!(conjunct instanceof Comparison(ComparisonOperator operator, var left, var right))
+        || !Predicates.isEquality(operator)
+        || Expressions.getColumns(left).isEmpty()
+        || Expressions.getColumns(right).isEmpty()) {
+      return new Coalesce(
+          List.of(createValue(new Coalesce(List.of(conjunct, Constant.FALSE))), Constant.TRUE));
+    }
+    // A failed key matches every row. As an OR of equalities, that is still planned by hashing.
+    List<Expression> equalities = new ArrayList<>();
+    equalities.add(new Comparison(operator, createValue(left), createValue(right)));
+    if (isCaught(left)) {
+      equalities.add(createFailureEquality(left, right));
+    }
+    if (isCaught(right)) {
+      equalities.add(createFailureEquality(right, left));
+    }
+    return new Or(List.copyOf(equalities));
+  }
+
+  /** Returns an equality between the two sides that holds exactly where {@code operand} fails. */
+  private Expression createFailureEquality(Expression operand, Expression otherOperand) {
+    return new Comparison(
+        ComparisonOperator.EQUAL,
+        Predicates.createGuarded(Predicates.createIsNotNull(createError(operand)), Predicates.ZERO),
+        new Case(
+            List.of(
+                new IsNull(Expressions.getColumns(otherOperand).iterator().next()),
+                Predicates.ZERO,
+                Predicates.ZERO)));
+  }
+
+  boolean isCaught(Expression expression) {
+    return !Expressions.isVolatile(expression)
+        && (Predicates.readsAny(expression, columnErrors.keySet())
+            || ExpressionFailures.canRaiseAny(expression, observedStates));
+  }
+}

@@ -1,0 +1,186 @@
+package dev.convoy.server.statement;
+
+import java.util.Arrays;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import java.math.BigDecimal;
+import java.util.BitSet;
+import dev.convoy.types.vector.DoubleVector;
+import com.google.common.hash.Hashing;
+import dev.convoy.types.Interval;
+import dev.convoy.types.MemoryReservation;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+import java.util.function.Supplier;
+import java.util.UUID;
+import dev.convoy.types.vector.Vector;
+import dev.convoy.types.vector.VectorHasher;
+/**
+ * A 64-bit hash of each row that a query has returned, by which another execution, whose rows come
+ * in any order, skips those rows.
+ */
+final class ReturnedRows implements AutoCloseable {
+  private static final int MAX_ROW_COUNT = 1 << 22;
+  private static final int MAX_UNRESERVED_ROW_COUNT = 1 << 14;
+
+  private final Supplier<MemoryReservation> createReservation;
+  private @Nullable MemoryReservation reservation;
+  private long[] hashes = new long[0];
+  private long[] columnHashes = new long[0];
+  private int rowCount;
+  private boolean isDiscarded;
+
+  /** The hashes of earlier executions precede this index, and are sorted. */
+  private int earlierRowCount;
+
+  /** The indexes of the earlier rows that the current execution has repeated. */
+  private final BitSet matchedIndexes = new BitSet(0);
+
+  ReturnedRows(Supplier<MemoryReservation> createReservation) {
+    this.createReservation = createReservation;
+  }
+
+  synchronized boolean isEmpty() {
+    return rowCount == 0 && !isDiscarded;
+  }
+
+  /** Starts another execution. Returns false if there were too many rows to record. */
+  synchronized boolean tryStartMatching() {
+    if (isDiscarded) {
+      return false;
+    }
+    Arrays.sort(hashes, 0, rowCount);
+    earlierRowCount = rowCount;
+    matchedIndexes.clear();
+    return true;
+  }
+
+  synchronized boolean hasUnmatchedRows() {
+    return matchedIndexes.cardinality() < earlierRowCount;
+  }
+
+  /** Returns and records the rows of {@code batch} that no earlier execution has returned. */
+  synchronized Batch selectNewRows(Batch batch) {
+    if (isDiscarded && earlierRowCount == 0) {
+      return batch;
+    }
+    long[] rowHashes = hashRows(batch);
+    int[] newRows = new int[batch.getRowCount()];
+    int newRowCount = 0;
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (!tryMatchRow(rowHashes[row])) {
+        rowHashes[newRowCount] = rowHashes[row];
+        newRows[newRowCount++] = row;
+      }
+    }
+    appendHashes(rowHashes, newRowCount);
+    if (newRowCount == batch.getRowCount()) {
+      return batch;
+    }
+    BatchBuilder builder = new BatchBuilder(batch.getTypes());
+    builder.appendSelected(batch, newRows, 0, newRowCount);
+    return builder.toBatch();
+  }
+
+  private long[] hashRows(Batch batch) {
+    long[] rowHashes = new long[batch.getRowCount()];
+    if (columnHashes.length < rowHashes.length) {
+      columnHashes = new long[rowHashes.length];
+    }
+    for (int column = 0; column < batch.getColumnCount(); column++) {
+      VectorHasher.hashVector(batch.getVector(column), columnHashes);
+      addRepresentation(batch.getVector(column));
+      for (int row = 0; row < rowHashes.length; row++) {
+        rowHashes[row] =
+            VectorHasher.hashLong(VectorHasher.combineHashes(rowHashes[row], columnHashes[row]));
+      }
+    }
+    return rowHashes;
+  }
+
+  /** Separates the values to which {@link VectorHasher} gives one hash, such as 1.0 and 1.00. */
+  private void addRepresentation(Vector vector) {
+    SqlType type = vector.getType();
+    PhysicalType physicalType = type.getPhysicalType();
+    if (physicalType == PhysicalType.LONG || physicalType == PhysicalType.TEXT) {
+      return;
+    }
+    for (int row = 0; row < vector.getRowCount(); row++) {
+      if (!vector.isNull(row)) {
+        columnHashes[row] +=
+            switch (vector) {
+              case DoubleVector doubles -> Double.doubleToLongBits(doubles.getValues()[row]);
+              default -> hashRepresentation(vector.getValue(row));
+            };
+      }
+    }
+  }
+
+  private static long hashRepresentation(@Nullable Object value) {
+    return switch (value) {
+      case Double number -> Double.doubleToLongBits(number);
+      case BigDecimal decimal -> decimal.hashCode();
+      case Interval interval -> interval.hashCode();
+      case UUID _ -> 0;
+      case null, default ->
+          Hashing.farmHashFingerprint64().hashUnencodedChars(String.valueOf(value)).asLong();
+    };
+  }
+
+  /** Among equal hashes the matched ones come first, so a binary search finds the next one. */
+  private boolean tryMatchRow(long hash) {
+    int low = 0;
+    int high = earlierRowCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (hashes[middle] < hash || (hashes[middle] == hash && matchedIndexes.get(middle))) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    if (low == earlierRowCount || hashes[low] != hash) {
+      return false;
+    }
+    matchedIndexes.set(low);
+    return true;
+  }
+
+  private void appendHashes(long[] rowHashes, int count) {
+    isDiscarded = isDiscarded || !tryReserveRows(rowCount + count);
+    if (!isDiscarded) {
+      System.arraycopy(rowHashes, 0, hashes, rowCount, count);
+      rowCount += count;
+    } else if (earlierRowCount == 0) {
+      hashes = new long[0];
+      close();
+    }
+  }
+
+  private boolean tryReserveRows(int totalCount) {
+    if (totalCount <= hashes.length) {
+      return true;
+    }
+    int capacity = Integer.highestOneBit(2 * totalCount - 1);
+    if (capacity > MAX_UNRESERVED_ROW_COUNT) {
+      if (reservation == null) {
+        reservation = createReservation.get();
+      }
+      if (capacity > MAX_ROW_COUNT || !reservation.tryResize((long) capacity * Long.BYTES)) {
+        return false;
+      }
+    }
+    hashes = Arrays.copyOf(hashes, capacity);
+    return true;
+  }
+
+  @Override
+  public synchronized void close() {
+    isDiscarded = true;
+    if (reservation != null) {
+      reservation.close();
+      reservation = null;
+    }
+  }
+}
