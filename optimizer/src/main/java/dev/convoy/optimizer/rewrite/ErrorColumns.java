@@ -151,9 +151,10 @@ public final class ErrorColumns {
       case Limit limit -> groups.rewriteLimit(limit);
       case TopNPerKey top -> groups.rewriteTopN(top);
       case With with -> {
-        producers.put(with.spoolId(), input);
+        ErrorRelation producer = context.properties.isVolatile(input.plan()) ? failWholeRows(input, with.producer().getOutputColumns()) : input;
+producers.put(with.spoolId(), producer);
         ErrorRelation body = rewriteNode(with.body(), outerScope);
-        yield body.withPlan(new With(with.spoolId(), input.plan(), body.plan()));
+        yield body.withPlan(new With(with.spoolId(), producer.plan(), body.plan()));
       }
       // A failed argument would produce no row to carry its error.
       case Expand _ ->
@@ -171,6 +172,12 @@ public final class ErrorColumns {
       default ->
           throw new IllegalArgumentException("not a bound node: " + node.getClass().getSimpleName());
     };
+  }
+
+  /** A volatile WITH query is not merged into its readers, so one that reads a row reads all of it. */
+  private ErrorRelation failWholeRows(ErrorRelation rows, List<Column> columns) {
+    Expression error = mergeErrors(rows.getRowError(), rows.getFirstError(columns));
+    return ErrorRelation.create(rows.plan(), rows.addError(columns, error), error, context);
   }
 
   /** Also keeps the rows for which a conjunct fails, unless another conjunct rejects them. */

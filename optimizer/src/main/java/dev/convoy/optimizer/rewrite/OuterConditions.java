@@ -33,10 +33,6 @@ import java.util.function.Predicate;
  * without keys has one: the count of no rows is 0.
  */
 final class OuterConditions {
-  /**
-   * The original plan equals {@code rest} where {@code condition} holds, and is empty elsewhere.
-   */
-  record Split(PlanNode rest, Expression condition) {}
 
   private final Set<Column> outerColumns;
   private final List<Expression> extracted = new ArrayList<>();
@@ -101,12 +97,6 @@ final class OuterConditions {
                 List.of(Plans.createFilter(apply.left(), conditions.extracted), right));
   }
 
-  /** Separates the pure conjuncts that read only {@code outerColumns} from {@code plan}. */
-  static Split splitCondition(PlanNode plan, Set<Column> outerColumns) {
-    OuterConditions conditions = new OuterConditions(outerColumns);
-    PlanNode rest = conditions.extractConjuncts(plan);
-    return new Split(rest, Expressions.createConjunction(conditions.extracted));
-  }
 
   private PlanNode extractConjuncts(PlanNode node) {
     return switch (node) {

@@ -1,5 +1,7 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.types.MemoryReservation;
+import com.google.common.base.Suppliers;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.optimizer.binder.BoundQuery;
@@ -35,12 +37,17 @@ final class ErrorConfirmation implements BatchSource {
       Supplier<BoundQuery> query,
       EvaluationContext evaluation,
       Function<BoundQuery, BatchSource> openQuery,
-      ReturnedRows returnedRows) {
+      Supplier<MemoryReservation> createReservation) {
     this.source = source;
-    this.query = query;
+    this.query = Suppliers.memoize(query::get);
     this.evaluation = evaluation;
     this.openQuery = openQuery;
-    this.returnedRows = returnedRows;
+    returnedRows = new ReturnedRows(this::canResume, createReservation);
+  }
+
+  private boolean canResume() {
+    PlanNode plan = query.get().plan();
+    return ErrorColumns.canRaiseUnreadError(plan) && ErrorColumns.isRepeatable(plan);
   }
 
   @Override

@@ -150,7 +150,7 @@ public final class QueryRunner {
         query,
         context.evaluation(),
         rewritten -> openPlan(optimizeQuery(rewritten), false),
-        new ReturnedRows(() -> context.node().resources().openQuery(0).createReservation()));
+        () -> context.node().resources().openQuery(Long.MAX_VALUE).createReservation());
   }
 
   private static BoundQuery getExplainedQuery(BoundStatement statement, boolean isAnalyze) {

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import java.util.function.BooleanSupplier;
 import java.util.Arrays;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -24,7 +25,8 @@ final class ReturnedRows implements AutoCloseable {
   private static final int MAX_ROW_COUNT = 1 << 22;
   private static final int MAX_UNRESERVED_ROW_COUNT = 1 << 14;
 
-  private final Supplier<MemoryReservation> createReservation;
+  private final BooleanSupplier isNeeded;
+private final Supplier<MemoryReservation> createReservation;
   private @Nullable MemoryReservation reservation;
   private long[] hashes = new long[0];
   private long[] columnHashes = new long[0];
@@ -37,7 +39,9 @@ final class ReturnedRows implements AutoCloseable {
   /** The indexes of the earlier rows that the current execution has repeated. */
   private final BitSet matchedIndexes = new BitSet(0);
 
-  ReturnedRows(Supplier<MemoryReservation> createReservation) {
+  /** {@code isNeeded} is tested once, before memory is reserved for a large result. */
+ReturnedRows(BooleanSupplier isNeeded, Supplier<MemoryReservation> createReservation) {
+this.isNeeded = isNeeded;
     this.createReservation = createReservation;
   }
 
@@ -165,6 +169,9 @@ final class ReturnedRows implements AutoCloseable {
     int capacity = Integer.highestOneBit(2 * totalCount - 1);
     if (capacity > MAX_UNRESERVED_ROW_COUNT) {
       if (reservation == null) {
+if (!isNeeded.getAsBoolean()) {
+return false;
+}
         reservation = createReservation.get();
       }
       if (capacity > MAX_ROW_COUNT || !reservation.tryResize((long) capacity * Long.BYTES)) {
