@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.optimizer.cost.ShiftedValue;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
@@ -53,7 +54,7 @@ final class DistanceBounds {
         NodeExpressions.mapExpressions(
             node,
             expression ->
-                Expressions.rewrite(
+                DeferredErrors.rewriteUncaught(
                     expression,
                     part ->
                         convertComparison(

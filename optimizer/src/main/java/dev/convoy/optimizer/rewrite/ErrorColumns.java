@@ -108,10 +108,11 @@ public final class ErrorColumns {
       IdAllocator ids,
       EvaluationContext evaluation) {
     RewriteContext context = new RewriteContext(ids, evaluation);
-    ErrorRelation result =
-        new ErrorColumns(context)
-            .rewriteNode(boundPlan, new ErrorScope(Map.of(), Set.copyOf(observedStates)));
     List<Column> columns = boundPlan.getOutputColumns();
+ErrorRelation result =
+        new ErrorColumns(context)
+            .rewriteNode(ColumnPruning.pruneColumns(boundPlan, columns, context), new ErrorScope(Map.of(), Set.copyOf(observedStates)));
+    
     Expression error = mergeErrors(result.getRowError(), result.getFirstError(columns));
     if (columns.isEmpty() || error.equals(NO_ERROR)) {
       return result.raiseErrors(columns);

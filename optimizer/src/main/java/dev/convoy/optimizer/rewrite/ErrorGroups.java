@@ -49,7 +49,7 @@ final class ErrorGroups {
     rows = context.createProjection(input.plan());
   }
 
-  /** A row whose key has failed forms a group of its own, in which every column fails. */
+  /** A row whose key has failed forms a group of its own, in which every column fails. As in PostgreSQL, the aggregates of a group fail together, so that a CASE on one protects no other. */
   ErrorRelation rewriteAggregate(Aggregate aggregate) {
     List<Column> keys = new ArrayList<>(aggregate.keys());
     Expression keyError = addErrorKey(keys);
@@ -59,10 +59,11 @@ final class ErrorGroups {
       errors.put(key, input.valueErrors().containsKey(key) ? keyError : NO_ERROR);
     }
     List<AggregateCall> calls = new ArrayList<>();
+List<Expression> callErrors = new ArrayList<>(List.of(rowError));
     for (AggregateCall call : aggregate.aggregates()) {
       Expression error =
           mergeErrors(input.getFirstError(call.arguments()), input.getOrderError(call.order()));
-      errors.put(call.output(), mergeErrors(rowError, aggregateCallError(error, call.filter())));
+      callErrors.add(aggregateCallError(error, call.filter()));
       calls.add(
           new AggregateCall(
               call.output(),
@@ -72,7 +73,8 @@ final class ErrorGroups {
               call.filter(),
               call.order()));
     }
-    calls.addAll(errorCalls.values());
+    calls.forEach(call -> errors.put(call.output(), mergeErrors(callErrors)));
+calls.addAll(errorCalls.values());
     return ErrorRelation.create(
         Plans.createAggregate(rows.build(), keys, List.copyOf(calls)), errors, rowError, context);
   }

@@ -64,15 +64,9 @@ public final class ExpressionSimplifier {
     Cancellation.checkCancellation();
     return Predicates.isLeaf(expression)
         ? expression
-        : simplifyTree(ConstantEvaluator.foldConstants(expression, literalColumns, evaluation));
+        : DeferredErrors.rewriteUncaught(ConstantEvaluator.foldConstants(expression, literalColumns, evaluation), this::simplifyNode);
   }
 
-  /** Skips expressions whose errors are caught, since an identity may add or remove an error. */
-  private Expression simplifyTree(Expression node) {
-    return Predicates.isLeaf(node) || DeferredErrors.catchesErrors(node)
-        ? node
-        : simplifyNode(node.withOperands(node.getOperands().stream().map(this::simplifyTree).toList()));
-  }
 
   /** Simplifies a predicate of which only "true" is observed, and returns its conjuncts. */
   List<Expression> simplifyToConjuncts(Expression predicate) {

@@ -1,5 +1,6 @@
 package dev.convoy.plan.evaluation;
 
+import java.util.function.UnaryOperator;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Constant;
@@ -65,6 +66,17 @@ public final class DeferredErrors {
   /** Returns the value of {@code expression}, which the optimizer moves no more than a raise. */
   public static Expression markFailing(Expression expression) {
     return createCall(MAY_FAIL, expression, expression.type(), true);
+  }
+
+  /**
+   * As {@link Expressions#rewrite}, but skips the expressions whose errors are caught. An identity may change the rows for which one fails, and its value and its error must agree on them.
+   */
+  public static Expression rewriteUncaught(Expression expression, UnaryOperator<Expression> rewriter) {
+    List<Expression> operands = expression.getOperands();
+    return rewriter.apply(
+        operands.isEmpty() || catchesErrors(expression)
+            ? expression
+            : expression.withOperands(operands.stream().map(operand -> rewriteUncaught(operand, rewriter)).toList()));
   }
 
   private static String encodeError(SqlState state, String message) {
