@@ -114,6 +114,11 @@ public final class QueryExecution implements BatchSource {
     }
   }
 
+  /** Returns whether workers may still deliver rows, or fail, after the first batch was read. */
+  public boolean isStreaming() {
+    return !isEnded;
+  }
+
   /** Returns the size of the withheld rows that have not been read yet. */
   public long getWithheldBytes() {
     return withheld.getByteCount();

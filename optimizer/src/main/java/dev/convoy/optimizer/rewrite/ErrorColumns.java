@@ -1,19 +1,14 @@
 package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.node.Aggregate;
-import dev.convoy.plan.expression.And;
 import dev.convoy.plan.node.Apply;
 import java.util.ArrayList;
 import dev.convoy.plan.node.Assignment;
-import dev.convoy.plan.expression.Case;
-import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.plan.node.Expand;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.evaluation.ExpressionFailures;
-import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Filter;
 import java.util.HashMap;
 import dev.convoy.plan.expression.IdAllocator;
@@ -25,9 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import dev.convoy.plan.node.NodeExpressions;
-import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
@@ -59,43 +52,6 @@ public final class ErrorColumns {
 
   private ErrorColumns(RewriteContext context) {
     this.context = context;
-  }
-
-  public static boolean isDataError(SqlState state) {
-    return state == SqlState.CARDINALITY_VIOLATION || state.getCode().startsWith("22");
-  }
-
-  /** Returns whether executing {@code boundPlan} can raise the error of a row that is not read. */
-  public static boolean canRaiseUnreadError(PlanNode boundPlan) {
-    if (!Plans.containsMatch(boundPlan, node -> node.getInputs().size() > 1)
-        && readsAllRows(boundPlan)) {
-      return boundPlan.getInputs().stream().anyMatch(ErrorColumns::canRaiseUnreadError);
-    }
-    return Plans.containsMatch(
-        boundPlan,
-        node ->
-            node instanceof Apply
-                || node instanceof With
-                || NodeExpressions.getExpressions(node).stream()
-                    .anyMatch(ExpressionFailures::canRaiseAfterRewrite));
-  }
-
-  /** Returns whether two executions of {@code boundPlan} return equal rows. */
-  public static boolean isRepeatable(PlanNode boundPlan) {
-    PlanProperties properties = new PlanProperties();
-    return !properties.isVolatile(boundPlan)
-        && !Plans.containsMatch(boundPlan, node -> RepeatedAggregates.dependsOnInputOrder(node, properties));
-  }
-
-  private static boolean readsAllRows(PlanNode node) {
-    return switch (node) {
-      case Scan _, Values _, Sort _, Expand _ -> true;
-      case Project project ->
-          project.assignments().stream()
-              .noneMatch(
-                  item -> Expressions.containsMatch(item.expression(), part -> part instanceof Case || part instanceof Coalesce || part instanceof And || part instanceof Or));
-      default -> false;
-    };
   }
 
   /**

@@ -1,5 +1,9 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.property.PlanProperties;
+import java.util.Set;
+import dev.convoy.optimizer.rewrite.UnreadErrors;
 import dev.convoy.types.MemoryReservation;
 import com.google.common.base.Suppliers;
 import dev.convoy.types.vector.Batch;
@@ -23,31 +27,44 @@ import java.util.function.Supplier;
 final class ErrorConfirmation implements BatchSource {
   private final Supplier<BoundQuery> query;
   private final EvaluationContext evaluation;
-  private final Function<BoundQuery, BatchSource> openQuery;
+  private final Function<BoundQuery, QueryRows> openQuery;
   private final ReturnedRows returnedRows;
 
   /** The first error with each state. Unlike an error value, it has a detail and a hint. */
   private final Map<SqlState, SqlException> failures = new HashMap<>();
 
-  private volatile BatchSource source;
+  private volatile QueryRows source;
+private boolean isStarted;
 
-  /** {@code source} has the rows of {@code query}, which is bound only after an error. */
+  /** {@code source} has the rows of {@code query}, which is bound only if it fails or streams. */
   ErrorConfirmation(
-      BatchSource source,
+      QueryRows source,
       Supplier<BoundQuery> query,
       EvaluationContext evaluation,
-      Function<BoundQuery, BatchSource> openQuery,
+      Function<BoundQuery, QueryRows> openQuery,
       Supplier<MemoryReservation> createReservation) {
     this.source = source;
     this.query = Suppliers.memoize(query::get);
     this.evaluation = evaluation;
     this.openQuery = openQuery;
-    returnedRows = new ReturnedRows(this::canResume, createReservation);
+    returnedRows = new ReturnedRows( createReservation);
   }
 
-  private boolean canResume() {
-    PlanNode plan = query.get().plan();
-    return ErrorColumns.canRaiseUnreadError(plan) && ErrorColumns.isRepeatable(plan);
+  /** Returns the query to run first. A volatile one gets its error columns at once, since a restart without an error would repeat its side effects. */
+  static BoundQuery prepareQuery(BoundQuery query, EvaluationContext evaluation) {
+    return isVolatile(query) && UnreadErrors.hasInnerFailure(query.plan())
+        ? addErrorColumns(query, Set.of(), evaluation)
+        : query;
+  }
+
+  private static boolean isVolatile(BoundQuery query) {
+    return new PlanProperties().isVolatile(query.plan());
+  }
+
+  private static BoundQuery addErrorColumns(BoundQuery query, Set<SqlState> states, EvaluationContext evaluation) {
+    IdAllocator ids = new IdAllocator(query.ids().getNextId());
+    PlanNode plan = ErrorColumns.rewrite(query.plan(), states, ids, evaluation);
+    return new BoundQuery(plan, query.columnNames(), query.declaredTypes(), ids);
   }
 
   @Override
@@ -67,6 +84,13 @@ final class ErrorConfirmation implements BatchSource {
         }
         return null;
       }
+      if (!isStarted) {
+        isStarted = true;
+        if (needsRestartBeforeFirstRow()) {
+          replaceSource();
+          continue;
+        }
+      }
       Batch newRows = returnedRows.selectNewRows(batch);
       if (newRows.getRowCount() > 0) {
         return newRows;
@@ -74,26 +98,38 @@ final class ErrorConfirmation implements BatchSource {
     }
   }
 
+  /** Decides how an error after the first row is confirmed. Only a repeatable query can resume, so another one that streams starts again with error columns. */
+  private boolean needsRestartBeforeFirstRow() {
+    if (!source.isStreaming() || !UnreadErrors.canRaiseLateError(query.get().plan())) {
+returnedRows.stopRecording();
+      return false;
+    }
+    BoundQuery bound = query.get();
+    if (UnreadErrors.isRepeatable(bound.plan())) {
+      return false;
+    }
+    returnedRows.stopRecording();
+    return failures.isEmpty() && !isVolatile(bound) && UnreadErrors.hasInnerFailure(bound.plan());
+  }
+
   /** Replaces {@code source}, or throws if {@code failure} is the outcome of the query. */
   private void restartQuery(SqlException failure) {
-    if (!ErrorColumns.isDataError(failure.getState())) {
+    if (!UnreadErrors.isDataError(failure.getState())) {
       throw failure;
     }
     SqlException earlier = failures.putIfAbsent(failure.getState(), failure);
     if (earlier != null) {
       throw Objects.equals(earlier.getMessage(), failure.getMessage()) ? earlier : failure;
     }
-    BoundQuery bound = query.get();
-    if (!ErrorColumns.canRaiseUnreadError(bound.plan())
-        || !(returnedRows.isEmpty() || ErrorColumns.isRepeatable(bound.plan()))
-        || !returnedRows.tryStartMatching()) {
+    if (!UnreadErrors.canRaiseUnreadError(query.get().plan()) || !returnedRows.tryStartMatching()) {
       throw failure;
     }
-    PlanNode plan = ErrorColumns.rewrite(bound.plan(), failures.keySet(), bound.ids(), evaluation);
+    replaceSource();
+  }
+
+  private void replaceSource() {
     source.close();
-    source =
-        openQuery.apply(
-            new BoundQuery(plan, bound.columnNames(), bound.declaredTypes(), bound.ids()));
+    source = openQuery.apply(addErrorColumns(query.get(), failures.keySet(), evaluation));
   }
 
   @Override

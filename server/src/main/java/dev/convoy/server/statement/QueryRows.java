@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.distributed.coordinator.QueryExecution;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
@@ -17,13 +18,13 @@ final class QueryRows implements BatchSource {
   private static final int BATCH_COPY_COUNT = 10;
 
   private final Supplier<@Nullable Batch> reader;
-  private final Runnable closer;
+  private final QueryExecution execution;
   private final MemoryReservation reservation;
   private long coveredBatchBytes = MIN_RESERVED_BATCH_BYTES;
 
-  QueryRows(Supplier<@Nullable Batch> reader, Runnable closer, MemoryReservation reservation) {
+  QueryRows(Supplier<@Nullable Batch> reader, QueryExecution execution, MemoryReservation reservation) {
     this.reader = reader;
-    this.closer = closer;
+    this.execution = execution;
     this.reservation = reservation;
   }
 
@@ -43,9 +44,13 @@ final class QueryRows implements BatchSource {
     return batch;
   }
 
-  @Override
-  public void close() {
+  boolean isStreaming() {
+return execution.isStreaming();
+}
+
+@Override
+public void close() {
     reservation.close();
-    closer.run();
+    execution.close();
   }
 }

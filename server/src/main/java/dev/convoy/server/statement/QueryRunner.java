@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.coordinator.QueryExecution;
@@ -109,11 +110,11 @@ public final class QueryRunner {
       }
     }
     BoundQuery query = getExplainedQuery(statement, isAnalyze);
-    AdaptivePlan plan =
-        listsAlternatives ? optimizeQuery(query, this::searchAllPlans) : optimizeQuery(query);
+    BoundQuery first = ErrorConfirmation.prepareQuery(query, context.evaluation());
+AdaptivePlan plan = listsAlternatives ? optimizeQuery(first, this::searchAllPlans) : optimizeQuery(first);
     List<String> lines =
         isAnalyze
-            ? analyzePlan(plan, listsAlternatives)
+            ? analyzeQuery(query, plan, listsAlternatives)
             : explainPlan(plan, listsAlternatives, List.of());
     return StatementResult.Rows.of(
         EXPLAIN_COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
@@ -126,9 +127,11 @@ public final class QueryRunner {
   }
 
   private BatchSource openRows(BoundQuery query) {
-    return LiteralPlans.isLiteral(query.plan())
-        ? LiteralPlans.openPlan(query.plan(), context)
-        : openWithRetry(optimizeQuery(query), () -> query);
+    if (LiteralPlans.isLiteral(query.plan())) {
+      return LiteralPlans.openPlan(query.plan(), context);
+    }
+    BoundQuery first = ErrorConfirmation.prepareQuery(query, context.evaluation());
+    return openWithRetry(optimizeQuery(first), () -> query);
   }
 
   PlanningBasis getBasis() {
@@ -145,12 +148,11 @@ public final class QueryRunner {
   }
 
   private BatchSource openWithRetry(AdaptivePlan plan, Supplier<BoundQuery> query) {
-    return new ErrorConfirmation(
-        openPlan(plan, false),
-        query,
-        context.evaluation(),
-        rewritten -> openPlan(optimizeQuery(rewritten), false),
-        () -> context.node().resources().openQuery(Long.MAX_VALUE).createReservation());
+    return confirmErrors(openPlan(plan, false), query, rewritten -> openPlan(optimizeQuery(rewritten), false));
+  }
+
+  private BatchSource confirmErrors(QueryRows rows, Supplier<BoundQuery> query, Function<BoundQuery, QueryRows> openQuery) {
+    return new ErrorConfirmation(rows, query, context.evaluation(), openQuery, () -> context.node().resources().openQuery(Long.MAX_VALUE).createReservation());
   }
 
   private static BoundQuery getExplainedQuery(BoundStatement statement, boolean isAnalyze) {
@@ -169,10 +171,16 @@ public final class QueryRunner {
         plan.getCurrent(), listsAlternatives, profiles, context.trace().hidesPlanConstants());
   }
 
-  private List<String> analyzePlan(AdaptivePlan plan, boolean listsAlternatives) {
+  /** Explains the last plan that runs, which has error columns if {@code first} fails. */
+private List<String> analyzeQuery(BoundQuery query, AdaptivePlan first, boolean listsAlternatives) {
+List<AdaptivePlan> plans = new ArrayList<>(List.of(first));
+Function<BoundQuery, QueryRows> openQuery = rewritten -> {
+plans.add(optimizeQuery(rewritten));
+return openPlan(plans.getLast(), true);
+};
     long startNanos = System.nanoTime();
     long rowCount = 0;
-    try (BatchSource source = openPlan(plan, true)) {
+    try (BatchSource source = confirmErrors(openPlan(first, true), () -> query, openQuery)) {
       for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
         rowCount += batch.getRowCount();
       }
@@ -180,7 +188,7 @@ public final class QueryRunner {
     long executionNanos = System.nanoTime() - startNanos;
     QueryStatistics statistics = context.trace().awaitStatistics();
     List<String> lines =
-        new ArrayList<>(explainPlan(plan, listsAlternatives, statistics.profiles()));
+        new ArrayList<>(explainPlan(plans.getLast(), listsAlternatives, statistics.profiles()));
     lines.add("Rows: " + rowCount);
     if (statistics.replanCount() > 0) {
       lines.add("Replans: " + statistics.replanCount());
@@ -276,7 +284,7 @@ public final class QueryRunner {
     }
   }
 
-  private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {
+  private QueryRows openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
     OwnWriteBarrier.awaitWrites(context, plan.getCurrent().plan());
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
@@ -330,7 +338,7 @@ public final class QueryRunner {
     context.trace().setWithheldBytes(execution::getWithheldBytes);
     return new QueryRows(
         () -> callHidingValues(() -> readBatch(execution)),
-        execution::close,
+        execution,
         context.node().resources().openQuery(0).createReservation());
   }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import java.util.function.BooleanSupplier;
 import java.util.Arrays;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -22,16 +21,16 @@ import dev.convoy.types.vector.VectorHasher;
  * in any order, skips those rows.
  */
 final class ReturnedRows implements AutoCloseable {
-  private static final int MAX_ROW_COUNT = 1 << 22;
-  private static final int MAX_UNRESERVED_ROW_COUNT = 1 << 14;
+  private static final int MAX_ROW_COUNT = 1 << 24;
 
-  private final BooleanSupplier isNeeded;
+  
 private final Supplier<MemoryReservation> createReservation;
   private @Nullable MemoryReservation reservation;
   private long[] hashes = new long[0];
   private long[] columnHashes = new long[0];
   private int rowCount;
-  private boolean isDiscarded;
+  private boolean isRecording = true;
+private boolean hasUnrecordedRows;
 
   /** The hashes of earlier executions precede this index, and are sorted. */
   private int earlierRowCount;
@@ -39,19 +38,15 @@ private final Supplier<MemoryReservation> createReservation;
   /** The indexes of the earlier rows that the current execution has repeated. */
   private final BitSet matchedIndexes = new BitSet(0);
 
-  /** {@code isNeeded} is tested once, before memory is reserved for a large result. */
-ReturnedRows(BooleanSupplier isNeeded, Supplier<MemoryReservation> createReservation) {
-this.isNeeded = isNeeded;
+  ReturnedRows(Supplier<MemoryReservation> createReservation) {
     this.createReservation = createReservation;
   }
 
-  synchronized boolean isEmpty() {
-    return rowCount == 0 && !isDiscarded;
-  }
+  
 
-  /** Starts another execution. Returns false if there were too many rows to record. */
+  /** Starts another execution. Returns false if a returned row has not been recorded. */
   synchronized boolean tryStartMatching() {
-    if (isDiscarded) {
+    if (hasUnrecordedRows) {
       return false;
     }
     Arrays.sort(hashes, 0, rowCount);
@@ -66,7 +61,8 @@ this.isNeeded = isNeeded;
 
   /** Returns and records the rows of {@code batch} that no earlier execution has returned. */
   synchronized Batch selectNewRows(Batch batch) {
-    if (isDiscarded && earlierRowCount == 0) {
+    if (!isRecording && earlierRowCount == 0) {
+hasUnrecordedRows = true;
       return batch;
     }
     long[] rowHashes = hashRows(batch);
@@ -152,14 +148,21 @@ this.isNeeded = isNeeded;
   }
 
   private void appendHashes(long[] rowHashes, int count) {
-    isDiscarded = isDiscarded || !tryReserveRows(rowCount + count);
-    if (!isDiscarded) {
+    if (isRecording && tryReserveRows(rowCount + count)) {
       System.arraycopy(rowHashes, 0, hashes, rowCount, count);
       rowCount += count;
-    } else if (earlierRowCount == 0) {
+      return;
+    }
+    hasUnrecordedRows = true;
+    stopRecording();
+    if (earlierRowCount == 0) {
       hashes = new long[0];
       close();
     }
+  }
+
+  synchronized void stopRecording() {
+    isRecording = false;
   }
 
   private boolean tryReserveRows(int totalCount) {
@@ -167,16 +170,11 @@ this.isNeeded = isNeeded;
       return true;
     }
     int capacity = Integer.highestOneBit(2 * totalCount - 1);
-    if (capacity > MAX_UNRESERVED_ROW_COUNT) {
-      if (reservation == null) {
-if (!isNeeded.getAsBoolean()) {
-return false;
-}
-        reservation = createReservation.get();
-      }
-      if (capacity > MAX_ROW_COUNT || !reservation.tryResize((long) capacity * Long.BYTES)) {
-        return false;
-      }
+    if (reservation == null) {
+      reservation = createReservation.get();
+    }
+    if (capacity > MAX_ROW_COUNT || !reservation.tryResize((long) capacity * Long.BYTES)) {
+      return false;
     }
     hashes = Arrays.copyOf(hashes, capacity);
     return true;
@@ -184,7 +182,7 @@ return false;
 
   @Override
   public synchronized void close() {
-    isDiscarded = true;
+    stopRecording();
     if (reservation != null) {
       reservation.close();
       reservation = null;

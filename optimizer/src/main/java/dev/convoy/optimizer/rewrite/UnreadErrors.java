@@ -1,0 +1,86 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Limit;
+import java.util.Map;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
+import java.util.Set;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.types.SqlState;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.With;
+/** Decides which bound plans need {@link ErrorColumns}, and which of them can be resumed. */
+public final class UnreadErrors {
+private UnreadErrors() {}
+
+  public static boolean isDataError(SqlState state) {
+    return state == SqlState.CARDINALITY_VIOLATION || state.getCode().startsWith("22");
+  }
+
+  /** Returns whether executing {@code boundPlan} can raise the error of a row that is not read. */
+  public static boolean canRaiseUnreadError(PlanNode boundPlan) {
+    if (!Plans.containsMatch(boundPlan, node -> node.getInputs().size() > 1)
+        && readsAllRows(boundPlan)) {
+      return boundPlan.getInputs().stream().anyMatch(UnreadErrors::canRaiseUnreadError);
+    }
+    return Plans.containsMatch(
+        boundPlan,
+        node ->
+            node instanceof Apply
+                || node instanceof With
+                || NodeExpressions.getExpressions(node).stream()
+                    .anyMatch(ExpressionFailures::canRaiseAfterRewrite));
+  }
+
+  /** Returns whether {@code boundPlan} has a division, a cast or a similar expression below its result, whose error on an unread row is, unlike an overflow, common. */
+  public static boolean hasInnerFailure(PlanNode boundPlan) {
+    if (boundPlan instanceof Project project && readsAllRows(project)) {
+      return hasInnerFailure(project.input());
+    }
+    ErrorScope scope = new ErrorScope(Map.of(), Set.of());
+    return canRaiseUnreadError(boundPlan)
+        && Plans.containsMatch(
+            Plans.skipProject(boundPlan),
+            node -> NodeExpressions.getExpressions(node).stream().anyMatch(scope::isCaught));
+  }
+
+  /** As {@link #canRaiseUnreadError}, but after the first row, by which a sort has read all. */
+  public static boolean canRaiseLateError(PlanNode boundPlan) {
+    PlanNode node = boundPlan;
+    while (node instanceof With || (node instanceof Project && readsAllRows(node))) {
+      node = node.getInputs().getLast();
+    }
+    boolean isSorted = node instanceof Sort || (node instanceof Limit limit && !limit.order().isEmpty());
+    return !isSorted && canRaiseUnreadError(boundPlan);
+  }
+
+  /** Returns whether two executions of {@code boundPlan} return equal rows. */
+  public static boolean isRepeatable(PlanNode boundPlan) {
+    PlanProperties properties = new PlanProperties();
+    return !properties.isVolatile(boundPlan)
+        && !Plans.containsMatch(boundPlan, node -> RepeatedAggregates.dependsOnInputOrder(node, properties));
+  }
+
+  private static boolean readsAllRows(PlanNode node) {
+    return switch (node) {
+      case Scan _, Values _, Sort _, Expand _ -> true;
+      case Project project ->
+          project.assignments().stream()
+              .noneMatch(
+                  item -> Expressions.containsMatch(item.expression(), part -> part instanceof Case || part instanceof Coalesce || part instanceof And || part instanceof Or));
+      default -> false;
+    };
+  }
+
+}
