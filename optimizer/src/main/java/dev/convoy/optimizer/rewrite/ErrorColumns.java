@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Apply;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ ErrorRelation result =
         new ErrorColumns(context)
             .rewriteNode(ColumnPruning.pruneColumns(boundPlan, columns, context), new ErrorScope(Map.of(), Set.copyOf(observedStates)));
     
-    Expression error = mergeErrors(result.getRowError(), result.getFirstError(columns));
+    Expression error = mergeErrors(result.rowError(), result.getFirstError(columns));
     if (columns.isEmpty() || error.equals(NO_ERROR)) {
       return result.raiseErrors(columns);
     }
@@ -108,7 +109,8 @@ ErrorRelation result =
       case Limit limit -> groups.rewriteLimit(limit);
       case TopNPerKey top -> groups.rewriteTopN(top);
       case With with -> {
-        ErrorRelation producer = context.properties.isVolatile(input.plan()) ? failWholeRows(input, with.producer().getOutputColumns()) : input;
+        ErrorRelation rows = context.properties.isVolatile(input.plan()) ? failWholeRows(input, with.producer().getOutputColumns()) : input;
+ErrorRelation producer = rows.storeRowError(context);
 producers.put(with.spoolId(), producer);
         ErrorRelation body = rewriteNode(with.body(), outerScope);
         yield body.withPlan(new With(with.spoolId(), producer.plan(), body.plan()));
@@ -133,7 +135,7 @@ producers.put(with.spoolId(), producer);
 
   /** A volatile WITH query is not merged into its readers, so one that reads a row reads all of it. */
   private ErrorRelation failWholeRows(ErrorRelation rows, List<Column> columns) {
-    Expression error = mergeErrors(rows.getRowError(), rows.getFirstError(columns));
+    Expression error = mergeErrors(rows.rowError(), rows.getFirstError(columns));
     return ErrorRelation.create(rows.plan(), rows.addError(columns, error), error, context);
   }
 
@@ -144,7 +146,7 @@ producers.put(with.spoolId(), producer);
     return ErrorRelation.create(
         new Filter(input.plan(), scope.createTrueOrFailed(predicate)),
         input.valueErrors(),
-        mergeErrors(input.getRowError(), scope.createConditionError(predicate)),
+        mergeErrors(input.rowError(), scope.createConditionError(predicate)),
         context);
   }
 
@@ -168,8 +170,10 @@ producers.put(with.spoolId(), producer);
         errors.put(item.column(), errorColumn);
       }
     }
-    if (input.rowError() instanceof Column rowError) {
-      errorItems.add(new Assignment(rowError, rowError));
+    for (Column column : Expressions.getColumns(input.rowError())) {
+      if (context.isComputable(column, input.plan())) {
+        errorItems.add(new Assignment(column, column));
+      }
     }
     return new ErrorRelation(
         new Project(input.plan(), ImmutableLists.concatenate(items, errorItems)),
@@ -191,8 +195,7 @@ producers.put(with.spoolId(), producer);
     }
     return new ErrorRelation(
         new Values(ImmutableLists.concatenate(values.columns(), errors.values()), rows),
-        errors,
-        null);
+        errors, NO_ERROR);
   }
 
   private ErrorRelation rewriteSpoolScan(SpoolScan scan) {
@@ -205,10 +208,7 @@ producers.put(with.spoolId(), producer);
             scan.columns().get(index), copies.computeIfAbsent(error, _ -> createErrorColumn()));
       }
     }
-    Column rowError =
-        producer.rowError() instanceof Column error
-            ? copies.computeIfAbsent(error, _ -> createErrorColumn())
-            : null;
+    Expression rowError = producer.rowError() instanceof Column error ? copies.computeIfAbsent(error, _ -> createErrorColumn()) : NO_ERROR;
     return new ErrorRelation(
         new SpoolScan(
             scan.spoolId(),
@@ -232,10 +232,10 @@ producers.put(with.spoolId(), producer);
     }
     List<Column> columns =
         new ArrayList<>(ImmutableLists.concatenate(union.columns(), errors.values()));
-    Column rowError = null;
-    if (branches.stream().anyMatch(branch -> branch.rowError() != null)) {
-      rowError = createErrorColumn();
-      columns.add(rowError);
+    Expression rowError = NO_ERROR;
+if (branches.stream().anyMatch(branch -> !branch.rowError().equals(NO_ERROR))) {
+columns.add(createErrorColumn());
+rowError = columns.getLast();
     }
     List<PlanNode> inputs = new ArrayList<>();
     List<List<Column>> inputColumns = new ArrayList<>();
@@ -247,8 +247,8 @@ producers.put(with.spoolId(), producer);
       for (Column column : errors.keySet()) {
         sources.add(rows.addColumn("error", branch.getError(sourcesByColumn.get(column))));
       }
-      if (rowError != null) {
-        sources.add(rows.addColumn("row_error", branch.getRowError()));
+      if (!rowError.equals(NO_ERROR)) {
+        sources.add(rows.addColumn("row_error", branch.rowError()));
       }
       inputs.add(rows.build());
       inputColumns.add(List.copyOf(sources));

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import java.util.ArrayList;
@@ -53,7 +55,7 @@ final class ErrorGroups {
   ErrorRelation rewriteAggregate(Aggregate aggregate) {
     List<Column> keys = new ArrayList<>(aggregate.keys());
     Expression keyError = addErrorKey(keys);
-    Expression rowError = mergeErrors(aggregateError(input.getRowError()), keyError);
+    Expression rowError = mergeErrors(aggregateRowError(), keyError);
     Map<Column, Expression> errors = new HashMap<>();
     for (Column key : aggregate.keys()) {
       errors.put(key, input.valueErrors().containsKey(key) ? keyError : NO_ERROR);
@@ -84,7 +86,7 @@ calls.addAll(errorCalls.values());
     List<Column> keys = new ArrayList<>(window.partitionKeys());
     Expression partitionError =
         mergeErrors(
-            aggregateError(mergeErrors(input.getRowError(), input.getOrderError(window.order()))),
+            aggregateError(mergeErrors(input.rowError(), input.getOrderError(window.order()))),
             addErrorKey(keys));
     Map<Column, Expression> errors = new HashMap<>(input.valueErrors());
     List<WindowCall> calls = new ArrayList<>();
@@ -102,7 +104,7 @@ calls.addAll(errorCalls.values());
     return ErrorRelation.create(
         new Window(appendPartitionErrors(keys), keys, window.order(), calls),
         errors,
-        input.getRowError(),
+        input.rowError(),
         context);
   }
 
@@ -110,13 +112,13 @@ calls.addAll(errorCalls.values());
     return ErrorRelation.create(
         new Sort(input.plan(), sort.order()),
         input.valueErrors(),
-        mergeErrors(input.getRowError(), input.getOrderError(sort.order())),
+        mergeErrors(input.rowError(), input.getOrderError(sort.order())),
         context);
   }
 
   ErrorRelation rewriteLimit(Limit original) {
     Limit limit = (Limit) NodeExpressions.mapExpressions(original, scope::createRaising);
-    Expression error = mergeErrors(input.getRowError(), input.getOrderError(limit.order()));
+    Expression error = mergeErrors(input.rowError(), input.getOrderError(limit.order()));
     boolean skipsRows =
         !(limit.offset() instanceof Constant offset
             && (offset.value() == null || offset.equals(Predicates.ZERO)));
@@ -135,7 +137,7 @@ calls.addAll(errorCalls.values());
   ErrorRelation rewriteTopN(TopNPerKey top) {
     List<Column> keys = new ArrayList<>(top.keys());
     Expression error =
-        mergeErrors(input.getRowError(), addErrorKey(keys), input.getOrderError(top.order()));
+        mergeErrors(input.rowError(), addErrorKey(keys), input.getOrderError(top.order()));
     List<SortKey> order = sortErrorsFirst(error, top.order());
     return failColumns(
         new TopNPerKey(rows.build(), keys, order, top.count(), top.isPartial()),
@@ -167,6 +169,21 @@ calls.addAll(errorCalls.values());
     }
     keys.add(rows.addColumn("error", error));
     return keys.getLast();
+  }
+
+  /** Keeps the errors of outer rows out of the arguments, where they would prevent a range join. */
+  private Expression aggregateRowError() {
+    List<Expression> errors = new ArrayList<>();
+    for (Expression error : ErrorRelation.listErrors(input.rowError())) {
+      if (error.equals(NO_ERROR) || context.readsOutput(error, input.plan())) {
+        errors.add(aggregateError(error));
+        continue;
+      }
+      AggregateCall rowCount =
+          errorCalls.computeIfAbsent(rows.addColumn("row", Constant.TRUE), _ -> context.createAggregate("count"));
+      errors.add(Predicates.createGuarded(new Comparison(ComparisonOperator.GREATER, rowCount.output(), Predicates.ZERO), error));
+    }
+    return mergeErrors(errors);
   }
 
   private Expression aggregateCallError(Expression argumentError, @Nullable Column filter) {

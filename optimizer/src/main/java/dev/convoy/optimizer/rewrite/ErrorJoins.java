@@ -48,8 +48,8 @@ final class ErrorJoins {
       ErrorScope outerScope,
       RewriteContext context) {
     this.context = context;
-    this.left = left;
-    this.right = right;
+    this.left = node instanceof Join join && join.kind() == JoinKind.FULL ? left.storeRowError(context) : left;
+this.right = right.storeRowError(context);
     scope = outerScope.addColumns(left).addColumns(right);
     isJoin = node instanceof Join;
     original =
@@ -94,18 +94,18 @@ final class ErrorJoins {
     Map<Column, Expression> errors =
         left.addError(
             kind == JoinKind.FULL ? original.left().getOutputColumns() : List.of(),
-            mergeErrors(left.getRowError(), error));
+            mergeErrors(left.rowError(), error));
     errors.putAll(
         right.addError(
             kind == JoinKind.INNER ? List.of() : original.right().getOutputColumns(),
-            mergeErrors(right.getRowError(), error)));
+            mergeErrors(right.rowError(), error)));
     Expression condition = scope.createTrueOrFailed(original.condition());
     return ErrorRelation.create(
         createNode(kind, leftRows.build(), rightRows.build(), condition, null),
         errors,
         kind == JoinKind.SINGLE
-            ? left.getRowError()
-            : mergeErrors(left.getRowError(), right.getRowError(), error),
+            ? left.rowError()
+            : mergeErrors(left.rowError(), right.rowError(), error),
         context);
   }
 
@@ -121,7 +121,7 @@ final class ErrorJoins {
     return ErrorRelation.create(
         summary.appendTo(left.plan()),
         left.addError(columns, mergeErrors(error, cardinalityError)),
-        left.getRowError(),
+        left.rowError(),
         context);
   }
 
@@ -159,13 +159,13 @@ final class ErrorJoins {
           mergeErrors(
               summary.addError(mergeErrors(innerErrors)),
               Predicates.createGuarded(hasRows, mergeErrors(outerErrors)));
-      PlanNode rows = new Filter(right.plan(), new IsNull(right.getRowError()));
+      PlanNode rows = new Filter(right.plan(), new IsNull(right.rowError()));
       plan = summary.appendTo(createMarkNode(rows, mark.output(), scope.createValue(mark.test())));
     }
     return ErrorRelation.create(
         plan,
         left.addError(List.of(mark.output()), new Case(List.of(mark.output(), NO_ERROR, error))),
-        left.getRowError(),
+        left.rowError(),
         context);
   }
 
@@ -198,7 +198,7 @@ final class ErrorJoins {
   }
 
   private Expression getMatchError() {
-    return mergeErrors(right.getRowError(), scope.createConditionError(original.condition()));
+    return mergeErrors(right.rowError(), scope.createConditionError(original.condition()));
   }
 
   /** Builds a subquery that aggregates a copy of the right rows that match or have failed. */

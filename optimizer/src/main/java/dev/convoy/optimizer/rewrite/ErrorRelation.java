@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import java.util.ArrayList;
 import dev.convoy.plan.expression.Coalesce;
 import java.util.Collection;
 import dev.convoy.plan.expression.Column;
@@ -16,18 +17,17 @@ import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.SqlType;
-import java.util.stream.Stream;
 /**
  * A plan with the columns that hold its errors, each of which is NULL where nothing has failed.
  *
  * @param valueErrors the error column of each output column whose expression can fail
- * @param rowError set in a row that is present only because a condition on it has failed
+ * @param rowError set in a row that is present only because a condition on it has failed. It merges at most one column of {@code plan} with errors of outer rows, which are the same in all rows.
  */
-record ErrorRelation(PlanNode plan, Map<Column, Column> valueErrors, @Nullable Column rowError) {
+record ErrorRelation(PlanNode plan, Map<Column, Column> valueErrors, Expression rowError) {
   static final Constant NO_ERROR = Predicates.createNull(SqlType.TEXT);
 
   ErrorRelation(PlanNode plan) {
-    this(plan, Map.of(), null);
+    this(plan, Map.of(), NO_ERROR);
   }
 
   /** Appends columns to {@code plan} for those of the given errors that are not NO_ERROR. */
@@ -44,17 +44,27 @@ record ErrorRelation(PlanNode plan, Map<Column, Column> valueErrors, @Nullable C
         errorColumns.put(column, projection.addColumn("error", error));
       }
     }
-    Column rowColumn =
-        rowError.equals(NO_ERROR) ? null : projection.addColumn("row_error", rowError);
-    return new ErrorRelation(projection.build(), errorColumns, rowColumn);
+    List<Expression> innerErrors = new ArrayList<>();
+    List<Expression> rowErrors = new ArrayList<>();
+    for (Expression error : listErrors(rowError)) {
+      (context.readsOutput(error, plan) ? innerErrors : rowErrors).add(error);
+    }
+    if (!innerErrors.isEmpty()) {
+      rowErrors.addFirst(projection.addColumn("row_error", mergeErrors(innerErrors)));
+    }
+    return new ErrorRelation(projection.build(), errorColumns, mergeErrors(rowErrors));
+  }
+
+  /** The inverse of {@link #mergeErrors}. */
+  static List<Expression> listErrors(Expression error) {
+    return error instanceof Coalesce ? error.getOperands() : List.of(error);
   }
 
   /** Returns an expression for the first of {@code errors} that is not NULL. */
   static Expression mergeErrors(List<? extends Expression> errors) {
     List<Expression> operands =
         errors.stream()
-            .<Expression>flatMap(
-                error -> error instanceof Coalesce ? error.getOperands().stream() : Stream.of(error))
+            .flatMap(error -> listErrors(error).stream())
             .filter(error -> !error.equals(NO_ERROR))
             .distinct()
             .toList();
@@ -68,12 +78,14 @@ record ErrorRelation(PlanNode plan, Map<Column, Column> valueErrors, @Nullable C
     return mergeErrors(List.of(errors));
   }
 
-  boolean hasErrors() {
-    return rowError != null || !valueErrors.isEmpty();
-  }
-
-  Expression getRowError() {
-    return rowError == null ? NO_ERROR : rowError;
+  /** Makes the row error a column, which an outer join sets to NULL in the rows that it adds. */
+  ErrorRelation storeRowError(RewriteContext context) {
+    if (rowError.equals(NO_ERROR)) {
+      return this;
+    }
+    Projection projection = context.createProjection(plan);
+    Column column = projection.addColumn("row_error", rowError);
+    return new ErrorRelation(projection.build(), valueErrors, column);
   }
 
   Expression getError(@Nullable Column column) {
@@ -102,7 +114,7 @@ record ErrorRelation(PlanNode plan, Map<Column, Column> valueErrors, @Nullable C
 
   /** Returns a plan of {@code columns} that raises the errors of its rows and of those columns. */
   PlanNode raiseErrors(List<Column> columns) {
-    Expression error = mergeErrors(getRowError(), getFirstError(columns));
+    Expression error = mergeErrors(rowError(), getFirstError(columns));
     return Plans.selectColumns(
         error.equals(NO_ERROR)
             ? plan

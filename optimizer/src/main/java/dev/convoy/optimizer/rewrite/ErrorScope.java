@@ -1,5 +1,10 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.types.function.CastMode;
+import dev.convoy.types.function.Casts;
+import dev.convoy.types.time.EvaluationContext;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
@@ -88,6 +93,9 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
     if (!isCaught(conjunct)) {
       return createRaising(conjunct);
     }
+    if (conjunct instanceof Comparison comparison && widenRange(comparison) instanceof Comparison widened) {
+      return widened;
+    }
     if (!(conjunct instanceof Comparison(ComparisonOperator operator, var left, var right))
         || !Predicates.isEquality(operator)
         || Expressions.getColumns(left).isEmpty()
@@ -105,6 +113,43 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
       equalities.add(createFailureEquality(right, left));
     }
     return new Or(List.copyOf(equalities));
+  }
+
+  /**
+   * Replaces a failed operand of an inequality by the value that satisfies it for the most rows, so that it is still a range. Returns null for another comparison, or a type without such a value.
+   */
+  private @Nullable Comparison widenRange(Comparison comparison) {
+    Comparison ascending =
+        switch (comparison.operator()) {
+          case LESS, LESS_OR_EQUAL -> comparison;
+          case GREATER, GREATER_OR_EQUAL -> Predicates.commute(comparison);
+          default -> null;
+        };
+    SqlType type = comparison.left().type();
+    List<String> limits =
+        switch (type.kind()) {
+          case SMALLINT -> List.of("-32768", "32767");
+          case INTEGER -> List.of("-2147483648", "2147483647");
+          case BIGINT -> List.of("-9223372036854775808", "9223372036854775807");
+          case REAL, DOUBLE -> List.of("-Infinity", "NaN");
+          case DATE, TIMESTAMP, TIMESTAMPTZ -> List.of("-infinity", "infinity");
+          default -> List.of();
+        };
+    if (ascending == null || limits.isEmpty() || !type.equals(comparison.right().type()) || !type.equals(SqlType.of(type.kind()))) {
+      return null;
+    }
+    return new Comparison(
+        ascending.operator(),
+        replaceFailure(ascending.left(), limits.getFirst()),
+        replaceFailure(ascending.right(), limits.getLast()));
+  }
+
+  private Expression replaceFailure(Expression operand, String literal) {
+    if (!isCaught(operand)) {
+      return operand;
+    }
+    Object limit = Casts.convertValue(literal, SqlType.UNKNOWN, operand.type(), CastMode.IMPLICIT, EvaluationContext.DEFAULT);
+    return new Case(List.of(new IsNull(createError(operand)), createValue(operand), new Constant(operand.type(), limit)));
   }
 
   /** Returns an equality between the two sides that holds exactly where {@code operand} fails. */

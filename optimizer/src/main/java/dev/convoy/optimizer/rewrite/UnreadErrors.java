@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.expression.Case;
@@ -75,8 +76,8 @@ private UnreadErrors() {}
   private static boolean readsAllRows(PlanNode node) {
     return switch (node) {
       case Scan _, Values _, Sort _, Expand _ -> true;
-      case Project project ->
-          project.assignments().stream()
+      case Aggregate aggregate -> aggregate.aggregates().stream().allMatch(call -> call.filter() == null);
+case Project project -> project.assignments().stream()
               .noneMatch(
                   item -> Expressions.containsMatch(item.expression(), part -> part instanceof Case || part instanceof Coalesce || part instanceof And || part instanceof Or));
       default -> false;

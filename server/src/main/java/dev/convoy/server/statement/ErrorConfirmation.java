@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.Set;
@@ -121,7 +122,10 @@ returnedRows.stopRecording();
     if (earlier != null) {
       throw Objects.equals(earlier.getMessage(), failure.getMessage()) ? earlier : failure;
     }
-    if (!UnreadErrors.canRaiseUnreadError(query.get().plan()) || !returnedRows.tryStartMatching()) {
+    // An identity such as that of a - b < c and a < b + c can add an overflow to any plan.
+    boolean needsConfirmation = UnreadErrors.canRaiseUnreadError(query.get().plan())
+        || (ExpressionFailures.OVERFLOW_STATES.contains(failure.getState()) && !isVolatile(query.get()));
+    if (!needsConfirmation || !returnedRows.tryStartMatching()) {
       throw failure;
     }
     replaceSource();
