@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.expression.And;
 import dev.convoy.types.function.CastMode;
 import dev.convoy.types.function.Casts;
 import dev.convoy.types.time.EvaluationContext;
@@ -92,6 +93,9 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
   private Expression relaxConjunct(Expression conjunct) {
     if (!isCaught(conjunct)) {
       return createRaising(conjunct);
+    }
+    if (conjunct instanceof And || conjunct instanceof Or) {
+      return conjunct.withOperands(conjunct.getOperands().stream().map(this::relaxConjunct).toList());
     }
     if (conjunct instanceof Comparison comparison && widenRange(comparison) instanceof Comparison widened) {
       return widened;
