@@ -97,7 +97,7 @@ class DocumentedBoundsTest {
         .map(node -> ((HashJoin) node).mark())
         .filteredOn(Objects::nonNull)
         .isNotEmpty()
-        .noneMatch(mark -> ExpressionFailures.canFail(mark.test()));
+        .noneMatch(mark -> ExpressionFailures.hasRaise(mark.test()));
   }
 
   @Test

@@ -29,8 +29,11 @@ private UnreadErrors() {}
     return state == SqlState.CARDINALITY_VIOLATION || state.getCode().startsWith("22");
   }
 
-  /** Returns whether executing {@code boundPlan} can raise the error of a row that is not read. */
+  /** Returns whether executing {@code boundPlan} can raise the error of a row that is not read. Every error of a plan with side effects counts, since error columns would let a row whose condition has failed cause them. */
   public static boolean canRaiseUnreadError(PlanNode boundPlan) {
+    if (Plans.containsMatch(boundPlan, node -> NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::hasSideEffect))) {
+      return false;
+    }
     if (!Plans.containsMatch(boundPlan, node -> node.getInputs().size() > 1)
         && readsAllRows(boundPlan)) {
       return boundPlan.getInputs().stream().anyMatch(UnreadErrors::canRaiseUnreadError);

@@ -1,14 +1,15 @@
 package dev.convoy.correctness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
-/** A plan with error columns keeps the only key of a correlation, without which it would compare all pairs. */
-final class ErrorColumnsKeyTest {
+/** The second execution of a query after a data error. */
+final class ErrorConfirmationTest {
   @Test
   void keepsTheOnlyKeyAfterAnUnrelatedError() throws SQLException {
     try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy")) {
@@ -24,6 +25,18 @@ final class ErrorColumnsKeyTest {
           FROM only_key_loads s""";
       assertThat(client.queryValue(sql)).isEqualTo("400000|0");
       client.execute("ROLLBACK");
+    }
+  }
+
+  @Test
+  void causesNoSideEffectForARowWhoseConditionFails() throws SQLException {
+    try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy");
+        SqlClient other = TestCluster.getShared().connectAs(1, "convoy")) {
+      String sql =
+          "SELECT pg_terminate_backend(pid) FROM (SELECT %s AS pid, n FROM generate_series(0, 0) n) t WHERE 1 / n > 0"
+              .formatted(other.queryValue("SELECT pg_backend_pid()"));
+      assertThatThrownBy(() -> client.execute(sql)).hasMessageContaining("division by zero");
+      assertThat(other.queryValue("SELECT 1")).isEqualTo("1");
     }
   }
 }
