@@ -75,8 +75,8 @@ final class FailingQueryGenerator {
   /** Returns a relation with the columns of {@code table} and a column {@code v}. */
   private String createRelation(String table) {
     String value = random.nextInt(3) == 0 ? "t.x" : createDivision("t");
-// Every outer row is read, and so is the value that selects it.
-String selector = readsFailedValues || table.equals("failing_inner") ? value : "t.x";
+    // Every outer row is read, and so is the value that selects it.
+    String selector = readsFailedValues || table.equals("failing_inner") ? value : "t.x";
     return pick(
             "(SELECT *, VALUE AS v FROM TABLE t)",
             "(SELECT *, VALUE AS v FROM TABLE t)",
@@ -86,7 +86,8 @@ String selector = readsFailedValues || table.equals("failing_inner") ? value : "
             "(SELECT *, max(VALUE) AS v FROM TABLE t GROUP BY id, k, x, unread, reached)",
             "(SELECT *, min(VALUE) OVER (PARTITION BY k) AS v FROM TABLE t)",
             "(SELECT DISTINCT ON (k) *, VALUE AS v FROM TABLE t ORDER BY k, SELECTOR, id)")
-        .replace("VALUE", value).replace("SELECTOR", selector)
+        .replace("VALUE", value)
+        .replace("SELECTOR", selector)
         .replace("TABLE", table);
   }
 
@@ -146,9 +147,9 @@ String selector = readsFailedValues || table.equals("failing_inner") ? value : "
   private String createDivision(String alias) {
     boolean isReached = readsFailedValues && random.nextInt(3) == 0;
     return "<<" + alias + (isReached ? ".reached>>" : ".unread>>");
-}
+  }
 
-private String pick(String... options) {
-return options[random.nextInt(options.length)];
-}
+  private String pick(String... options) {
+    return options[random.nextInt(options.length)];
+  }
 }

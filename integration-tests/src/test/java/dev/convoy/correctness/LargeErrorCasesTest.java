@@ -1,7 +1,8 @@
 package dev.convoy.correctness;
 
-import dev.convoy.testing.SqlClient;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs the cases of expressions that can fail whose tables or results are too large to repeat under every plan variant.
+ * Runs the cases of expressions that can fail whose tables or results are too large to repeat under
+ * every plan variant.
  */
 final class LargeErrorCasesTest {
   static List<Path> listFiles() throws IOException {

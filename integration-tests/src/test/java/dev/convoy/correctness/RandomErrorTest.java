@@ -1,13 +1,14 @@
 package dev.convoy.correctness;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.convoy.testing.PlanVariant;
 import dev.convoy.testing.QueryOutcome;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,8 @@ final class RandomErrorTest {
         Connection convoy = TestCluster.getShared().connect(1)) {
       for (long seed = firstSeed; seed < endSeed; seed++) {
         if (seed == firstSeed || seed % QUERIES_PER_DATA_SET == 0) {
-          String script = new FailingQueryGenerator(seed / QUERIES_PER_DATA_SET, true).createScript();
+          String script =
+              new FailingQueryGenerator(seed / QUERIES_PER_DATA_SET, true).createScript();
           new SqlClient(reference).execute(script);
           new SqlClient(convoy).execute(script);
         }
@@ -56,7 +58,8 @@ final class RandomErrorTest {
         }
         for (String replacement : REPLACEMENTS) {
           QueryOutcome expected =
-              executeQuery(reference, query, "CASE $1 WHEN 0 THEN " + replacement + " ELSE 12 / $1 END");
+              executeQuery(
+                  reference, query, "CASE $1 WHEN 0 THEN " + replacement + " ELSE 12 / $1 END");
           if (expected.error() != null || !actual.isEquivalent(expected)) {
             mismatches.add(description + "\n" + actual.describeDifference(expected));
             break;

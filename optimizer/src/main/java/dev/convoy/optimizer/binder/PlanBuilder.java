@@ -205,7 +205,12 @@ final class PlanBuilder {
               guard,
               operand -> new Coalesce(List.of(operand, Constant.TRUE)),
               context.deferredValues::containsFailingValue);
-      case Or _ -> prepareSequence(expression, guard, PlanBuilder::createNotTrue, context.deferredValues::containsFailingValue);
+      case Or _ ->
+          prepareSequence(
+              expression,
+              guard,
+              PlanBuilder::createNotTrue,
+              context.deferredValues::containsFailingValue);
       default -> {
         List<Expression> operands = expression.getOperands();
         findReusedValues(operands).forEach(values -> prepareAll(values, guard));
@@ -213,7 +218,6 @@ final class PlanBuilder {
       }
     };
   }
-
 
   private List<Expression> prepareAll(List<? extends Expression> values, Expression guard) {
     return values.stream().map(value -> prepare(value, guard)).toList();

@@ -57,7 +57,6 @@ record JoinCondition(
       mark = new Mark(mark.output(), Expressions.createConjunction(tests));
     }
 
-    
     List<JoinKey> keys = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
     List<Assignment> leftAssignments = new ArrayList<>();
@@ -102,7 +101,6 @@ record JoinCondition(
         rightAssignments,
         testKeys);
   }
-
 
   private static boolean isNonNull(Expression value, PlanNode side, PlanningContext context) {
     return value instanceof Column column

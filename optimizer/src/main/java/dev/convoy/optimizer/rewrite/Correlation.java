@@ -28,7 +28,7 @@ record Correlation(
     List<Comparison> equalities = new ArrayList<>();
     List<Comparison> inequalities = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
-    
+
     for (Expression conjunct : conjuncts) {
       Comparison comparison = findOrientedComparison(conjunct, innerColumns);
       if (comparison != null) {
@@ -84,13 +84,7 @@ record Correlation(
         .toList();
   }
 
-  
-
-
   static List<Column> getInnerKeys(List<Comparison> projectedEqualities) {
     return projectedEqualities.stream().map(key -> (Column) key.left()).distinct().toList();
   }
-
-  
-
 }

@@ -1,7 +1,7 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.optimizer.cost.ShiftedValue;
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;

@@ -82,7 +82,7 @@ final class DomainPushdown {
     }
     return switch (node) {
       case Values values -> push(toProjections(values, context));
-      
+
       case Filter _, Sort _, Expand _ ->
           pushIntoFirstInput(node, (input, _) -> Plans.replaceFirstInput(node, input));
       case Project project ->
@@ -180,7 +180,6 @@ final class DomainPushdown {
             node, expression -> Expressions.substitute(expression, replacements)),
         bindings);
   }
-
 
   private Domain.Bound pushIntoAggregate(Aggregate aggregate) {
     GroupedRanges grouped =

@@ -1,45 +1,46 @@
 package dev.convoy.optimizer.rewrite;
 
+import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
+import static dev.convoy.optimizer.rewrite.ErrorRelation.mergeErrors;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.evaluation.DeferredErrors;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Apply;
-import java.util.ArrayList;
 import dev.convoy.plan.node.Assignment;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.evaluation.DeferredErrors;
-import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.plan.node.Expand;
-import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Filter;
-import java.util.HashMap;
-import dev.convoy.plan.expression.IdAllocator;
-import dev.convoy.types.ImmutableLists;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.Limit;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
-import java.util.Set;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
-import java.util.stream.Stream;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.node.WorkTableScan;
-import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
-import static dev.convoy.optimizer.rewrite.ErrorRelation.mergeErrors;
-import static java.util.Objects.requireNonNull;
+import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Rewrites a bound plan so that errors are values. The optimizer moves expressions as if they could
@@ -66,10 +67,12 @@ public final class ErrorColumns {
       EvaluationContext evaluation) {
     RewriteContext context = new RewriteContext(ids, evaluation);
     List<Column> columns = boundPlan.getOutputColumns();
-ErrorRelation result =
+    ErrorRelation result =
         new ErrorColumns(context)
-            .rewriteNode(ColumnPruning.pruneColumns(boundPlan, columns, context), new ErrorScope(Map.of(), Set.copyOf(observedStates)));
-    
+            .rewriteNode(
+                ColumnPruning.pruneColumns(boundPlan, columns, context),
+                new ErrorScope(Map.of(), Set.copyOf(observedStates)));
+
     Expression error = mergeErrors(result.rowError(), result.getFirstError(columns));
     if (columns.isEmpty() || error.equals(NO_ERROR)) {
       return result.raiseErrors(columns);
@@ -109,9 +112,12 @@ ErrorRelation result =
       case Limit limit -> groups.rewriteLimit(limit);
       case TopNPerKey top -> groups.rewriteTopN(top);
       case With with -> {
-        ErrorRelation rows = context.properties.isVolatile(input.plan()) ? failWholeRows(input, with.producer().getOutputColumns()) : input;
-ErrorRelation producer = rows.storeRowError(context);
-producers.put(with.spoolId(), producer);
+        ErrorRelation rows =
+            context.properties.isVolatile(input.plan())
+                ? failWholeRows(input, with.producer().getOutputColumns())
+                : input;
+        ErrorRelation producer = rows.storeRowError(context);
+        producers.put(with.spoolId(), producer);
         ErrorRelation body = rewriteNode(with.body(), outerScope);
         yield body.withPlan(new With(with.spoolId(), producer.plan(), body.plan()));
       }
@@ -129,11 +135,14 @@ producers.put(with.spoolId(), producer);
                       rewriteNode(union.step(), outerScope)
                           .raiseErrors(union.step().getOutputColumns()))));
       default ->
-          throw new IllegalArgumentException("not a bound node: " + node.getClass().getSimpleName());
+          throw new IllegalArgumentException(
+              "not a bound node: " + node.getClass().getSimpleName());
     };
   }
 
-  /** A volatile WITH query is not merged into its readers, so one that reads a row reads all of it. */
+  /**
+   * A volatile WITH query is not merged into its readers, so one that reads a row reads all of it.
+   */
   private ErrorRelation failWholeRows(ErrorRelation rows, List<Column> columns) {
     Expression error = mergeErrors(rows.rowError(), rows.getFirstError(columns));
     return ErrorRelation.create(rows.plan(), rows.addError(columns, error), error, context);
@@ -195,7 +204,8 @@ producers.put(with.spoolId(), producer);
     }
     return new ErrorRelation(
         new Values(ImmutableLists.concatenate(values.columns(), errors.values()), rows),
-        errors, NO_ERROR);
+        errors,
+        NO_ERROR);
   }
 
   private ErrorRelation rewriteSpoolScan(SpoolScan scan) {
@@ -208,7 +218,10 @@ producers.put(with.spoolId(), producer);
             scan.columns().get(index), copies.computeIfAbsent(error, _ -> createErrorColumn()));
       }
     }
-    Expression rowError = producer.rowError() instanceof Column error ? copies.computeIfAbsent(error, _ -> createErrorColumn()) : NO_ERROR;
+    Expression rowError =
+        producer.rowError() instanceof Column error
+            ? copies.computeIfAbsent(error, _ -> createErrorColumn())
+            : NO_ERROR;
     return new ErrorRelation(
         new SpoolScan(
             scan.spoolId(),
@@ -233,9 +246,9 @@ producers.put(with.spoolId(), producer);
     List<Column> columns =
         new ArrayList<>(ImmutableLists.concatenate(union.columns(), errors.values()));
     Expression rowError = NO_ERROR;
-if (branches.stream().anyMatch(branch -> !branch.rowError().equals(NO_ERROR))) {
-columns.add(createErrorColumn());
-rowError = columns.getLast();
+    if (branches.stream().anyMatch(branch -> !branch.rowError().equals(NO_ERROR))) {
+      columns.add(createErrorColumn());
+      rowError = columns.getLast();
     }
     List<PlanNode> inputs = new ArrayList<>();
     List<List<Column>> inputColumns = new ArrayList<>();

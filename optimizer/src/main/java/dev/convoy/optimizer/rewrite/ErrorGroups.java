@@ -1,38 +1,39 @@
 package dev.convoy.optimizer.rewrite;
 
+import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
+import static dev.convoy.optimizer.rewrite.ErrorRelation.mergeErrors;
+
+import dev.convoy.plan.evaluation.DeferredErrors;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
-import java.util.ArrayList;
-import java.util.Collections;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.evaluation.DeferredErrors;
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.evaluation.ExpressionFailures;
-import java.util.HashMap;
-import dev.convoy.types.ImmutableLists;
-import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.node.Limit;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import dev.convoy.plan.node.NodeExpressions;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.plan.expression.Or;
-import dev.convoy.types.PhysicalType;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SortKey;
-import dev.convoy.types.SqlType;
 import dev.convoy.plan.node.TopNPerKey;
-import dev.convoy.types.TypeKind;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.WindowFrame;
-import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
-import static dev.convoy.optimizer.rewrite.ErrorRelation.mergeErrors;
+import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The part of {@link ErrorColumns} for one operator whose results depend on several input rows. */
 final class ErrorGroups {
@@ -51,7 +52,10 @@ final class ErrorGroups {
     rows = context.createProjection(input.plan());
   }
 
-  /** A row whose key has failed forms a group of its own, in which every column fails. As in PostgreSQL, the aggregates of a group fail together, so that a CASE on one protects no other. */
+  /**
+   * A row whose key has failed forms a group of its own, in which every column fails. As in
+   * PostgreSQL, the aggregates of a group fail together, so that a CASE on one protects no other.
+   */
   ErrorRelation rewriteAggregate(Aggregate aggregate) {
     List<Column> keys = new ArrayList<>(aggregate.keys());
     Expression keyError = addErrorKey(keys);
@@ -61,7 +65,7 @@ final class ErrorGroups {
       errors.put(key, input.valueErrors().containsKey(key) ? keyError : NO_ERROR);
     }
     List<AggregateCall> calls = new ArrayList<>();
-List<Expression> callErrors = new ArrayList<>(List.of(rowError));
+    List<Expression> callErrors = new ArrayList<>(List.of(rowError));
     for (AggregateCall call : aggregate.aggregates()) {
       Expression error =
           mergeErrors(input.getFirstError(call.arguments()), input.getOrderError(call.order()));
@@ -70,13 +74,15 @@ List<Expression> callErrors = new ArrayList<>(List.of(rowError));
           new AggregateCall(
               call.output(),
               call.name(),
-              call.order().isEmpty() ? guardOverflow(call.arguments(), aggregate) : call.arguments(),
+              call.order().isEmpty()
+                  ? guardOverflow(call.arguments(), aggregate)
+                  : call.arguments(),
               call.isDistinct(),
               call.filter(),
               call.order()));
     }
     calls.forEach(call -> errors.put(call.output(), mergeErrors(callErrors)));
-calls.addAll(errorCalls.values());
+    calls.addAll(errorCalls.values());
     return ErrorRelation.create(
         Plans.createAggregate(rows.build(), keys, List.copyOf(calls)), errors, rowError, context);
   }
@@ -130,7 +136,11 @@ calls.addAll(errorCalls.values());
     }
     PlanNode limited =
         new Limit(
-            appendPartitionErrors(List.of()), order, limit.count(), limit.offset(), limit.withTies());
+            appendPartitionErrors(List.of()),
+            order,
+            limit.count(),
+            limit.offset(),
+            limit.withTies());
     return failColumns(limited, limit.getOutputColumns(), error);
   }
 
@@ -180,8 +190,12 @@ calls.addAll(errorCalls.values());
         continue;
       }
       AggregateCall rowCount =
-          errorCalls.computeIfAbsent(rows.addColumn("row", Constant.TRUE), _ -> context.createAggregate("count"));
-      errors.add(Predicates.createGuarded(new Comparison(ComparisonOperator.GREATER, rowCount.output(), Predicates.ZERO), error));
+          errorCalls.computeIfAbsent(
+              rows.addColumn("row", Constant.TRUE), _ -> context.createAggregate("count"));
+      errors.add(
+          Predicates.createGuarded(
+              new Comparison(ComparisonOperator.GREATER, rowCount.output(), Predicates.ZERO),
+              error));
     }
     return mergeErrors(errors);
   }

@@ -1,10 +1,10 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.node.AggregateCall;
+import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
+import static dev.convoy.optimizer.rewrite.ErrorRelation.mergeErrors;
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.expression.And;
-import dev.convoy.plan.node.Apply;
-import java.util.ArrayList;
-import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -12,22 +12,23 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
-import java.util.List;
-import java.util.Map;
 import dev.convoy.plan.node.Mark;
-import dev.convoy.plan.expression.Not;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
-import java.util.Set;
 import dev.convoy.types.SqlType;
-import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
-import static dev.convoy.optimizer.rewrite.ErrorRelation.mergeErrors;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The part of {@link ErrorColumns} for one join or subquery. */
 final class ErrorJoins {
@@ -48,14 +49,22 @@ final class ErrorJoins {
       ErrorScope outerScope,
       RewriteContext context) {
     this.context = context;
-    this.left = node instanceof Join join && join.kind() == JoinKind.FULL ? left.storeRowError(context) : left;
-this.right = right.storeRowError(context);
+    this.left =
+        node instanceof Join join && join.kind() == JoinKind.FULL
+            ? left.storeRowError(context)
+            : left;
+    this.right = right.storeRowError(context);
     scope = outerScope.addColumns(left).addColumns(right);
     isJoin = node instanceof Join;
     original =
         node instanceof Join join
             ? new Apply(
-                join.kind(), join.left(), join.right(), join.condition(), join.mark(), Constant.TRUE)
+                join.kind(),
+                join.left(),
+                join.right(),
+                join.condition(),
+                join.mark(),
+                Constant.TRUE)
             : (Apply) node;
   }
 
@@ -129,7 +138,8 @@ this.right = right.storeRowError(context);
   private ErrorRelation rewriteMark(Mark mark) {
     Expression matchError = getMatchError();
     if (matchError.equals(NO_ERROR) && !scope.isCaught(mark.test())) {
-      return left.withPlan(createMarkNode(right.plan(), mark.output(), scope.createValue(mark.test())));
+      return left.withPlan(
+          createMarkNode(right.plan(), mark.output(), scope.createValue(mark.test())));
     }
     Summary summary = new Summary();
     PlanNode plan;

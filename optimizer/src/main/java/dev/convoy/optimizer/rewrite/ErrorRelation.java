@@ -1,27 +1,29 @@
 package dev.convoy.optimizer.rewrite;
 
-import java.util.ArrayList;
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Coalesce;
-import java.util.Collection;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.node.Filter;
-import java.util.HashMap;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.SortKey;
-import dev.convoy.types.SqlType;
+
 /**
  * A plan with the columns that hold its errors, each of which is NULL where nothing has failed.
  *
  * @param valueErrors the error column of each output column whose expression can fail
- * @param rowError set in a row that is present only because a condition on it has failed. It merges at most one column of {@code plan} with errors of outer rows, which are the same in all rows.
+ * @param rowError set in a row that is present only because a condition on it has failed. It merges
+ *     at most one column of {@code plan} with errors of outer rows, which are the same in all rows.
  */
 record ErrorRelation(PlanNode plan, Map<Column, Column> valueErrors, Expression rowError) {
   static final Constant NO_ERROR = Predicates.createNull(SqlType.TEXT);

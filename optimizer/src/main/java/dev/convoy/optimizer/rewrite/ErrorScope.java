@@ -1,30 +1,31 @@
 package dev.convoy.optimizer.rewrite;
 
+import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
+
+import dev.convoy.plan.evaluation.DeferredErrors;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
-import dev.convoy.types.function.CastMode;
-import dev.convoy.types.function.Casts;
-import dev.convoy.types.time.EvaluationContext;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.SqlType;
-import java.util.ArrayList;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Expressions;
-import java.util.HashMap;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.CastMode;
+import dev.convoy.types.function.Casts;
+import dev.convoy.types.time.EvaluationContext;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.convoy.plan.expression.Or;
 import java.util.Set;
-import dev.convoy.types.SqlState;
-import static dev.convoy.optimizer.rewrite.ErrorRelation.NO_ERROR;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits expressions into a value and an error, neither of which can fail. A volatile expression
@@ -95,9 +96,11 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
       return createRaising(conjunct);
     }
     if (conjunct instanceof And || conjunct instanceof Or) {
-      return conjunct.withOperands(conjunct.getOperands().stream().map(this::relaxConjunct).toList());
+      return conjunct.withOperands(
+          conjunct.getOperands().stream().map(this::relaxConjunct).toList());
     }
-    if (conjunct instanceof Comparison comparison && widenRange(comparison) instanceof Comparison widened) {
+    if (conjunct instanceof Comparison comparison
+        && widenRange(comparison) instanceof Comparison widened) {
       return widened;
     }
     if (!(conjunct instanceof Comparison(ComparisonOperator operator, var left, var right))
@@ -120,7 +123,8 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
   }
 
   /**
-   * Replaces a failed operand of an inequality by the value that satisfies it for the most rows, so that it is still a range. Returns null for another comparison, or a type without such a value.
+   * Replaces a failed operand of an inequality by the value that satisfies it for the most rows, so
+   * that it is still a range. Returns null for another comparison, or a type without such a value.
    */
   private @Nullable Comparison widenRange(Comparison comparison) {
     Comparison ascending =
@@ -139,7 +143,10 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
           case DATE, TIMESTAMP, TIMESTAMPTZ -> List.of("-infinity", "infinity");
           default -> List.of();
         };
-    if (ascending == null || limits.isEmpty() || !type.equals(comparison.right().type()) || !type.equals(SqlType.of(type.kind()))) {
+    if (ascending == null
+        || limits.isEmpty()
+        || !type.equals(comparison.right().type())
+        || !type.equals(SqlType.of(type.kind()))) {
       return null;
     }
     return new Comparison(
@@ -152,8 +159,14 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
     if (!isCaught(operand)) {
       return operand;
     }
-    Object limit = Casts.convertValue(literal, SqlType.UNKNOWN, operand.type(), CastMode.IMPLICIT, EvaluationContext.DEFAULT);
-    return new Case(List.of(new IsNull(createError(operand)), createValue(operand), new Constant(operand.type(), limit)));
+    Object limit =
+        Casts.convertValue(
+            literal, SqlType.UNKNOWN, operand.type(), CastMode.IMPLICIT, EvaluationContext.DEFAULT);
+    return new Case(
+        List.of(
+            new IsNull(createError(operand)),
+            createValue(operand),
+            new Constant(operand.type(), limit)));
   }
 
   /** Returns an equality between the two sides that holds exactly where {@code operand} fails. */

@@ -116,8 +116,7 @@ final class ExistenceRewrites {
       return apply;
     }
     Correlation correlation =
-        Correlation.classify(lifted.conjuncts(), properties.getOutputColumns(lifted.plan()))
-            ;
+        Correlation.classify(lifted.conjuncts(), properties.getOutputColumns(lifted.plan()));
     List<Comparison> bounds = correlation.inequalities();
     Comparison summarized =
         bounds.size() < 2 || !correlation.residual().isEmpty()
@@ -148,7 +147,7 @@ final class ExistenceRewrites {
     Comparison test = RangeCorrelation.countDimensions(bounds) == 1 ? null : summarized;
     List<Expression> conjuncts = new ArrayList<>(correlation.getConjuncts());
     conjuncts.removeIf(conjunct -> conjunct.equals(test));
-    
+
     Projection input = context.createProjection(Plans.createFilter(lifted.plan(), conjuncts));
     ExtremeSummary summary =
         test == null

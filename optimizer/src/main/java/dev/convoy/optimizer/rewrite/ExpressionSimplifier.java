@@ -1,7 +1,7 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
@@ -64,9 +64,10 @@ public final class ExpressionSimplifier {
     Cancellation.checkCancellation();
     return Predicates.isLeaf(expression)
         ? expression
-        : DeferredErrors.rewriteUncaught(ConstantEvaluator.foldConstants(expression, literalColumns, evaluation), this::simplifyNode);
+        : DeferredErrors.rewriteUncaught(
+            ConstantEvaluator.foldConstants(expression, literalColumns, evaluation),
+            this::simplifyNode);
   }
-
 
   /** Simplifies a predicate of which only "true" is observed, and returns its conjuncts. */
   List<Expression> simplifyToConjuncts(Expression predicate) {

@@ -175,10 +175,9 @@ final class FormGenerator {
     List<Expression> conjuncts = new ArrayList<>(Expressions.getConjuncts(apply.guard()));
     conjuncts.addAll(lifted.conjuncts());
     conjuncts.addAll(Expressions.getConjuncts(apply.condition()));
-    
+
     Correlation correlation =
-        Correlation.classify(conjuncts, properties.getOutputColumns(lifted.plan()))
-            ;
+        Correlation.classify(conjuncts, properties.getOutputColumns(lifted.plan()));
     PlanNode inner = suppressUnreachedErrors(lifted.plan());
     List<Form> forms = new ArrayList<>();
     if (!canSummarize(inner, correlation)) {
@@ -280,8 +279,7 @@ final class FormGenerator {
     PlanNode right =
         keys.isEmpty()
             ? lifted.plan()
-            : new PredicatePushdown(context)
-                .rewrite(Plans.createFilter(lifted.plan(), keys));
+            : new PredicatePushdown(context).rewrite(Plans.createFilter(lifted.plan(), keys));
     conjuncts.addAll(0, Expressions.getConjuncts(apply.guard()));
     // An outer row that fails a conjunct on outer columns has no match, so it needs no binding.
     Expression guard =
@@ -297,14 +295,13 @@ final class FormGenerator {
         createJoin(
             inner.plan(),
             Correlation.classify(conjuncts, properties.getOutputColumns(inner.plan()))
-                
                 .getConjuncts()));
   }
 
   private PlanNode createJoin(PlanNode inner, List<Expression> conjuncts) {
-    Join join = new Join(apply.kind(), outerRows, inner, Expressions.createConjunction(conjuncts), apply.mark());
+    Join join =
+        new Join(
+            apply.kind(), outerRows, inner, Expressions.createConjunction(conjuncts), apply.mark());
     return new PerKeyEvaluation(context).narrowComparisons(join);
   }
-
-
 }

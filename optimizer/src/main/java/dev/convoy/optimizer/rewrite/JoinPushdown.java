@@ -39,13 +39,11 @@ final class JoinPushdown {
   private final RewriteContext context;
   private final PlanProperties properties;
   private final PredicatePushdown pushdown;
-  
 
   JoinPushdown(RewriteContext context, PredicatePushdown pushdown) {
     this.context = context;
     this.properties = context.properties;
     this.pushdown = pushdown;
-    
   }
 
   PlanNode pushIntoJoin(Join join, List<Expression> conjuncts, OuterScope scope) {
@@ -126,9 +124,7 @@ final class JoinPushdown {
               && properties.isCorrelated(original.right())
               && Plans.hasExactlyOneRow(original.right());
       if (kind == JoinKind.INNER && !isCorrelatedValue) {
-        condition.addAll(
-            removeMovable(above, _ -> true));
-        
+        condition.addAll(removeMovable(above, _ -> true));
       }
       if (filtersLeft) {
         leftConjuncts.addAll(deriveFromDisjunctions(original.left()));
@@ -140,8 +136,7 @@ final class JoinPushdown {
       OuterScope rightScope = isDependent ? scope.enter(left, context) : scope;
       List<Expression> rightConjuncts =
           new ArrayList<>(
-              removeMovable(
-                  condition, conjunct -> !context.readsOutput(conjunct, left)));
+              removeMovable(condition, conjunct -> !context.readsOutput(conjunct, left)));
       rightConjuncts.addAll(
           pushdown.infer(condition, context.ranges.getRanges(left), original.right()));
       rightConjuncts.addAll(deriveFromDisjunctions(original.right()));
@@ -165,10 +160,6 @@ final class JoinPushdown {
           Plans.appendColumns(isDependent ? result : Plans.toJoin(result), constantMark), above);
     }
 
-
-
-
-
     /** A filter of INTERSECT precedes the select lists of both operands. */
     private List<Expression> copyToIntersectedInput(List<Expression> leftConjuncts) {
       Map<Column, Column> rightColumns = new HashMap<>();
@@ -182,10 +173,7 @@ final class JoinPushdown {
       }
       return leftConjuncts.stream()
           .map(conjunct -> Expressions.substitute(conjunct, rightColumns))
-          .filter(
-              copy ->
-                  context.isComputable(copy, original.right())
-                      && Predicates.isPure(copy))
+          .filter(copy -> context.isComputable(copy, original.right()) && Predicates.isPure(copy))
           .toList();
     }
 
@@ -197,7 +185,6 @@ final class JoinPushdown {
       // The guard only prevents errors: no row that it excludes reads the subquery's result.
       if (!guard.equals(Constant.TRUE)
           && kind != JoinKind.SINGLE
-          
           && !properties.canFail(original.right())
           && condition.stream().allMatch(Predicates::isPure)
           && (mark == null || Predicates.isPure(mark.test()))) {
@@ -237,7 +224,6 @@ final class JoinPushdown {
       mark = null;
     }
 
-
     /**
      * Returns IS NOT NULL for the columns that an outer join in {@code input} extends and the
      * condition rejects, which makes that join inner.
@@ -275,8 +261,7 @@ final class JoinPushdown {
       List<Expression> removed = new ArrayList<>();
       for (Iterator<Expression> iterator = conjuncts.iterator(); iterator.hasNext(); ) {
         Expression conjunct = iterator.next();
-        if (isSelected.test(conjunct)
-            && Predicates.isPure(conjunct)) {
+        if (isSelected.test(conjunct) && Predicates.isPure(conjunct)) {
           removed.add(conjunct);
           iterator.remove();
         }

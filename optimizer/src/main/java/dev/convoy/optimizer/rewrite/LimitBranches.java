@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -12,6 +11,7 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import java.util.Set;
@@ -106,12 +106,9 @@ final class LimitBranches {
         && context.properties.isUnique(filter, Set.of(key));
   }
 
-  /**
-   * The values are now also computed for the rejected row.
-   */
+  /** The values are now also computed for the rejected row. */
   private static boolean hasFailingValue(Limit limit) {
-    return limit.input() instanceof Project project
-        && PlanProperties.canNodeFail(project);
+    return limit.input() instanceof Project project && PlanProperties.canNodeFail(project);
   }
 
   /**

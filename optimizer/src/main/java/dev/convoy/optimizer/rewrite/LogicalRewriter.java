@@ -27,8 +27,7 @@ public final class LogicalRewriter {
         canonicalizer.rewrite(
             RepeatedAggregates.shareAggregates(
                 Plans.rewriteBottomUp(
-                    boundPlan,
-                    node -> UncorrelatedScalars.rewrite(node, context)),
+                    boundPlan, node -> UncorrelatedScalars.rewrite(node, context)),
                 context),
             true);
     List<Assignment> results =
@@ -58,7 +57,6 @@ public final class LogicalRewriter {
         : new Project(plan, results);
   }
 
-
   /**
    * Rewrites the lookups that would compare all pairs of rows into forms that have keys or ranges.
    */
@@ -87,7 +85,6 @@ public final class LogicalRewriter {
     return plan;
   }
 
-  
   private static PlanNode joinKeyLists(PlanNode plan, RewriteContext context) {
     return Plans.rewriteBottomUp(plan, node -> KeyListJoins.rewrite(node, context));
   }

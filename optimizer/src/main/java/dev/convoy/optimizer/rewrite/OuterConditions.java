@@ -97,7 +97,6 @@ final class OuterConditions {
                 List.of(Plans.createFilter(apply.left(), conditions.extracted), right));
   }
 
-
   private PlanNode extractConjuncts(PlanNode node) {
     return switch (node) {
       case Filter filter -> {

@@ -89,7 +89,8 @@ final class PerKeyEvaluation {
                             && context.isComputable(part, source)
                             && Predicates.isTotal(part)
                             && Nullability.isNullOn(part, columns)
-                        ? Optional.of(projection.addColumn("per_key", part)) : Optional.of(part).filter(DeferredErrors::catchesErrors)));
+                        ? Optional.of(projection.addColumn("per_key", part))
+                        : Optional.of(part).filter(DeferredErrors::catchesErrors)));
   }
 
   private static boolean isGrouped(PlanNode node) {

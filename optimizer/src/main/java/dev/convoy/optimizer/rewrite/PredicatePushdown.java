@@ -55,10 +55,10 @@ import java.util.stream.Collectors;
 final class PredicatePushdown {
   private final RewriteContext context;
   private final JoinPushdown joins;
-  
-PredicatePushdown(RewriteContext context) {
-this.context = context;
-this.joins = new JoinPushdown(context, this);
+
+  PredicatePushdown(RewriteContext context) {
+    this.context = context;
+    this.joins = new JoinPushdown(context, this);
   }
 
   PlanNode rewrite(PlanNode plan) {
@@ -214,8 +214,6 @@ this.joins = new JoinPushdown(context, this);
     return pushIntoFirstInput(node, conjuncts, keepsGroups.and(Predicates::isPure), scope);
   }
 
-  
-
   private PlanNode pushIntoProject(Project project, List<Expression> conjuncts, OuterScope scope) {
     Map<Column, Expression> definitions = Plans.getDefinitions(project);
     List<Expression> moved = new ArrayList<>();
@@ -224,8 +222,7 @@ this.joins = new JoinPushdown(context, this);
       Expression inlined = Expressions.substitute(conjunct, definitions);
       if (inlined.equals(conjunct) && !Expressions.isVolatile(conjunct)) {
         moved.add(conjunct);
-      } else if (Predicates.isPure(inlined)
-          && Expressions.isSmall(inlined)) {
+      } else if (Predicates.isPure(inlined) && Expressions.isSmall(inlined)) {
         moved.addAll(context.simplifier.simplifyToConjuncts(inlined));
       } else {
         kept.add(conjunct);
@@ -237,8 +234,7 @@ this.joins = new JoinPushdown(context, this);
 
   private PlanNode pushIntoUnion(UnionAll union, List<Expression> conjuncts, OuterScope scope) {
     Expression moved =
-        Expressions.createConjunction(
-            conjuncts.stream().filter(Predicates::isPure).toList());
+        Expressions.createConjunction(conjuncts.stream().filter(Predicates::isPure).toList());
     List<PlanNode> inputs = new ArrayList<>();
     for (int branch = 0; branch < union.inputs().size(); branch++) {
       Map<Column, Column> sources = Plans.getBranchColumns(union, branch);

@@ -47,7 +47,6 @@ public final class Predicates {
         : new Case(List.of(guard, value, createNull(value.type())));
   }
 
-
   static boolean readsAny(Expression expression, Set<Column> columns) {
     return Expressions.containsMatch(
         expression, node -> node instanceof Column column && columns.contains(column));

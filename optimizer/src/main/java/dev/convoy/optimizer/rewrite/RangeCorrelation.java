@@ -37,13 +37,11 @@ record RangeCorrelation(
     return CorrelationLifter.liftCorrelation(input, context)
         .flatMap(
             lifted -> {
-              
               Correlation correlation =
                   Correlation.classify(
-                          ImmutableLists.concatenate(
-                              Expressions.getConjuncts(guard), lifted.conjuncts()),
-                          context.properties.getOutputColumns(lifted.plan()))
-                      ;
+                      ImmutableLists.concatenate(
+                          Expressions.getConjuncts(guard), lifted.conjuncts()),
+                      context.properties.getOutputColumns(lifted.plan()));
               if (!correlation.residual().isEmpty()
                   || correlation.inequalities().isEmpty()
                   || countDimensions(correlation.inequalities()) > MAX_DIMENSION_COUNT) {

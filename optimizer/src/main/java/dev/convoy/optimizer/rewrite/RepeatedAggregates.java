@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.property.PlanProperties;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
@@ -17,6 +16,7 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.Determinism;
+import dev.convoy.plan.property.PlanProperties;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -54,7 +54,6 @@ final class RepeatedAggregates {
     return result;
   }
 
-
   private void countOccurrences(PlanNode node) {
     if (dependsOnInputOrder(node, context.properties)
         && !context.properties.isCorrelated(node)
@@ -74,12 +73,14 @@ final class RepeatedAggregates {
           window.calls().stream().anyMatch(Determinism::dependsOnOrderOfPeers)
               && hasTies(properties, window.input(), window.partitionKeys(), window.order());
       case TopNPerKey top -> hasTies(properties, top.input(), top.keys(), top.order());
-      case Limit limit -> !limit.withTies() && hasTies(properties, limit.input(), List.of(), limit.order());
+      case Limit limit ->
+          !limit.withTies() && hasTies(properties, limit.input(), List.of(), limit.order());
       default -> false;
     };
   }
 
-  private static boolean hasTies(PlanProperties properties, PlanNode input, List<Column> keys, List<SortKey> order) {
+  private static boolean hasTies(
+      PlanProperties properties, PlanNode input, List<Column> keys, List<SortKey> order) {
     Set<Column> columns = new HashSet<>(keys);
     order.forEach(key -> columns.add(key.column()));
     return !properties.isUnique(input, columns);
@@ -122,5 +123,4 @@ final class RepeatedAggregates {
         ? new Sort(reader, limit.order())
         : reader;
   }
-
 }

@@ -29,8 +29,6 @@ final class RewriteContext {
   /** The spools that {@link RepeatedAggregates} has introduced. */
   final Set<Integer> repeatedSpoolIds = new HashSet<>();
 
-  
-
   RewriteContext(IdAllocator ids, EvaluationContext evaluation) {
     this.ids = ids;
     this.factory = new ExpressionFactory(evaluation);

@@ -50,8 +50,7 @@ final class SpoolRestriction {
         ? node
         : new With(
             with.spoolId(),
-            new PredicatePushdown(context)
-                .rewrite(Plans.createFilter(with.producer(), conjuncts)),
+            new PredicatePushdown(context).rewrite(Plans.createFilter(with.producer(), conjuncts)),
             with.body());
   }
 

@@ -57,7 +57,7 @@ final class SubqueryNormalizer {
                 });
     result = rewriteScalarAggregates(result, new ConditionalArguments(context)::convertToFilters);
     result = new AggregateCoalescing(context).coalesceAggregates(result);
-    
+
     result = rewriteScalarAggregates(result, new CorrelationSplitting(context)::split);
     return rewriteScalarAggregates(result, this::groupScalarAggregate);
   }
@@ -196,16 +196,18 @@ final class SubqueryNormalizer {
         || new RangeJoins(context).findForAggregate(aggregate, Constant.TRUE).isPresent()) {
       return apply;
     }
-    
+
     EmptyGroups groups = EmptyGroups.prepare(aggregate.aggregates(), context);
-Projection input = context.createProjection(aggregate.input());
+    Projection input = context.createProjection(aggregate.input());
     Column key = input.addColumn("group", Constant.TRUE);
     return groups.restore(
         new Apply(
             JoinKind.LEFT,
             apply.left(),
             Plans.createAggregate(input.build(), List.of(key), groups.calls()),
-            Constant.TRUE, null, apply.guard()));
+            Constant.TRUE,
+            null,
+            apply.guard()));
   }
 
   /**

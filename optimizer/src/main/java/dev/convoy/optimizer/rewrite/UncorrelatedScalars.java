@@ -28,7 +28,8 @@ import java.util.Set;
  * <pre>Apply[SINGLE](R, S) = Apply[LEFT](R, Aggregate[any_value, count](S))</pre>
  *
  * A comparison with its value then becomes a join that can be reordered and that filters a scan. A
- * count above 1 raises 21000 even if R is empty; {@link ErrorColumns} then decides whether a row reads it.
+ * count above 1 raises 21000 even if R is empty; {@link ErrorColumns} then decides whether a row
+ * reads it.
  */
 final class UncorrelatedScalars {
   private UncorrelatedScalars() {}
@@ -52,7 +53,6 @@ final class UncorrelatedScalars {
             List.copyOf(results));
     return new Apply(JoinKind.LEFT, apply.left(), value, Constant.TRUE, null, Constant.TRUE);
   }
-
 
   /** Returns the error of a scalar subquery with {@code rowCount} rows, as a value. */
   static Expression createCardinalityError(Column rowCount) {

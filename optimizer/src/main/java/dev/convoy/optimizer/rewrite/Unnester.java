@@ -200,8 +200,7 @@ final class Unnester {
           forms.size() == 1 ? mode : form.usesDomain() ? Mode.WITH_DOMAIN : Mode.WITHOUT_DOMAIN;
       PlanNode body =
           ColumnPruning.pruneColumns(
-              new PredicatePushdown(context)
-                  .rewrite(renumberSpools(form.plan(), apply.right())),
+              new PredicatePushdown(context).rewrite(renumberSpools(form.plan(), apply.right())),
               columns,
               context);
       boolean isSpooled =

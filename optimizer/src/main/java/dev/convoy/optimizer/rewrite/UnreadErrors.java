@@ -1,37 +1,45 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
-import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
-import dev.convoy.plan.node.Expand;
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.node.Limit;
-import java.util.Map;
-import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
-import java.util.Set;
 import dev.convoy.plan.node.Sort;
-import dev.convoy.types.SqlState;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.SqlState;
+import java.util.Map;
+import java.util.Set;
+
 /** Decides which bound plans need {@link ErrorColumns}, and which of them can be resumed. */
 public final class UnreadErrors {
-private UnreadErrors() {}
+  private UnreadErrors() {}
 
   public static boolean isDataError(SqlState state) {
     return state == SqlState.CARDINALITY_VIOLATION || state.getCode().startsWith("22");
   }
 
-  /** Returns whether executing {@code boundPlan} can raise the error of a row that is not read. Every error of a plan with side effects counts, since error columns would let a row whose condition has failed cause them. */
+  /**
+   * Returns whether executing {@code boundPlan} can raise the error of a row that is not read.
+   * Every error of a plan with side effects counts, since error columns would let a row whose
+   * condition has failed cause them.
+   */
   public static boolean canRaiseUnreadError(PlanNode boundPlan) {
-    if (Plans.containsMatch(boundPlan, node -> NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::hasSideEffect))) {
+    if (Plans.containsMatch(
+        boundPlan,
+        node ->
+            NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::hasSideEffect))) {
       return false;
     }
     if (!Plans.containsMatch(boundPlan, node -> node.getInputs().size() > 1)
@@ -47,7 +55,10 @@ private UnreadErrors() {}
                     .anyMatch(ExpressionFailures::canRaiseAfterRewrite));
   }
 
-  /** Returns whether {@code boundPlan} has a division, a cast or a similar expression below its result, whose error on an unread row is, unlike an overflow, common. */
+  /**
+   * Returns whether {@code boundPlan} has a division, a cast or a similar expression below its
+   * result, whose error on an unread row is, unlike an overflow, common.
+   */
   public static boolean hasInnerFailure(PlanNode boundPlan) {
     if (boundPlan instanceof Project project && readsAllRows(project)) {
       return hasInnerFailure(project.input());
@@ -65,7 +76,8 @@ private UnreadErrors() {}
     while (node instanceof With || (node instanceof Project && readsAllRows(node))) {
       node = node.getInputs().getLast();
     }
-    boolean isSorted = node instanceof Sort || (node instanceof Limit limit && !limit.order().isEmpty());
+    boolean isSorted =
+        node instanceof Sort || (node instanceof Limit limit && !limit.order().isEmpty());
     return !isSorted && canRaiseUnreadError(boundPlan);
   }
 
@@ -73,18 +85,27 @@ private UnreadErrors() {}
   public static boolean isRepeatable(PlanNode boundPlan) {
     PlanProperties properties = new PlanProperties();
     return !properties.isVolatile(boundPlan)
-        && !Plans.containsMatch(boundPlan, node -> RepeatedAggregates.dependsOnInputOrder(node, properties));
+        && !Plans.containsMatch(
+            boundPlan, node -> RepeatedAggregates.dependsOnInputOrder(node, properties));
   }
 
   private static boolean readsAllRows(PlanNode node) {
     return switch (node) {
       case Scan _, Values _, Sort _, Expand _ -> true;
-      case Aggregate aggregate -> aggregate.aggregates().stream().allMatch(call -> call.filter() == null);
-case Project project -> project.assignments().stream()
+      case Aggregate aggregate ->
+          aggregate.aggregates().stream().allMatch(call -> call.filter() == null);
+      case Project project ->
+          project.assignments().stream()
               .noneMatch(
-                  item -> Expressions.containsMatch(item.expression(), part -> part instanceof Case || part instanceof Coalesce || part instanceof And || part instanceof Or));
+                  item ->
+                      Expressions.containsMatch(
+                          item.expression(),
+                          part ->
+                              part instanceof Case
+                                  || part instanceof Coalesce
+                                  || part instanceof And
+                                  || part instanceof Or));
       default -> false;
     };
   }
-
 }

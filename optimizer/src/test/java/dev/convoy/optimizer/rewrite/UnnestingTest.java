@@ -67,7 +67,7 @@ final class UnnestingTest {
     RewrittenPlan plan =
         rewriteQuery(
             "SELECT (SELECT sum(cost / weight_kg) FROM shipments s WHERE s.lane_id = l.lane_id + 1) FROM lanes l");
-assertThat(plan.listNodes(Join.class))
+    assertThat(plan.listNodes(Join.class))
         .isNotEmpty()
         .noneMatch(join -> join.condition().equals(Constant.TRUE));
   }

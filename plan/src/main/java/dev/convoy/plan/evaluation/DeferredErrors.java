@@ -1,6 +1,5 @@
 package dev.convoy.plan.evaluation;
 
-import java.util.function.UnaryOperator;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Constant;
@@ -15,6 +14,7 @@ import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Expressions that turn an error into a value and back. A plan can so evaluate an expression on
@@ -55,7 +55,11 @@ public final class DeferredErrors {
 
   /** Returns an encoded error where {@code condition} is true, and NULL elsewhere. */
   public static Expression createError(Expression condition, SqlState state, String message) {
-    return new Case(List.of(condition, new Constant(SqlType.TEXT, encodeError(state, message)), new Constant(SqlType.TEXT, null)));
+    return new Case(
+        List.of(
+            condition,
+            new Constant(SqlType.TEXT, encodeError(state, message)),
+            new Constant(SqlType.TEXT, null)));
   }
 
   /** Returns an expression that raises {@code error}, and is {@code value} if that is NULL. */
@@ -69,14 +73,17 @@ public final class DeferredErrors {
   }
 
   /**
-   * As {@link Expressions#rewrite}, but skips the expressions whose errors are caught. An identity may change the rows for which one fails, and its value and its error must agree on them.
+   * As {@link Expressions#rewrite}, but skips the expressions whose errors are caught. An identity
+   * may change the rows for which one fails, and its value and its error must agree on them.
    */
-  public static Expression rewriteUncaught(Expression expression, UnaryOperator<Expression> rewriter) {
+  public static Expression rewriteUncaught(
+      Expression expression, UnaryOperator<Expression> rewriter) {
     List<Expression> operands = expression.getOperands();
     return rewriter.apply(
         operands.isEmpty() || catchesErrors(expression)
             ? expression
-            : expression.withOperands(operands.stream().map(operand -> rewriteUncaught(operand, rewriter)).toList()));
+            : expression.withOperands(
+                operands.stream().map(operand -> rewriteUncaught(operand, rewriter)).toList()));
   }
 
   private static String encodeError(SqlState state, String message) {

@@ -1,27 +1,28 @@
 package dev.convoy.plan.evaluation;
 
-import java.util.Collections;
-import dev.convoy.types.PhysicalType;
-import java.util.function.Predicate;
-import dev.convoy.types.SqlState;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CastMode;
 import dev.convoy.types.function.Casts;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides whether an expression can raise an error that depends on its values. Resource limits do
  * not count.
  */
 public final class ExpressionFailures {
-  public static final Set<SqlState> OVERFLOW_STATES = Set.of(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, SqlState.DATETIME_FIELD_OVERFLOW);
+  public static final Set<SqlState> OVERFLOW_STATES =
+      Set.of(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, SqlState.DATETIME_FIELD_OVERFLOW);
 
   private static final Set<String> OVERFLOWING_OPERATORS = Set.of("+", "-", "*");
   private static final Set<String> TIME_ARITHMETIC = Set.of("+", "-", "date_trunc");
@@ -35,10 +36,16 @@ public final class ExpressionFailures {
   }
 
   /**
-   * Returns whether {@code expression} raises an error explicitly. The optimizer must not evaluate it on additional rows, as it may any other expression that can fail.
+   * Returns whether {@code expression} raises an error explicitly. The optimizer must not evaluate
+   * it on additional rows, as it may any other expression that can fail.
    */
   public static boolean hasRaise(Expression expression) {
-    return containsUncaught(expression, node -> node instanceof Call call && call.function().canFail() && DeferredErrors.isApplicable(call));
+    return containsUncaught(
+        expression,
+        node ->
+            node instanceof Call call
+                && call.function().canFail()
+                && DeferredErrors.isApplicable(call));
   }
 
   /** Returns whether {@code expression}, or one that the optimizer derives from it, can fail. */
@@ -46,7 +53,10 @@ public final class ExpressionFailures {
     return canRaiseAny(expression, OVERFLOW_STATES);
   }
 
-  /** Returns false only if neither {@code expression} nor one that the optimizer derives from it can raise one of the data errors {@code states}. */
+  /**
+   * Returns false only if neither {@code expression} nor one that the optimizer derives from it can
+   * raise one of the data errors {@code states}.
+   */
   public static boolean canRaiseAny(Expression expression, Set<SqlState> states) {
     return containsUncaught(expression, node -> canNodeRaiseAny(node, states));
   }
@@ -54,10 +64,15 @@ public final class ExpressionFailures {
   private static boolean canNodeRaiseAny(Expression node, Set<SqlState> states) {
     // A range join derives checked casts of its bounds from the cast of a comparison.
     if (states.contains(SqlState.DATETIME_FIELD_OVERFLOW)
-        && (canExceedTimeRange(node) || (node instanceof Cast cast && cast.mode() == CastMode.COMPARISON))) {
+        && (canExceedTimeRange(node)
+            || (node instanceof Cast cast && cast.mode() == CastMode.COMPARISON))) {
       return true;
     }
-    boolean canOnlyOverflow = node instanceof Call call && OVERFLOWING_OPERATORS.contains(call.function().name()) && call.type().getPhysicalType() != PhysicalType.TEXT && call.type().getPhysicalType() != PhysicalType.OBJECT;
+    boolean canOnlyOverflow =
+        node instanceof Call call
+            && OVERFLOWING_OPERATORS.contains(call.function().name())
+            && call.type().getPhysicalType() != PhysicalType.TEXT
+            && call.type().getPhysicalType() != PhysicalType.OBJECT;
     return canNodeFail(node) && !(canOnlyOverflow && Collections.disjoint(states, OVERFLOW_STATES));
   }
 
@@ -86,9 +101,7 @@ public final class ExpressionFailures {
         || Expressions.containsMatch(expression, ExpressionFailures::canExceedTimeRange);
   }
 
-  /**
-   * Returns whether {@code node} itself raises 22008 for a time near an end of its range.
-   */
+  /** Returns whether {@code node} itself raises 22008 for a time near an end of its range. */
   private static boolean canExceedTimeRange(Expression node) {
     return switch (node) {
       case Cast cast ->
@@ -121,6 +134,4 @@ public final class ExpressionFailures {
         && operands.equals(List.of(operands.getFirst(), Constant.TRUE))
         && isSpeculativeCheck(operands.getFirst());
   }
-
-
 }

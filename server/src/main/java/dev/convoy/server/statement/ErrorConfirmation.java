@@ -1,26 +1,27 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.evaluation.ExpressionFailures;
-import dev.convoy.plan.expression.IdAllocator;
-import dev.convoy.plan.property.PlanProperties;
-import java.util.Set;
-import dev.convoy.optimizer.rewrite.UnreadErrors;
-import dev.convoy.types.MemoryReservation;
 import com.google.common.base.Suppliers;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.rewrite.ErrorColumns;
-import dev.convoy.types.time.EvaluationContext;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import dev.convoy.optimizer.rewrite.UnreadErrors;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows of a query. After a data error, the query runs again on its snapshot with {@link
  * ErrorColumns}, which raise the error only if the result depends on it.
@@ -35,7 +36,7 @@ final class ErrorConfirmation implements BatchSource {
   private final Map<SqlState, SqlException> failures = new HashMap<>();
 
   private volatile QueryRows source;
-private boolean isStarted;
+  private boolean isStarted;
 
   /** {@code source} has the rows of {@code query}, which is bound only if it fails or streams. */
   ErrorConfirmation(
@@ -48,10 +49,13 @@ private boolean isStarted;
     this.query = Suppliers.memoize(query::get);
     this.evaluation = evaluation;
     this.openQuery = openQuery;
-    returnedRows = new ReturnedRows( createReservation);
+    returnedRows = new ReturnedRows(createReservation);
   }
 
-  /** Returns the query to run first. A volatile one gets its error columns at once, since a restart without an error would repeat its side effects. */
+  /**
+   * Returns the query to run first. A volatile one gets its error columns at once, since a restart
+   * without an error would repeat its side effects.
+   */
   static BoundQuery prepareQuery(BoundQuery query, EvaluationContext evaluation) {
     return isVolatile(query) && UnreadErrors.hasInnerFailure(query.plan())
         ? addErrorColumns(query, Set.of(), evaluation)
@@ -62,7 +66,8 @@ private boolean isStarted;
     return new PlanProperties().isVolatile(query.plan());
   }
 
-  private static BoundQuery addErrorColumns(BoundQuery query, Set<SqlState> states, EvaluationContext evaluation) {
+  private static BoundQuery addErrorColumns(
+      BoundQuery query, Set<SqlState> states, EvaluationContext evaluation) {
     IdAllocator ids = new IdAllocator(query.ids().getNextId());
     PlanNode plan = ErrorColumns.rewrite(query.plan(), states, ids, evaluation);
     return new BoundQuery(plan, query.columnNames(), query.declaredTypes(), ids);
@@ -99,10 +104,13 @@ private boolean isStarted;
     }
   }
 
-  /** Decides how an error after the first row is confirmed. Only a repeatable query can resume, so another one that streams starts again with error columns. */
+  /**
+   * Decides how an error after the first row is confirmed. Only a repeatable query can resume, so
+   * another one that streams starts again with error columns.
+   */
   private boolean needsRestartBeforeFirstRow() {
     if (!source.isStreaming() || !UnreadErrors.canRaiseLateError(query.get().plan())) {
-returnedRows.stopRecording();
+      returnedRows.stopRecording();
       return false;
     }
     BoundQuery bound = query.get();
@@ -123,8 +131,10 @@ returnedRows.stopRecording();
       throw Objects.equals(earlier.getMessage(), failure.getMessage()) ? earlier : failure;
     }
     // An identity such as that of a - b < c and a < b + c can add an overflow to any plan.
-    boolean needsConfirmation = UnreadErrors.canRaiseUnreadError(query.get().plan())
-        || (ExpressionFailures.OVERFLOW_STATES.contains(failure.getState()) && !isVolatile(query.get()));
+    boolean needsConfirmation =
+        UnreadErrors.canRaiseUnreadError(query.get().plan())
+            || (ExpressionFailures.OVERFLOW_STATES.contains(failure.getState())
+                && !isVolatile(query.get()));
     if (!needsConfirmation || !returnedRows.tryStartMatching()) {
       throw failure;
     }

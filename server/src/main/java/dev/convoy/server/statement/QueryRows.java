@@ -1,10 +1,10 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.distributed.coordinator.QueryExecution;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +18,19 @@ final class QueryRows implements BatchSource {
   private static final int BATCH_COPY_COUNT = 10;
 
   private final Supplier<@Nullable Batch> reader;
-  private final QueryExecution execution;
+  private final BooleanSupplier isStreaming;
+  private final Runnable closer;
   private final MemoryReservation reservation;
   private long coveredBatchBytes = MIN_RESERVED_BATCH_BYTES;
 
-  QueryRows(Supplier<@Nullable Batch> reader, QueryExecution execution, MemoryReservation reservation) {
+  QueryRows(
+      BooleanSupplier isStreaming,
+      Supplier<@Nullable Batch> reader,
+      Runnable closer,
+      MemoryReservation reservation) {
     this.reader = reader;
-    this.execution = execution;
+    this.isStreaming = isStreaming;
+    this.closer = closer;
     this.reservation = reservation;
   }
 
@@ -45,12 +51,12 @@ final class QueryRows implements BatchSource {
   }
 
   boolean isStreaming() {
-return execution.isStreaming();
-}
+    return isStreaming.getAsBoolean();
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     reservation.close();
-    execution.close();
+    closer.run();
   }
 }

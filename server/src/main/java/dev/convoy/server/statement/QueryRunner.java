@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.coordinator.QueryExecution;
@@ -33,6 +32,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +111,8 @@ public final class QueryRunner {
     }
     BoundQuery query = getExplainedQuery(statement, isAnalyze);
     BoundQuery first = ErrorConfirmation.prepareQuery(query, context.evaluation());
-AdaptivePlan plan = listsAlternatives ? optimizeQuery(first, this::searchAllPlans) : optimizeQuery(first);
+    AdaptivePlan plan =
+        listsAlternatives ? optimizeQuery(first, this::searchAllPlans) : optimizeQuery(first);
     List<String> lines =
         isAnalyze
             ? analyzeQuery(query, plan, listsAlternatives)
@@ -148,11 +149,18 @@ AdaptivePlan plan = listsAlternatives ? optimizeQuery(first, this::searchAllPlan
   }
 
   private BatchSource openWithRetry(AdaptivePlan plan, Supplier<BoundQuery> query) {
-    return confirmErrors(openPlan(plan, false), query, rewritten -> openPlan(optimizeQuery(rewritten), false));
+    return confirmErrors(
+        openPlan(plan, false), query, rewritten -> openPlan(optimizeQuery(rewritten), false));
   }
 
-  private BatchSource confirmErrors(QueryRows rows, Supplier<BoundQuery> query, Function<BoundQuery, QueryRows> openQuery) {
-    return new ErrorConfirmation(rows, query, context.evaluation(), openQuery, () -> context.node().resources().openQuery(Long.MAX_VALUE).createReservation());
+  private BatchSource confirmErrors(
+      QueryRows rows, Supplier<BoundQuery> query, Function<BoundQuery, QueryRows> openQuery) {
+    return new ErrorConfirmation(
+        rows,
+        query,
+        context.evaluation(),
+        openQuery,
+        () -> context.node().resources().openQuery(Long.MAX_VALUE).createReservation());
   }
 
   private static BoundQuery getExplainedQuery(BoundStatement statement, boolean isAnalyze) {
@@ -172,12 +180,14 @@ AdaptivePlan plan = listsAlternatives ? optimizeQuery(first, this::searchAllPlan
   }
 
   /** Explains the last plan that runs, which has error columns if {@code first} fails. */
-private List<String> analyzeQuery(BoundQuery query, AdaptivePlan first, boolean listsAlternatives) {
-List<AdaptivePlan> plans = new ArrayList<>(List.of(first));
-Function<BoundQuery, QueryRows> openQuery = rewritten -> {
-plans.add(optimizeQuery(rewritten));
-return openPlan(plans.getLast(), true);
-};
+  private List<String> analyzeQuery(
+      BoundQuery query, AdaptivePlan first, boolean listsAlternatives) {
+    List<AdaptivePlan> plans = new ArrayList<>(List.of(first));
+    Function<BoundQuery, QueryRows> openQuery =
+        rewritten -> {
+          plans.add(optimizeQuery(rewritten));
+          return openPlan(plans.getLast(), true);
+        };
     long startNanos = System.nanoTime();
     long rowCount = 0;
     try (BatchSource source = confirmErrors(openPlan(first, true), () -> query, openQuery)) {
@@ -337,8 +347,9 @@ return openPlan(plans.getLast(), true);
                 : execution.getStatistics());
     context.trace().setWithheldBytes(execution::getWithheldBytes);
     return new QueryRows(
+        execution::isStreaming,
         () -> callHidingValues(() -> readBatch(execution)),
-        execution,
+        execution::close,
         context.node().resources().openQuery(0).createReservation());
   }
 }

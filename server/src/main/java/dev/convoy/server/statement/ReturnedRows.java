@@ -1,21 +1,22 @@
 package dev.convoy.server.statement;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
-import java.math.BigDecimal;
-import java.util.BitSet;
-import dev.convoy.types.vector.DoubleVector;
 import com.google.common.hash.Hashing;
 import dev.convoy.types.Interval;
 import dev.convoy.types.MemoryReservation;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
-import java.util.function.Supplier;
-import java.util.UUID;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A 64-bit hash of each row that a query has returned, by which another execution, whose rows come
  * in any order, skips those rows.
@@ -23,14 +24,13 @@ import dev.convoy.types.vector.VectorHasher;
 final class ReturnedRows implements AutoCloseable {
   private static final int MAX_ROW_COUNT = 1 << 24;
 
-  
-private final Supplier<MemoryReservation> createReservation;
+  private final Supplier<MemoryReservation> createReservation;
   private @Nullable MemoryReservation reservation;
   private long[] hashes = new long[0];
   private long[] columnHashes = new long[0];
   private int rowCount;
   private boolean isRecording = true;
-private boolean hasUnrecordedRows;
+  private boolean hasUnrecordedRows;
 
   /** The hashes of earlier executions precede this index, and are sorted. */
   private int earlierRowCount;
@@ -41,8 +41,6 @@ private boolean hasUnrecordedRows;
   ReturnedRows(Supplier<MemoryReservation> createReservation) {
     this.createReservation = createReservation;
   }
-
-  
 
   /** Starts another execution. Returns false if a returned row has not been recorded. */
   synchronized boolean tryStartMatching() {
@@ -62,7 +60,7 @@ private boolean hasUnrecordedRows;
   /** Returns and records the rows of {@code batch} that no earlier execution has returned. */
   synchronized Batch selectNewRows(Batch batch) {
     if (!isRecording && earlierRowCount == 0) {
-hasUnrecordedRows = true;
+      hasUnrecordedRows = true;
       return batch;
     }
     long[] rowHashes = hashRows(batch);

@@ -21,7 +21,10 @@ final class QueryRowsTest {
     Arrays.fill(vectors, ConstantVector.of(SqlType.BIGINT, 1L, rowCount));
     try (QueryRows rows =
         new QueryRows(
-            () -> new Batch(rowCount, vectors), () -> {}, node.openQuery(0).createReservation())) {
+            () -> true,
+            () -> new Batch(rowCount, vectors),
+            () -> {},
+            node.openQuery(0).createReservation())) {
       assertThat(rows.readBatch()).isNotNull();
       assertThat(node.getReservedMemoryBytes()).isEqualTo(expectedBytes);
     }
