@@ -14,6 +14,7 @@ import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.And;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
@@ -26,6 +27,8 @@ import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
@@ -312,11 +315,15 @@ final class WriteBinder {
         builder.getPlan() instanceof Values values && values.rows().size() > MAX_INSPECTED_ROW_COUNT
             ? Set.of()
             : context.properties.getNonNullColumns(builder.getPlan());
+    boolean canSourceFail = containsFailure(builder.getPlan());
     List<Expression> checks = new ArrayList<>();
     for (int ordinal = 0; ordinal < row.size(); ordinal++) {
       ColumnDescriptor column = table.columns().get(ordinal);
       if (!column.isNullable() && !nonNullColumns.contains(row.get(ordinal))) {
         checks.add(new IsNull(row.get(ordinal)));
+      } else if (canSourceFail) {
+        // Reads the value, so that its error is raised even if the row is not inserted.
+        checks.add(new Case(List.of(new IsNull(row.get(ordinal)), Constant.FALSE, Constant.FALSE)));
       }
     }
     context
@@ -330,6 +337,11 @@ final class WriteBinder {
                 PlanBuilder.createGuarded(
                     checks.size() == 1 ? checks.getFirst() : new Or(List.copyOf(checks)),
                     Constant.TRUE)));
+  }
+
+  private static boolean containsFailure(PlanNode plan) {
+    return NodeExpressions.getExpressions(plan).stream().anyMatch(ExpressionFailures::needsGuard)
+        || plan.getInputs().stream().anyMatch(WriteBinder::containsFailure);
   }
 
   private boolean hasDistinctConstantKeys(Relation source) {

@@ -46,15 +46,15 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
     return Expressions.rewrite(
         expression,
         part ->
-            part instanceof Column column && columnErrors.get(column) instanceof Column error
-                ? DeferredErrors.createChecked(error, column)
+            getColumnError(part) instanceof Column error
+                ? DeferredErrors.createChecked(error, part)
                 : part);
   }
 
   /** Returns the value of {@code expression}, which is NULL where it fails. */
   Expression createValue(Expression expression) {
-    if (expression instanceof Column column && columnErrors.get(column) instanceof Column error) {
-      return Predicates.createGuarded(new IsNull(error), column);
+    if (getColumnError(expression) instanceof Column error) {
+      return Predicates.createGuarded(new IsNull(error), expression);
     }
     if (expression instanceof Comparison comparison
         && !comparison.operator().isNullSafe()
@@ -68,7 +68,7 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
   }
 
   Expression createError(Expression expression) {
-    if (expression instanceof Column column && columnErrors.get(column) instanceof Column error) {
+    if (getColumnError(expression) instanceof Column error) {
       return error;
     }
     if (!isCaught(expression)) {
@@ -99,8 +99,8 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
       return conjunct.withOperands(
           conjunct.getOperands().stream().map(this::relaxConjunct).toList());
     }
-    if (conjunct instanceof Comparison comparison
-        && widenRange(comparison) instanceof Comparison widened) {
+    Comparison widened = conjunct instanceof Comparison comparison ? widenRange(comparison) : null;
+    if (widened != null) {
       return widened;
     }
     if (!(conjunct instanceof Comparison(ComparisonOperator operator, var left, var right))
@@ -179,6 +179,11 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
                 new IsNull(Expressions.getColumns(otherOperand).iterator().next()),
                 Predicates.ZERO,
                 Predicates.ZERO)));
+  }
+
+  private Expression getColumnError(Expression expression) {
+    Column error = expression instanceof Column column ? columnErrors.get(column) : null;
+    return error == null ? NO_ERROR : error;
   }
 
   boolean isCaught(Expression expression) {

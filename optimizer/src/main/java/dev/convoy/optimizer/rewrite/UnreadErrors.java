@@ -60,14 +60,15 @@ public final class UnreadErrors {
    * result, whose error on an unread row is, unlike an overflow, common.
    */
   public static boolean hasInnerFailure(PlanNode boundPlan) {
-    if (boundPlan instanceof Project project && readsAllRows(project)) {
-      return hasInnerFailure(project.input());
+    PlanNode node = boundPlan;
+    while (node instanceof Project project && readsAllRows(project)) {
+      node = project.input();
     }
     ErrorScope scope = new ErrorScope(Map.of(), Set.of());
     return canRaiseUnreadError(boundPlan)
         && Plans.containsMatch(
-            Plans.skipProject(boundPlan),
-            node -> NodeExpressions.getExpressions(node).stream().anyMatch(scope::isCaught));
+            Plans.skipProject(node),
+            part -> NodeExpressions.getExpressions(part).stream().anyMatch(scope::isCaught));
   }
 
   /** As {@link #canRaiseUnreadError}, but after the first row, by which a sort has read all. */
