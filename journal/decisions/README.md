@@ -3,6 +3,7 @@
 ## Optimizer
 
 - [Questions that the engine was not tuned for](optimizer/analyst_questions.md)
+- [Errors as values](optimizer/errors_as_values.md)
 - [Errors of rows that a query does not read](optimizer/errors_of_unread_rows.md)
 - [Plans on an index](optimizer/index_plans.md)
 - [Inequality correlation without pairs](optimizer/inequality_correlation.md)

@@ -24,3 +24,5 @@ answers, 42% failed before and 8% do now. A real error in such a query costs one
 
 **What remains.** That plan cannot run after the first row. An item stays in place if it contains a subquery (`known-issues/spools-3_guarded_subquery_item.slt`). It does not
 reach a join condition from a lateral subquery, `DISTINCT` or `UNION`, nor pass an outer join unless it is NULL for a row of NULLs. A subquery that reads an item of the outer row guards it only by the conditions outside that subquery.
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.

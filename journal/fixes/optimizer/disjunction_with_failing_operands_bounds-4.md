@@ -10,3 +10,5 @@ Open. Found by an independent tester (a model).
 the strict plan missed an OR that only simplification produces (spools-5), and a result that had begun could not be retried (spools-6). An error is worse than a slow answer, so the commit was reverted.
 
 **Tests.** `known-issues/bounds-4_disjunction_with_arithmetic.slt` shows the bug. `lookups.slt` has the answers that a fix must keep.
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.

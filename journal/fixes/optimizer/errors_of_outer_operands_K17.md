@@ -26,3 +26,5 @@ plan does make the comparison a residual, and may compare all pairs (`unreached_
 
 **What remains.** The only key inside a recursion (`known-issues/K17_only_key_in_recursion.slt`), or above a larger plan. Volatile rows are still not copied, since the copy could be
 empty when they are not; the three such queries that were tried are answered. An error after the first row remains too; see [K16](errors_of_stored_queries_K16.md).
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.

@@ -16,3 +16,5 @@ observed error when it is reached (`FailingSpools`). If none is, the result does
 **What remains.** An error after the first row has reached the client cannot be retried, because the rows of a second plan may come in another order; it is reported as an error, never
 as a wrong result (`known-issues/K16_error_after_first_row.slt`). The coordinator withholds up to 4 MiB, so that query was answered with 200,000 rows and failed with 500,000.
 A fix must either store every result of a query with a subquery before sending it, which ends streaming, or run only strict plans, which may compare all pairs.
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.

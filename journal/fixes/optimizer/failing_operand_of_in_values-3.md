@@ -11,3 +11,5 @@ Found by an independent tester (a model). `reference::integer NOT IN (SELECT ...
 **What remains.** An equality that can fail is still no key of a join that has another key. It is slow if that key has few values, but users rely on one
 key to protect a cast in another. Hashing `try(cast)` there would hide the error of a pair that is compared, and
 speculating that it does not fail would break large results. Neither was built.
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.

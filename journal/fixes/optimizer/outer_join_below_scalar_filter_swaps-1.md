@@ -14,3 +14,5 @@ sentence was changed; such a query can still fail where PostgreSQL answers.
 **Test.** `ProtectedConjunctTest`; `known-issues/swaps-1_division_in_the_same_filter.slt` for swaps-3.
 
 **Cost.** One NULL test for each column.
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.

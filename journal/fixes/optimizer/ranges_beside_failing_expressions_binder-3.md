@@ -16,3 +16,5 @@ arguments and for conjuncts on the inner row alone, directly below an aggregate.
 that succeed now. The outer condition must not fail without an inner row. A row whose operand fails has no position in a range.
 
 **Test.** `known-issues/binder-3_*.slt`.
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.

@@ -12,3 +12,5 @@ Found by an independent tester (a model), in the fix of [K19](../sql/range_of_da
 
 **What remains.** An item stays in place if a condition, subquery or window reads it too (`known-issues/bounds-6_guarded_date_item.slt`).
 Moving those was not tried: such items are the bounds of range joins, which must not count as failing ([templates-2](unguarded_date_arithmetic_templates-2.md)).
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.

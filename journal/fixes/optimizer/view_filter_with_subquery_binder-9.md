@@ -16,3 +16,5 @@ failing rows is pushed down instead, so the conjunct still protects the expressi
 **What remains.** The same view inside another subquery (`known-issues/binder-9_view_filter_inside_subquery.slt`). The first version covered it, but the conjunct
 then lies directly below the correlation, and 4 of 2,680 generated queries got plans with 8 to 1,900 times the estimated cost. A conjunct on several tables
 is still pushed down too, since it may be the key of their join.
+
+**Later.** [Errors as values](../../decisions/optimizer/errors_as_values.md) replaced this mechanism. The open cases are regression tests in `error-values/`.
