@@ -46,6 +46,9 @@ For an error after the first row has been sent:
 `RandomErrorTest` needs no list of permitted errors. PostgreSQL evaluates a query with five values in place of a failed division, and an answer must
 equal all five results. In its other mode no failed value is read, and an error is a fault. `LargeErrorCasesTest` has the former known issues.
 
+`SqlLogicTest`, the optimizer's tests and the join tests of execution pass on the final code. `RandomErrorTest` (400 queries) and `LargeErrorCasesTest` passed before
+the fixes of `ON CONFLICT` and side effects. `RandomQueryTest` (2,900 queries) passed on the first version only, and needs another run, as does the rest of the suite.
+
 ## What failed
 
 - `DistanceBounds` rewrote `abs(x - y) <= 2` inside `try`, and the derived bound overflowed where `error_of` found no error: a wrong answer. **A rewrite that
