@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
