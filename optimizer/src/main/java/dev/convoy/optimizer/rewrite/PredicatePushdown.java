@@ -1,8 +1,8 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
