@@ -130,7 +130,8 @@ class ReshardCommandTest {
       assertThat(reader.queryRows("FETCH ALL ids")).hasSize(39_990);
       reader.assertFails("40001", "UPDATE items SET total = -1 WHERE id = 1; COMMIT");
       writer.assertFails("40001", "SELECT count(*) FROM items");
-      writer.execute("ROLLBACK TO empty; INSERT INTO items VALUES (0, 0, 1); COMMIT");
+      writer.execute(
+          "ROLLBACK TO empty; INSERT INTO items VALUES (0, 0, 0); UPDATE items SET total = 1 WHERE id = 0; COMMIT");
       assertThat(client.queryValue("SELECT count(*), sum(total) FROM items")).isEqualTo("40001|61");
       assertThat(client.queryValue("SELECT count(*) FROM copies JOIN items USING (id)"))
           .isEqualTo("40000");

@@ -135,6 +135,7 @@ final class GatewaySnapshot implements Snapshot {
           .awaitBackgroundWrites(
               groupId ->
                   shardIndexes == null
+                      || !getShardMap().containsGroup(groupId)
                       || shardIndexes.contains(getShardMap().getShardIndex(groupId)),
               includesIndexes);
     }

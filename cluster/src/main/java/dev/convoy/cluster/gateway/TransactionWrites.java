@@ -262,7 +262,9 @@ final class TransactionWrites {
    * ends.
    */
   void checkWrittenTables() {
-    requireUnchangedShardMap();
+    if (!tableChanges.isEmpty()) {
+      requireUnchangedShardMap();
+    }
     committedTableNames.forEach(
         (tableId, name) -> {
           if (hasChanges(tableId) && context.getCommittedSchema().findTable(tableId).isEmpty()) {
