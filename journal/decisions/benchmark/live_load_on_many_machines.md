@@ -29,7 +29,7 @@ traffic passes a tunnel that uses the same core. Loading 47 GB of CSV took 166 s
 | 14,019 of 15,000, `batch` | None | 1,486; **9,392** | | | 0.71; 0.98; 0.44 |
 | None | 500; none | | 172 | | The sample missed part of the period |
 
-1. **A batch costs about 1.3 core-seconds,** over six times its cost on one machine. A transaction reads and writes each of the 64 shards several times, for a few rows each. Two fifths of the CPU time
+1. **A batch costs 1.6 core-seconds,** with the idle use of the machines: eight times its cost on one machine. A transaction reads and writes each of the 64 shards several times, for a few rows each. Two fifths of the CPU time
    is outside the node's process, in the kernel and the tunnel. The number of packets matters more than the work for each row.
 2. **Portal queries take 17 to 28 core-ms in operators,** and hold their limit. Those of the largest customers take up to 235 round trips. The dashboard's tail misses its limit.
 3. **The metadata leader does limit small transactions.** A third of its profile lists and encodes the same commits again for each node that reads them, which grows with commits times nodes.
