@@ -606,7 +606,9 @@ public final class ClusterNode implements Cluster {
             new MetadataCommand.RaiseClusterVersion(getStatus().requireCommonVersion())));
   }
 
-  @Override
+  @Override public boolean isAvoided() { return clusterHealth.suspectNodeIds().contains(config.localNode().nodeId()); }
+
+@Override
   public void trackWarmUp(Supplier<WarmUpPhase> phase) {
     warmUpPhase = phase;
   }

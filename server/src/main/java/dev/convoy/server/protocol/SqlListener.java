@@ -26,13 +26,24 @@ public final class SqlListener implements AutoCloseable {
   private final ServerSocket serverSocket = new ServerSocket();
   private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
 
-  /** Binds {@code address}. Clients wait until {@link #startAccepting}. */
-  public SqlListener(InetSocketAddress address) throws IOException {
-    serverSocket.setReuseAddress(true);
-    serverSocket.bind(address, BACKLOG);
-  }
+  private final InetSocketAddress address;
 
-  public void startAccepting(NodeServices node, AccessPolicy policy, int maxConnectionCount) {
+/** Checks that {@code address} is free. Clients are refused until {@link #startAccepting}, and so try their next host. */
+public SqlListener(InetSocketAddress address) throws IOException {
+this.address = address;
+try (ServerSocket probe = new ServerSocket()) { bindSocket(probe); }
+}
+
+private void bindSocket(ServerSocket socket) throws IOException {
+socket.setReuseAddress(true);
+socket.bind(address, BACKLOG);
+}
+
+public boolean isBound() { return serverSocket.isBound(); }
+
+public synchronized void startAccepting(NodeServices node, AccessPolicy policy, int maxConnectionCount) throws IOException {
+if (serverSocket.isClosed()) { return; }
+bindSocket(serverSocket);
     ConnectionLimits limits = new ConnectionLimits(maxConnectionCount, FileDescriptors.readLimit());
     Semaphore socketSlots = new Semaphore(limits.getMaxSocketCount());
     Thread.ofPlatform()
@@ -95,7 +106,7 @@ public final class SqlListener implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     serverSocket.close();
   }
 }
