@@ -79,6 +79,7 @@
 
 ## Cluster
 
+- [Threads, packets and syncs that all shards share](cluster/cheap_shards.md)
 - [The first minute, and pauses on one-core machines](cluster/cold_start.md)
 - [Comparing the shard logs of 0.1.0 directories](cluster/comparing_shard_logs_of_first_release.md)
 - [Fitting the memory budgets into the heap](cluster/heap_shares.md)

@@ -102,8 +102,8 @@ public interface Cluster extends AutoCloseable {
   /** Makes queries and leaderships avoid this node, as far as {@code phase} requires. */
   void trackWarmUp(Supplier<WarmUpPhase> phase);
 
-/** Returns whether queries avoid this node, because others can serve them better. */
-boolean isAvoided();
+  /** Returns whether queries avoid this node, because others can serve them better. */
+  boolean isAvoided();
 
   /** Makes new queries avoid this node, and returns once the others have had time to learn that. */
   void announceShutdown();

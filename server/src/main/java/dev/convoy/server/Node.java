@@ -1,8 +1,8 @@
 package dev.convoy.server;
 
-import dev.convoy.cluster.WarmUpPhase;
-import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.WarmUpPhase;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.runtime.NodeResources;
@@ -37,9 +37,9 @@ public final class Node implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   // After this time, clients connect and learn why the node does not serve.
-private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(5);
-private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(15);
-// A query on this many nodes waits for the coldest, so a node is ready only after its warm-up.
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(15);
+  // A query on this many nodes waits for the coldest, so a node is ready only after its warm-up.
   private static final int MIN_WARM_UP_NODE_COUNT = 32;
 
   private final SqlListener sqlListener;
@@ -88,9 +88,15 @@ private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(15);
     }
     AccessPolicy policy = new AccessPolicy(cluster, credentials, services.administratorPassword());
     Runnable listening = () -> startListening(policy, configuration.maxConnectionCount());
-if (warmUp.getPhase() == WarmUpPhase.COLD) {
-Thread.startVirtualThread(() -> { awaitFirstWarmUpRounds(); listening.run(); });
-} else { listening.run(); }
+    if (warmUp.getPhase() == WarmUpPhase.COLD) {
+      Thread.startVirtualThread(
+          () -> {
+            awaitFirstWarmUpRounds();
+            listening.run();
+          });
+    } else {
+      listening.run();
+    }
     int queryNodeCount =
         Math.min(
             configuration.cluster().initialShardMap().shardCount(),
@@ -102,23 +108,40 @@ Thread.startVirtualThread(() -> { awaitFirstWarmUpRounds(); listening.run(); });
             new NodeStates(transport, cluster),
             policy,
             registry,
-            () -> sqlListener.isBound() && (queryNodeCount < MIN_WARM_UP_NODE_COUNT || warmUp.isWarm()));
+            () ->
+                sqlListener.isBound()
+                    && (queryNodeCount < MIN_WARM_UP_NODE_COUNT || warmUp.isWarm()));
     warmUp.start(queryNodeCount);
   }
 
-  /** The first statements of a cold node take seconds. Until then, its clients use other nodes, if those are warm. */
-private void awaitFirstWarmUpRounds() {
-Cluster cluster = services.cluster();
-Futures.await(Futures.pollWhile(() -> cluster.getState() != NodeState.UP, POLL_INTERVAL, RECOVERY_TIMEOUT));
-Futures.await(Futures.pollWhile(() -> cluster.getState() == NodeState.UP && cluster.isAvoided() && warmUp.getPhase() == WarmUpPhase.COLD, POLL_INTERVAL, WARM_UP_TIMEOUT));
-}
+  /**
+   * The first statements of a cold node take seconds. Until then, its clients use other nodes, if
+   * those are warm.
+   */
+  private void awaitFirstWarmUpRounds() {
+    Cluster cluster = services.cluster();
+    Futures.await(
+        Futures.pollWhile(
+            () -> cluster.getState() != NodeState.UP, POLL_INTERVAL, RECOVERY_TIMEOUT));
+    Futures.await(
+        Futures.pollWhile(
+            () ->
+                cluster.getState() == NodeState.UP
+                    && cluster.isAvoided()
+                    && warmUp.getPhase() == WarmUpPhase.COLD,
+            POLL_INTERVAL,
+            WARM_UP_TIMEOUT));
+  }
 
-private void startListening(AccessPolicy policy, int maxConnectionCount) {
-try { sqlListener.startAccepting(services, policy, maxConnectionCount); }
-catch (IOException failure) { services.cluster().getFatalFailure().complete(failure); }
-}
+  private void startListening(AccessPolicy policy, int maxConnectionCount) {
+    try {
+      sqlListener.startAccepting(services, policy, maxConnectionCount);
+    } catch (IOException failure) {
+      services.cluster().getFatalFailure().complete(failure);
+    }
+  }
 
-/** The data directory holds rows, password hashes, and the texts of recent queries. */
+  /** The data directory holds rows, password hashes, and the texts of recent queries. */
   private static void restrictAccess(Path directory) {
     try {
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));

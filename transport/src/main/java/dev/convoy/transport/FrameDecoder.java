@@ -10,6 +10,20 @@ import java.util.List;
 final class FrameDecoder extends ByteToMessageDecoder {
   private int maxLength = 1024;
 
+  /** The replies to the frames of one read share a packet. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    new WriteBatch()
+        .flushWith(
+            () -> {
+              try {
+                super.channelRead(context, bytes);
+              } catch (Exception e) {
+                context.fireExceptionCaught(e);
+              }
+            });
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
     if (input.readableBytes() < Integer.BYTES) {

@@ -17,12 +17,29 @@ public final class WriteBatch {
 
   private Map<EventLoop, List<Runnable>> flushesByLoop = new HashMap<>();
 
+  /** The tasks of {@link #runAtFlush}. */
+  private static final ScopedValue<List<Runnable>> DEFERRED_TASKS = ScopedValue.newInstance();
+
   /** Runs {@code action}, which must not wait for a reply, and flushes its messages too. */
   public void flushWith(Runnable action) {
+    List<Runnable> tasks = new ArrayList<>();
     try {
-      ScopedValue.where(CURRENT, this).run(action);
+      ScopedValue.where(CURRENT, this).where(DEFERRED_TASKS, tasks).run(action);
     } finally {
+      tasks.forEach(Runnable::run);
       flush();
+    }
+  }
+
+  /**
+   * Runs {@code task} at the end of this thread's {@link #flushWith}, or else now. A thread that it
+   * wakes then finds the work of all messages in the batch.
+   */
+  public static void runAtFlush(Runnable task) {
+    if (DEFERRED_TASKS.isBound()) {
+      DEFERRED_TASKS.get().add(task);
+    } else {
+      task.run();
     }
   }
 

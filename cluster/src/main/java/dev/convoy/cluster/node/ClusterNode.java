@@ -606,9 +606,12 @@ public final class ClusterNode implements Cluster {
             new MetadataCommand.RaiseClusterVersion(getStatus().requireCommonVersion())));
   }
 
-  @Override public boolean isAvoided() { return clusterHealth.suspectNodeIds().contains(config.localNode().nodeId()); }
+  @Override
+  public boolean isAvoided() {
+    return clusterHealth.suspectNodeIds().contains(host.getLocalNodeId());
+  }
 
-@Override
+  @Override
   public void trackWarmUp(Supplier<WarmUpPhase> phase) {
     warmUpPhase = phase;
   }

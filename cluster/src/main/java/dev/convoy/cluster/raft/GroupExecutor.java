@@ -3,6 +3,7 @@ package dev.convoy.cluster.raft;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -13,21 +14,16 @@ import java.util.concurrent.TimeUnit;
  * JRaft does.
  */
 final class GroupExecutor extends ThreadPoolExecutor {
-  private static final String APPEND_THREAD_PREFIX = "JRaft-NodeImpl-Disruptor-";
+
   private static final GroupExecutor INSTANCE = new GroupExecutor();
   private static final Set<String> REGISTERED_GROUPS = new HashSet<>();
 
-  /** A task that an inline task submits may need the locks that the latter holds. */
-  private static final ScopedValue<Boolean> IS_INLINE = ScopedValue.newInstance();
+  private static final ScopedValue<Boolean> RUNS_INLINE = ScopedValue.newInstance();
+  private static final Executor POOL = new ElasticExecutor("raft-task", 2);
 
   private GroupExecutor() {
-    super(
-        0,
-        Integer.MAX_VALUE,
-        1,
-        TimeUnit.MINUTES,
-        new SynchronousQueue<>(),
-        Thread.ofPlatform().daemon().name("raft-task-", 0).factory());
+    // JRaft requires this class. Its own threads stay unused.
+    super(0, 1, 1, TimeUnit.MINUTES, new SynchronousQueue<>());
   }
 
   static synchronized void register(String groupName) {
@@ -36,12 +32,17 @@ final class GroupExecutor extends ThreadPoolExecutor {
     }
   }
 
+  static void runWithInlineTasks(Runnable action) {
+    ScopedValue.where(RUNS_INLINE, true).run(action);
+  }
+
   @Override
   public void execute(Runnable task) {
-    if (!IS_INLINE.isBound() && Thread.currentThread().getName().startsWith(APPEND_THREAD_PREFIX)) {
-      ScopedValue.where(IS_INLINE, true).run(task);
+    if (RUNS_INLINE.orElse(false)) {
+      // A task that an inline task submits may need the locks that the latter holds.
+      ScopedValue.where(RUNS_INLINE, false).run(task);
     } else {
-      super.execute(task);
+      POOL.execute(task);
     }
   }
 }

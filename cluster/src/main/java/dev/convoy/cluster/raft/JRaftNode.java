@@ -19,7 +19,6 @@ import com.alipay.sofa.jraft.util.SegmentList;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
 import java.time.Duration;
@@ -27,13 +26,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A JRaft node with access to its log and commit index. The only class that uses its private
- * fields.
- */
+/** A JRaft node with access to its log and commit index. */
 final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle LOG_MANAGER = findField("logManager", LogManager.class);
   private static final VarHandle BALLOT_BOX = findField("ballotBox", BallotBox.class);
@@ -45,17 +42,21 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle CONFIGURATION = findField("conf", ConfigurationEntry.class);
   private static final VarHandle PRE_VOTES = findField("prevVoteCtx", Ballot.class);
   private static final VarHandle SNAPSHOT_ID =
-      findField(LogManagerImpl.class, "lastSnapshotId", LogId.class);
+      PrivateFields.findHandle(LogManagerImpl.class, "lastSnapshotId", LogId.class);
   private static final VarHandle ENTRIES_IN_MEMORY =
-      findField(LogManagerImpl.class, "logsInMemory", SegmentList.class);
+      PrivateFields.findHandle(LogManagerImpl.class, "logsInMemory", SegmentList.class);
   private static final Method INCREASE_TERM =
       findMethod("increaseTermTo", long.class, Status.class);
   private static final Method ELECTION_TIMEOUT = findMethod("handleElectionTimeout");
 
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration WRITER_LOCK_TIMEOUT = Duration.ofMillis(1);
   private static final long MAX_LOG_MEMORY_BYTES = 48 << 20;
 
   private final RaftLog log;
+  private final RaftHost host;
+  private final int groupId;
+  private volatile boolean hasPeers;
   private final Set<Thread> votingThreads = new HashSet<>();
 
   /** The last term in which this replica left an election to a peer. Guarded by writeLock. */
@@ -64,6 +65,8 @@ final class JRaftNode extends NodeImpl implements LogView {
   JRaftNode(GroupOptions options, RaftLog log) {
     super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
     this.log = log;
+    host = options.getHost();
+    groupId = options.getGroupId();
   }
 
   /** Loads the snapshot and starts the timers. Returns false if the snapshot cannot be loaded. */
@@ -73,7 +76,61 @@ final class JRaftNode extends NodeImpl implements LogView {
     GroupExecutor.register(getGroupId());
     boolean isStarted = init(options);
     NodeManager.getInstance().remove(this);
+    if (isStarted) {
+      replaceThreads();
+    }
     return isStarted;
+  }
+
+  /** JRaft starts five threads for each group. Those of the host take over their work. */
+  private void replaceThreads() {
+    if (groupId >= 0) {
+      log.setSharedLog(host.getSharedLog());
+    }
+    LogWriter writer = host.getThreads(groupId).writer();
+    EventQueue.replaceThread(this, "applyDisruptor", queue -> writer.submitProposals(this, queue));
+    EventQueue.replaceThread(
+        getLogManager(), "disruptor", queue -> writer.submitDiskOperations(this, queue));
+    EventQueue.replaceThread(
+        FSM_CALLER.get(this),
+        "disruptor",
+        EventQueue.scheduleOn(host.getThreads(groupId).applyExecutor()));
+    Object readService = PrivateFields.readField(this, "readOnlyService", Object.class);
+    EventQueue.replaceThread(
+        readService, "readIndexDisruptor", EventQueue.scheduleOn(SharedTimerFactory.TASK_EXECUTOR));
+    // It completes the reads that a snapshot has overtaken. RunningReplica repeats those.
+    PrivateFields.readField(readService, "scheduledExecutorService", ExecutorService.class)
+        .shutdown();
+  }
+
+  void setHasPeers(boolean hasPeers) {
+    this.hasPeers = hasPeers;
+  }
+
+  boolean isOnlyGroupOfWriter() {
+    return groupId < 0 || host.countShardReplicas() <= 1;
+  }
+
+  /**
+   * Returns null if {@code entries} need a sync of their own. A single replica depends on no second
+   * file.
+   */
+  RaftLog.@Nullable SharedAppend prepareSharedAppend(List<LogEntry> entries) {
+    return hasPeers && !isOnlyGroupOfWriter() ? log.prepareSharedAppend(groupId, entries) : null;
+  }
+
+  /** Returns whether an event is unlikely to wait for the lock, or for room in the apply queue. */
+  boolean isResponsive() {
+    if (!Uninterruptibles.tryLockUninterruptibly(readLock, WRITER_LOCK_TIMEOUT)) {
+      return false;
+    }
+    readLock.unlock();
+    return hasApplyCapacity();
+  }
+
+  private boolean hasApplyCapacity() {
+    return ((FSMCaller) FSM_CALLER.get(this))
+        .hasAvailableCapacity(getRaftOptions().getDisruptorBufferSize() / 2);
   }
 
   /**
@@ -106,9 +163,7 @@ final class JRaftNode extends NodeImpl implements LogView {
       return false;
     }
     try {
-      boolean hasCapacity =
-          ((FSMCaller) FSM_CALLER.get(this))
-              .hasAvailableCapacity(getRaftOptions().getDisruptorBufferSize() / 2);
+      boolean hasCapacity = hasApplyCapacity();
       if (hasCapacity) {
         append.run();
       }
@@ -362,16 +417,6 @@ final class JRaftNode extends NodeImpl implements LogView {
   }
 
   private static VarHandle findField(String name, Class<?> type) {
-    return findField(NodeImpl.class, name, type);
-  }
-
-  private static VarHandle findField(Class<?> owner, String name, Class<?> type) {
-    try {
-      return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
-          .findVarHandle(owner, name, type);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(
-          "this JRaft version has no field " + owner.getSimpleName() + "." + name, e);
-    }
+    return PrivateFields.findHandle(NodeImpl.class, name, type);
   }
 }

@@ -26,6 +26,8 @@ final class LogFile {
 
   private final Path path;
   private final long firstIndex;
+
+  /** Also takes the writes that need no sync. */
   private RandomAccessFile reader;
 
   /** Opened with O_DSYNC. Only the writing thread uses it, and {@link #allocatedBytes}. */
@@ -39,6 +41,9 @@ final class LogFile {
 
   private int recordCount;
 
+  /** The header of the last record, if this object has appended it. */
+  private byte @Nullable [] lastHeader;
+
   LogFile(Path directory, long firstIndex) throws IOException {
     this.path = getPath(directory, firstIndex);
     this.firstIndex = firstIndex;
@@ -47,7 +52,7 @@ final class LogFile {
 
   private void openFile() throws IOException {
     writer = new RandomAccessFile(path.toFile(), "rwd");
-    reader = new RandomAccessFile(path.toFile(), "r");
+    reader = new RandomAccessFile(path.toFile(), "rw");
   }
 
   /** Returns the first indexes of the log files in {@code directory}, ascending. */
@@ -92,7 +97,7 @@ final class LogFile {
 
   /** Appends and syncs {@code entries}. Readers do not wait for the fsync. */
   void append(List<LogEntry> entries) throws IOException {
-    byte[] batch = LogFormat.encodeBatch(entries);
+    byte[] batch = LogFormat.addPadding(LogFormat.encodeBatch(entries));
     int start = getByteCount();
     if (hasIncompleteWrite) {
       truncate(getNextIndex());
@@ -106,8 +111,38 @@ final class LogFile {
     writer.write(bytes);
     hasIncompleteWrite = false;
     allocatedBytes = Math.max(allocatedBytes, start + bytes.length);
+    addRecords(batch);
+  }
+
+  /**
+   * Returns the write that would append {@code entries}, or null if the file has no known last
+   * record.
+   */
+  synchronized @Nullable LogWrite describeAppend(int groupId, List<LogEntry> entries) {
+    return lastHeader == null || hasIncompleteWrite
+        ? null
+        : new LogWrite(
+            groupId,
+            firstIndex,
+            offsets[recordCount - 1],
+            lastHeader,
+            getByteCount(),
+            LogFormat.encodeBatch(entries));
+  }
+
+  /** Carries out a write that the {@link SharedLog} has synced. */
+  synchronized void appendToCache(LogWrite write) throws IOException {
+    byte[] batch = LogFormat.addPadding(write.records());
+    reader.seek(write.offset());
+    reader.write(batch);
+    addRecords(batch);
+  }
+
+  private synchronized void addRecords(byte[] batch) {
+    int start = getByteCount();
     ByteBuffer content = ByteBuffer.wrap(batch);
     for (int offset = 0; offset < batch.length; ) {
+      lastHeader = Arrays.copyOfRange(batch, offset, offset + LogFormat.HEADER_BYTES);
       offset = LogFormat.getEndOffset(content, offset);
       addRecord(start + offset);
     }
@@ -147,6 +182,7 @@ final class LogFile {
 
   /** Durably removes everything from {@code nextIndex} on, and rewrites no remaining page. */
   synchronized void truncate(long nextIndex) throws IOException {
+    lastHeader = null;
     int previousCount = recordCount;
     recordCount = Math.clamp(nextIndex - firstIndex, 0, recordCount);
     if (isAligned() || recordCount == previousCount) {
@@ -163,6 +199,7 @@ final class LogFile {
 
   synchronized void close() throws IOException {
     recordCount = 0;
+    lastHeader = null;
     reader.close();
     writer.close();
   }

@@ -7,6 +7,7 @@ import dev.convoy.runtime.DurableFiles;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,28 +29,37 @@ final class LogFormat {
   private static final int CHECKED_HEADER_BYTES = 16;
   static final int HEADER_BYTES = CHECKED_HEADER_BYTES + Integer.BYTES;
   private static final int BATCH_INDEX_BITS = 48;
+  private static final byte[] PADDING = new byte[PAGE_BYTES];
 
   private LogFormat() {}
 
-  /** Returns a whole number of pages. */
+  /** Returns the records without their padding, which the last checksum covers. */
   static byte[] encodeBatch(List<LogEntry> entries) {
     List<byte[]> encodedEntries = entries.stream().map(V2Encoder.INSTANCE::encode).toList();
     int byteCount = encodedEntries.stream().mapToInt(entry -> HEADER_BYTES + entry.length).sum();
-    ByteBuffer buffer = ByteBuffer.allocate(alignToPage(byteCount));
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount);
     for (byte[] entry : encodedEntries) {
       int start = buffer.position();
       int bodyStart = start + HEADER_BYTES;
-      int paddingLength = bodyStart + entry.length == byteCount ? buffer.limit() - byteCount : 0;
+      int paddingLength =
+          bodyStart + entry.length == byteCount ? alignToPage(byteCount) - byteCount : 0;
       int bodyLength = entry.length + paddingLength;
       buffer.put(bodyStart, entry);
       buffer.putInt(bodyLength);
-      buffer.putInt(DurableFiles.computeChecksum(buffer.array(), bodyStart, bodyLength));
+      CRC32C checksum = new CRC32C();
+      checksum.update(entry);
+      checksum.update(PADDING, 0, paddingLength);
+      buffer.putInt((int) checksum.getValue());
       buffer.putLong(
           ((long) paddingLength << BATCH_INDEX_BITS) | entries.getFirst().getId().getIndex());
       buffer.putInt(DurableFiles.computeChecksum(buffer.array(), start, CHECKED_HEADER_BYTES));
-      buffer.position(bodyStart + bodyLength);
+      buffer.position(bodyStart + entry.length);
     }
     return buffer.array();
+  }
+
+  static byte[] addPadding(byte[] records) {
+    return Arrays.copyOf(records, alignToPage(records.length));
   }
 
   static int alignToPage(int offset) {

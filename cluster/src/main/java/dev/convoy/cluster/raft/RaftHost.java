@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ public final class RaftHost implements AutoCloseable {
 
   private static final String SHARD_PREFIX = "shard-";
   private static final String METADATA_NAME = "metadata";
+
+  private static final int DISK_THREAD_COUNT = 16;
 
   /** Bounds the entries that a restart replays. */
   private static final long MAX_GROUP_LOG_BYTES = 64 << 20;
@@ -51,7 +54,17 @@ public final class RaftHost implements AutoCloseable {
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, CatchUpQueue> queuesBySourceId = new ConcurrentHashMap<>();
   private final CompletableFuture<Throwable> fatalFailure = new CompletableFuture<>();
+  private final SharedLog sharedLog;
+  private final Semaphore scrubPermit = new Semaphore(1, true);
+  private final GroupThreads shardThreads;
+  private final GroupThreads metadataThreads;
   private volatile boolean isStopping;
+
+  /**
+   * The threads that the shards share. The metadata group has its own, because all of them wait for
+   * it.
+   */
+  record GroupThreads(LogWriter writer, Executor applyExecutor) {}
 
   /** Creates a host without open replicas. Tasks on {@code executor} may block. */
   public RaftHost(
@@ -68,6 +81,16 @@ public final class RaftHost implements AutoCloseable {
     this.syncRecordFile = syncRecordFile;
     this.electionTimeout = electionTimeout;
     this.executor = executor;
+    Executor diskExecutor = new ElasticExecutor("raft-disk", DISK_THREAD_COUNT);
+    sharedLog = new SharedLog(directory, diskExecutor);
+    shardThreads =
+        new GroupThreads(
+            new LogWriter("raft-log", sharedLog, diskExecutor),
+            new ElasticExecutor("apply", Runtime.getRuntime().availableProcessors()));
+    metadataThreads =
+        new GroupThreads(
+            new LogWriter("metadata-log", sharedLog, diskExecutor),
+            new ElasticExecutor("metadata-apply", 1));
     DurableFiles.createDirectory(directory);
     DurableFiles.deleteDirectory(getTrashDirectory());
     transport.addDisconnectListener(
@@ -184,6 +207,7 @@ public final class RaftHost implements AutoCloseable {
 
   /** Deletes the files of a closed replica. Call after {@link #saveSuccessors}. */
   public void deleteReplica(int groupId) throws IOException {
+    sharedLog.checkpoint();
     DurableFiles.deleteDirectory(getTrashDirectory());
     // An earlier call may have failed after the move.
     if (hasFiles(groupId)) {
@@ -248,6 +272,23 @@ public final class RaftHost implements AutoCloseable {
   public void close() {
     replicas.values().forEach(Replica::requestClose);
     replicas.values().forEach(Replica::awaitClosed);
+    sharedLog.close();
+  }
+
+  Semaphore getScrubPermit() {
+    return scrubPermit;
+  }
+
+  SharedLog getSharedLog() {
+    return sharedLog;
+  }
+
+  GroupThreads getThreads(int groupId) {
+    return groupId < 0 ? metadataThreads : shardThreads;
+  }
+
+  int countShardReplicas() {
+    return replicas.size() - (replicas.containsKey(-1) ? 1 : 0);
   }
 
   boolean isStopping() {
@@ -290,7 +331,7 @@ public final class RaftHost implements AutoCloseable {
     return membership;
   }
 
-  int getLocalNodeId() {
+  public int getLocalNodeId() {
     return transport.getLocalNodeId();
   }
 

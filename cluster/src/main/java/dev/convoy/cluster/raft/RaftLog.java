@@ -26,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A Raft log in append-only files. One thread at a time writes; any thread reads. Each byte is
- * written once, and truncation frees disk space at once.
+ * A Raft log in append-only files. One thread at a time writes; any thread reads. Truncation frees
+ * disk space at once.
  */
 final class RaftLog implements LogStorage {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
@@ -65,6 +65,42 @@ final class RaftLog implements LogStorage {
 
   private volatile boolean hasReadFailure;
   private volatile SyncListener syncListener = SyncListener.NONE;
+
+  private volatile @Nullable SharedLog sharedLog;
+
+  /**
+   * The entries at the end that a {@link SharedAppend} has written, and JRaft has yet to append.
+   */
+  private int prewrittenCount;
+
+  /** An append that the {@link SharedLog} syncs. JRaft's own append of the entries must follow. */
+  final class SharedAppend {
+    private final LogFile file;
+    private final List<LogEntry> entries;
+    private final LogWrite write;
+
+    private SharedAppend(LogFile file, List<LogEntry> entries, LogWrite write) {
+      this.file = file;
+      this.entries = entries;
+      this.write = write;
+      writeDueNanos =
+          OptionalLong.of(System.nanoTime() + write.records().length * MAX_WRITE_NANOS_PER_BYTE);
+    }
+
+    LogWrite getWrite() {
+      return write;
+    }
+
+    void writeToCache() {
+      prewrittenCount = entries.size();
+      var _ =
+          tryWrite(
+              () -> {
+                file.appendToCache(write);
+                registerBatch(entries, file.getByteCount() - write.offset());
+              });
+    }
+  }
 
   /** Opens a log that is not {@link StoredLog#isDamaged damaged}, and drops a torn tail. */
   RaftLog(StoredLog stored) throws IOException {
@@ -109,6 +145,28 @@ final class RaftLog implements LogStorage {
   /** Sets whether each append also syncs the marker, which doubles its duration. */
   void setSyncsMarker(boolean syncsMarker) {
     this.syncsMarker = syncsMarker;
+  }
+
+  void setSharedLog(SharedLog sharedLog) {
+    this.sharedLog = sharedLog;
+  }
+
+  /** Returns null if {@code entries} need a sync of their own. */
+  @Nullable SharedAppend prepareSharedAppend(int groupId, List<LogEntry> entries) {
+    if (failure != null || entries.getFirst().getId().getIndex() != lastIndex + 1) {
+      return null;
+    }
+    LogFile file = files.lastEntry().getValue();
+    LogWrite write =
+        file.getByteCount() < MAX_FILE_BYTES ? file.describeAppend(groupId, entries) : null;
+    return write == null ? null : new SharedAppend(file, entries, write);
+  }
+
+  /** A replay would bring back the entries that are about to be removed. */
+  private void checkpointSharedLog() throws IOException {
+    if (sharedLog != null) {
+      sharedLog.checkpoint();
+    }
   }
 
   SyncMarker getMarker() {
@@ -183,13 +241,17 @@ final class RaftLog implements LogStorage {
     }
     int previousByteCount = file.getByteCount();
     file.append(entries);
-    appendedBytes.addAndGet(file.getByteCount() - previousByteCount);
+    registerBatch(entries, file.getByteCount() - previousByteCount);
+  }
+
+  private void registerBatch(List<LogEntry> entries, int byteCount) throws IOException {
+    appendedBytes.addAndGet(byteCount);
     for (LogEntry entry : entries) {
       registerTerm(StoredLog.getPosition(entry));
       registerConfiguration(entry);
     }
     lastEntry = entries.getLast();
-    lastIndex = file.getNextIndex() - 1;
+    lastIndex = entries.getLast().getId().getIndex();
     marker.writePosition(getLastPosition());
     if (syncsMarker) {
       marker.sync();
@@ -198,6 +260,7 @@ final class RaftLog implements LogStorage {
 
   void removeAfter(long lastKeptIndex) throws IOException {
     if (lastKeptIndex < lastIndex) {
+      checkpointSharedLog();
       syncListener.recordLogEnd(new LogPosition(getTerm(lastKeptIndex), lastKeptIndex));
     }
     lastEntry = null;
@@ -224,6 +287,7 @@ final class RaftLog implements LogStorage {
 
   /** Removes all entries, so that the next one has {@code nextIndex}. */
   void clear(long nextIndex) throws IOException {
+    checkpointSharedLog();
     lastEntry = null;
     configurations.clear();
     terms.clear();
@@ -360,11 +424,18 @@ final class RaftLog implements LogStorage {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    long byteCount =
-        entries.stream()
-            .mapToLong(entry -> entry.getData() == null ? 0 : entry.getData().remaining())
-            .sum();
-    return tryWrite(byteCount, () -> append(entries)) ? entries.size() : 0;
+    int skippedCount = Math.min(prewrittenCount, entries.size());
+    prewrittenCount -= skippedCount;
+    List<LogEntry> unwritten = entries.subList(skippedCount, entries.size());
+    return tryWrite(countDataBytes(unwritten), () -> append(unwritten)) ? entries.size() : 0;
+  }
+
+  static long countDataBytes(List<LogEntry> entries) {
+    long byteCount = 0;
+    for (LogEntry entry : entries) {
+      byteCount += entry.getData() == null ? 0 : entry.getData().remaining();
+    }
+    return byteCount;
   }
 
   @Override
@@ -401,6 +472,9 @@ final class RaftLog implements LogStorage {
       return true;
     } catch (IOException e) {
       failure = e;
+      if (sharedLog != null) {
+        sharedLog.requireReplay();
+      }
       LOG.error("Cannot write the log in {}: {}", directory, e.toString());
       return false;
     } finally {

@@ -1,6 +1,9 @@
 package dev.convoy.cluster.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
@@ -14,10 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -93,8 +99,7 @@ public final class Replica<S extends ReplicatedState> {
     this.directory = directory;
     this.factory = factory;
     supervisor =
-        Thread.ofPlatform()
-            .daemon()
+        Thread.ofVirtual()
             .name("replica-" + RaftHost.getGroupName(groupId))
             .unstarted(this::runSessions);
   }
@@ -308,11 +313,11 @@ public final class Replica<S extends ReplicatedState> {
     }
   }
 
-  /** Runs on the host's executor, so that a group whose lock is held delays no other group. */
+  /** Runs on another thread, so that a group whose lock is held delays no other group. */
   void submitPeriodicTasks(long maxLogBytes) {
     findRunning().ifPresent(RunningReplica::failStalledProposals);
     if (isTicking.compareAndSet(false, true)) {
-      host.getExecutor().execute(() -> runPeriodicTasks(maxLogBytes));
+      SharedTimerFactory.TASK_EXECUTOR.execute(() -> runPeriodicTasks(maxLogBytes));
     }
   }
 
@@ -367,45 +372,10 @@ public final class Replica<S extends ReplicatedState> {
 
   private void runSession(boolean hasFailed) throws IOException, InterruptedException {
     GroupOptions options = new GroupOptions(host, groupId);
-    if (groupId < 0 && !hasPeers()) {
-      SyncRecorder.restoreMarker(host.getSyncRecordFile(), directory);
-    }
-    ReplicaDisk disk = new ReplicaDisk(directory, options, hasPeers(), this::reportCorruption);
+    ReplicaDisk disk = callBlocking(() -> openDisk(options));
     try {
-      corruptFiles.clear();
-      long snapshotBytes = host.measureSnapshotBytes(groupId);
-      // A single replica starts in any case, because its other files are still readable.
-      if (hasPeers() && (hasFailed || snapshotBytes <= SnapshotScrubber.MAX_STARTUP_BYTES)) {
-        corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
-      }
-      CleanShutdown shutdown =
-          intactState != null
-              ? intactState
-              : disk.claimCleanShutdown(host.getMembership().getIncarnation());
-      if (intactState != null) {
-        // The last write of the term may have failed.
-        disk.getVotes().forbidVotesThrough(intactState.term(), host.getLocalNodeId());
-      }
-      DiskOrigin origin = DiskOrigin.readFrom(directory);
-      SyncRecordFile recordFile = host.getSyncRecordFile();
-      // A shard needs no sync record, because it can be fenced.
-      SyncRecorder recorder =
-          groupId < 0 ? new SyncRecorder(recordFile, directory, disk, origin) : null;
-      updateDiskState(disk, recorder);
-      RecoveryProtocol recovery =
-          new RecoveryProtocol(
-              groupId,
-              host.getMembership(),
-              new DiskVerifier(shutdown, origin, recordFile.getProcesses()));
-      session = new Session<>(disk, recovery, null);
-      SnapshotRepair repair =
-          new SnapshotRepair(host, groupId, factory, directory.resolve("repair"));
-      RecoveryDecision.Start start =
-          passGate(
-              recovery, recorder, new RecoveryGate(host, groupId, disk, repair, this::isClosed));
+      RecoveryDecision.Start start = callBlocking(() -> recover(disk, hasFailed)).orElse(null);
       if (start != null) {
-        disk.deleteCleanShutdown();
-        DiskOrigin.markOriginal(directory);
         runUntilFailure(options, getSession(), start);
       }
     } finally {
@@ -414,6 +384,68 @@ public final class Replica<S extends ReplicatedState> {
       exporter.releaseSnapshots(_ -> true);
       disk.getLog().close();
     }
+  }
+
+  /** The supervisor is a virtual thread, whose carrier must not wait for the disk. */
+  private <T> T callBlocking(Callable<T> step) throws IOException, InterruptedException {
+    FutureTask<T> task = new FutureTask<>(step);
+    Thread.ofPlatform().daemon().name(supervisor.getName()).start(task);
+    try {
+      return task.get();
+    } catch (ExecutionException e) {
+      Throwable cause = requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IllegalStateException(cause);
+    }
+  }
+
+  private ReplicaDisk openDisk(GroupOptions options) throws IOException {
+    if (groupId >= 0) {
+      host.getSharedLog().checkpoint();
+    } else if (!hasPeers()) {
+      SyncRecorder.restoreMarker(host.getSyncRecordFile(), directory);
+    }
+    return new ReplicaDisk(directory, options, hasPeers(), this::reportCorruption);
+  }
+
+  /** Returns nothing if the replica was closed first. */
+  private Optional<RecoveryDecision.Start> recover(ReplicaDisk disk, boolean hasFailed)
+      throws IOException {
+    corruptFiles.clear();
+    long snapshotBytes = host.measureSnapshotBytes(groupId);
+    // A single replica starts in any case, because its other files are still readable.
+    if (hasPeers() && (hasFailed || snapshotBytes <= SnapshotScrubber.MAX_STARTUP_BYTES)) {
+      corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
+    }
+    CleanShutdown shutdown =
+        intactState != null
+            ? intactState
+            : disk.claimCleanShutdown(host.getMembership().getIncarnation());
+    if (intactState != null) {
+      // The last write of the term may have failed.
+      disk.getVotes().forbidVotesThrough(intactState.term(), host.getLocalNodeId());
+    }
+    DiskOrigin origin = DiskOrigin.readFrom(directory);
+    SyncRecordFile recordFile = host.getSyncRecordFile();
+    // A shard needs no sync record, because it can be fenced.
+    SyncRecorder recorder =
+        groupId < 0 ? new SyncRecorder(recordFile, directory, disk, origin) : null;
+    updateDiskState(disk, recorder);
+    RecoveryProtocol recovery =
+        new RecoveryProtocol(
+            groupId,
+            host.getMembership(),
+            new DiskVerifier(shutdown, origin, recordFile.getProcesses()));
+    session = new Session<>(disk, recovery, null);
+    SnapshotRepair repair = new SnapshotRepair(host, groupId, factory, directory.resolve("repair"));
+    RecoveryDecision.Start start =
+        passGate(recovery, recorder, new RecoveryGate(host, groupId, disk, repair, this::isClosed));
+    if (start != null) {
+      disk.deleteCleanShutdown();
+      DiskOrigin.markOriginal(directory);
+    }
+    return Optional.ofNullable(start);
   }
 
   private void updateDiskState(ReplicaDisk disk, @Nullable SyncRecorder recorder) {
@@ -491,31 +523,44 @@ public final class Replica<S extends ReplicatedState> {
       throws IOException, InterruptedException {
     ReplicaDisk disk = recovered.disk();
     restartRequests.drainPermits();
-    S state = factory.createState(directory.resolve("work"), this::reportCorruption);
+    S state =
+        callBlocking(() -> factory.createState(directory.resolve("work"), this::reportCorruption));
     RunningReplica<S> running =
         new RunningReplica<>(options, disk, state, start, restartRequests::release);
     try {
-      startLock.lock();
-      try {
-        running.start();
-        session = new Session<>(disk, recovered.recovery(), running);
-        sessionFailure = null;
-      } finally {
-        startLock.unlock();
-      }
+      var _ = callBlocking(() -> startRunning(recovered, running));
       if (!isClosed()) {
         new SnapshotScrubber(disk.getSnapshots(), factory, this::reportCorruption)
-            .scrubUntil(restartRequests);
+            .scrubUntil(restartRequests, host.getScrubPermit());
       }
     } finally {
       session = null;
       intactState = null;
-      running.stop();
-      intactState = describeIntactState(running, disk);
+      intactState =
+          callBlocking(
+                  () -> {
+                    running.stop();
+                    return Optional.ofNullable(describeIntactState(running, disk));
+                  })
+              .orElse(null);
     }
     List<Integer> chosenIds = witnessIds;
     if (isClosed() && chosenIds != null) {
       disk.saveCleanShutdown(describeShutdown(running, chosenIds));
+    }
+  }
+
+  private Session<S> startRunning(Session<S> recovered, RunningReplica<S> running)
+      throws IOException {
+    startLock.lock();
+    try {
+      running.start();
+      Session<S> started = new Session<>(recovered.disk(), recovered.recovery(), running);
+      session = started;
+      sessionFailure = null;
+      return started;
+    } finally {
+      startLock.unlock();
     }
   }
 

@@ -392,11 +392,13 @@ public final class RunningReplica<S extends ReplicatedState> {
   private void maintainLog() {
     RaftLog log = disk.getLog();
     int groupId = options.getGroupId();
+    boolean hasPeers = host.hasPeers(groupId);
+    node.setHasPeers(hasPeers);
     // After a power loss, peers show what a log had committed, and the commit log does for a shard.
     // See journal/decisions/recovery/torn_writes_and_damaged_commits.md.
-    log.setSyncsMarker(groupId < 0 && !host.hasPeers(groupId));
+    log.setSyncsMarker(groupId < 0 && !hasPeers);
     // A single replica keeps running, because its next snapshot may make the entry unnecessary.
-    if (log.hasReadFailure() && host.hasPeers(groupId)) {
+    if (log.hasReadFailure() && hasPeers) {
       restarter.run();
     }
     if (log.getMarker().pollIdle() && isSyncingMarker.compareAndSet(false, true)) {

@@ -2,6 +2,7 @@ package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.core.TimerManager;
+import com.alipay.sofa.jraft.rpc.RpcUtils;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.DefaultTimer;
@@ -10,11 +11,12 @@ import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
@@ -40,19 +42,27 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
 
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  /** Runs the periodic tasks of all groups. */
+  static final Executor TASK_EXECUTOR = new ElasticExecutor("raft-timer-task", 1);
+
+  static {
+    // JRaft passes each heartbeat to this pool, which would start a thread for it.
+    ThreadPoolExecutor pool =
+        PrivateFields.readField(RpcUtils.class, "RPC_CLOSURE_EXECUTOR", ThreadPoolExecutor.class);
+    pool.setRejectedExecutionHandler((task, _) -> TASK_EXECUTOR.execute(task));
+    pool.shutdown();
+  }
+
   /** Used by the timer thread only. */
   private long holdEndNanos = System.nanoTime();
 
-  private final ExecutorService taskPool =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().daemon().name("raft-timer-task-", 0).factory());
   private final Timer timer = new DefaultTimer(1, "raft-timer-");
   private final Scheduler scheduler =
       new TimerManager(1, "raft-heartbeat-") {
         @Override
         public ScheduledFuture<?> schedule(Runnable command, long delay, TimeUnit unit) {
           return super.schedule(
-              () -> taskPool.execute(command),
+              () -> TASK_EXECUTOR.execute(command),
               roundDelay(unit.toNanos(delay), HEARTBEAT_GRID_NANOS),
               TimeUnit.NANOSECONDS);
         }
@@ -115,12 +125,14 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
             timeout -> {
               holdAfterPause(deadlineNanos);
               startedTasks.removeIf(Future::isDone);
-              startedTasks.add(
-                  taskPool.submit(
+              FutureTask<?> future =
+                  new FutureTask<>(
                       () -> {
                         task.run(timeout);
                         return timeout;
-                      }));
+                      });
+              startedTasks.add(future);
+              TASK_EXECUTOR.execute(future);
             };
         return timer.newTimeout(guardedTask, delayNanos, TimeUnit.NANOSECONDS);
       }

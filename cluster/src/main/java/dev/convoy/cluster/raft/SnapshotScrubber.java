@@ -30,15 +30,24 @@ final class SnapshotScrubber {
     this.corruptionListener = corruptionListener;
   }
 
-  /** Scrubs until it has acquired a permit of {@code stopRequests}. */
-  void scrubUntil(Semaphore stopRequests) throws IOException, InterruptedException {
+  /**
+   * Scrubs until it has acquired a permit of {@code stopRequests}. Reads files only with {@code
+   * scrubPermit}.
+   */
+  void scrubUntil(Semaphore stopRequests, Semaphore scrubPermit)
+      throws IOException, InterruptedException {
     for (Duration delay = FIRST_DELAY;
         !stopRequests.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS);
         delay = INTERVAL) {
       for (String name : snapshots.readChecksums().keySet()) {
         long byteCount = snapshots.getFileSize(name);
-        if (snapshots.isFileCorrupt(factory, name)) {
-          corruptionListener.run();
+        scrubPermit.acquire();
+        try {
+          if (snapshots.isFileCorrupt(factory, name)) {
+            corruptionListener.run();
+          }
+        } finally {
+          scrubPermit.release();
         }
         if (stopRequests.tryAcquire(1000 * byteCount / BYTES_PER_SECOND, TimeUnit.MILLISECONDS)) {
           return;

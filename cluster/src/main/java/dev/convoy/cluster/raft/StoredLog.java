@@ -65,7 +65,7 @@ final class StoredLog {
   }
 
   /** Returns zeros for unreadable bytes. Throws if {@code path} cannot be opened. */
-  private static byte[] readPages(Path path) throws IOException {
+  static byte[] readPages(Path path) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       byte[] content = new byte[Math.toIntExact(file.length())];
       for (int offset = 0; offset < content.length; offset += LogFormat.PAGE_BYTES) {

@@ -47,6 +47,7 @@ public final class SyncRecordFile implements AutoCloseable {
   private @Nullable SyncRecord syncRecord;
   private @Nullable OpenFile file;
   private boolean hasLoggedFailure;
+  private boolean isKnownAbsent;
 
   private record OpenFile(Path path, RandomAccessFile handle) {}
 
@@ -72,6 +73,10 @@ public final class SyncRecordFile implements AutoCloseable {
     if (location == null || clusterId == 0 || (file != null && Files.exists(file.path()))) {
       return;
     }
+    // A node without a metadata replica never has a record.
+    if (syncRecord == null && isKnownAbsent) {
+      return;
+    }
     close();
     try {
       int nameChecksum = computeChecksum(location.clusterName().getBytes(UTF_8));
@@ -80,6 +85,8 @@ public final class SyncRecordFile implements AutoCloseable {
       if (syncRecord != null || Files.exists(path)) {
         openFile(path);
         DurableFiles.listDirectory(directory).forEach(this::deleteIfOrphaned);
+      } else {
+        isKnownAbsent = true;
       }
     } catch (IOException e) {
       logFailure(e);

@@ -17,11 +17,13 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import dev.convoy.cluster.raft.RaftProtocol.Call;
 import dev.convoy.cluster.raft.RaftProtocol.Kind;
+import dev.convoy.transport.WriteBatch;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The outbound requests of one replica. */
@@ -42,6 +44,8 @@ final class TransportRpcClient implements RpcClient {
    * heartbeats.
    */
   private static final int HEARTBEAT_TIMEOUT_FACTOR = 2;
+
+  private static final WriteBatch HEARTBEATS = new WriteBatch();
 
   private final Map<Integer, RaftLink> links = new ConcurrentHashMap<>();
   private @Nullable GroupOptions options;
@@ -72,10 +76,9 @@ final class TransportRpcClient implements RpcClient {
             endpoint.getPort(),
             _ -> new RaftLink(host.getExecutor(), host.getElectionTimeout(), sendNanos));
     // A probe of the follower's log differs from a heartbeat by its empty data field.
-    if (kind == Kind.APPEND_ENTRIES
-        && append.getEntriesCount() == 0
-        && !append.hasData()
-        && link.isHeartbeatRedundant(append.getTerm(), sendNanos)) {
+    boolean isHeartbeat =
+        kind == Kind.APPEND_ENTRIES && append.getEntriesCount() == 0 && !append.hasData();
+    if (isHeartbeat && link.isHeartbeatRedundant(append.getTerm(), sendNanos)) {
       Message acceptance =
           AppendEntriesResponse.newBuilder().setTerm(append.getTerm()).setSuccess(true).build();
       link.getCallbackExecutor().execute(() -> callback.complete(acceptance, null));
@@ -99,17 +102,18 @@ final class TransportRpcClient implements RpcClient {
             ? HEARTBEAT_TIMEOUT_FACTOR * host.getElectionTimeout().toMillis()
             : 0;
     AtomicBoolean hasReturned = new AtomicBoolean();
-    CompletableFuture<RaftProtocol.Reply> pendingReply =
-        kind == Kind.GET_FILE
-            ? host.callSource(endpoint.getPort(), call.groupId(), RaftProtocol.BULK_CALL, call)
-            : host.getTransport()
-                .call(
-                    endpoint.getPort(),
-                    isBulk ? RaftProtocol.BULK_CALL : RaftProtocol.CONTROL_CALL,
-                    call,
-                    Duration.ofMillis(Math.max(timeoutMillis, minTimeoutMillis)));
+    Supplier<CompletableFuture<RaftProtocol.Reply>> sender =
+        () ->
+            kind == Kind.GET_FILE
+                ? host.callSource(endpoint.getPort(), call.groupId(), RaftProtocol.BULK_CALL, call)
+                : host.getTransport()
+                    .call(
+                        endpoint.getPort(),
+                        isBulk ? RaftProtocol.BULK_CALL : RaftProtocol.CONTROL_CALL,
+                        call,
+                        Duration.ofMillis(Math.max(timeoutMillis, minTimeoutMillis)));
     var _ =
-        pendingReply
+        (isHeartbeat ? sendWithOtherHeartbeats(sender) : sender.get())
             .thenApply(reply -> reply.parseResponse(kind))
             .whenComplete(
                 (response, failure) -> {
@@ -131,6 +135,15 @@ final class TransportRpcClient implements RpcClient {
                   }
                 });
     hasReturned.set(true);
+  }
+
+  /**
+   * The heartbeats of all groups are due at once, and precede the flush in the executor's queue.
+   */
+  private static <T> T sendWithOtherHeartbeats(Supplier<T> sender) {
+    T result = HEARTBEATS.collectMessages(sender);
+    SharedTimerFactory.TASK_EXECUTOR.execute(HEARTBEATS::flush);
+    return result;
   }
 
   private static void completeCall(

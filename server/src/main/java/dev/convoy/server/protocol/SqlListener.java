@@ -28,22 +28,32 @@ public final class SqlListener implements AutoCloseable {
 
   private final InetSocketAddress address;
 
-/** Checks that {@code address} is free. Clients are refused until {@link #startAccepting}, and so try their next host. */
-public SqlListener(InetSocketAddress address) throws IOException {
-this.address = address;
-try (ServerSocket probe = new ServerSocket()) { bindSocket(probe); }
-}
+  /**
+   * Checks that {@code address} is free. Clients are refused until {@link #startAccepting}, and so
+   * try their next host.
+   */
+  public SqlListener(InetSocketAddress address) throws IOException {
+    this.address = address;
+    try (ServerSocket probe = new ServerSocket()) {
+      bindSocket(probe);
+    }
+  }
 
-private void bindSocket(ServerSocket socket) throws IOException {
-socket.setReuseAddress(true);
-socket.bind(address, BACKLOG);
-}
+  private void bindSocket(ServerSocket socket) throws IOException {
+    socket.setReuseAddress(true);
+    socket.bind(address, BACKLOG);
+  }
 
-public boolean isBound() { return serverSocket.isBound(); }
+  public boolean isBound() {
+    return serverSocket.isBound();
+  }
 
-public synchronized void startAccepting(NodeServices node, AccessPolicy policy, int maxConnectionCount) throws IOException {
-if (serverSocket.isClosed()) { return; }
-bindSocket(serverSocket);
+  public synchronized void startAccepting(
+      NodeServices node, AccessPolicy policy, int maxConnectionCount) throws IOException {
+    if (serverSocket.isClosed()) {
+      return;
+    }
+    bindSocket(serverSocket);
     ConnectionLimits limits = new ConnectionLimits(maxConnectionCount, FileDescriptors.readLimit());
     Semaphore socketSlots = new Semaphore(limits.getMaxSocketCount());
     Thread.ofPlatform()
