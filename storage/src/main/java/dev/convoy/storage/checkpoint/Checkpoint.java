@@ -201,13 +201,13 @@ public final class Checkpoint implements AutoCloseable {
 
   private ManifestEntry encodeSegment(
       long id, String checksum, WriteStamp stamp, DeleteMarks marks) {
-    List<DeleteMarks.Mark> listed = marks.listUncompressedMarks();
+    DeleteMarks.EncodedMarks listed = marks.encodeListedMarks(this::getReference);
     return new ManifestEntry.SegmentFile(
         id,
         checksum,
         getReference(stamp),
-        listed.stream().mapToInt(DeleteMarks.Mark::position).toArray(),
-        listed.stream().map(DeleteMarks.Mark::stamp).mapToLong(this::getReference).toArray(),
+        listed.positions(),
+        listed.stamps(),
         marks.getLayers().stream().map(this::encodeLayer).toList());
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.storage.table;
 
+import java.util.function.ToLongFunction;
 import dev.convoy.storage.Outcome;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
@@ -52,6 +53,8 @@ public final class DeleteMarks {
 
   public record Mark(int position, WriteStamp stamp) {}
 
+ public record EncodedMarks(int[] positions, long[] stamps) {}
+
   private DeleteMarks(List<MarkRun> runs, List<Layer> layers, long uncompressedCapacity) {
     this(runs, layers, estimateLayerBytes(layers), uncompressedCapacity, NO_FILTER);
   }
@@ -76,7 +79,9 @@ public final class DeleteMarks {
 
   /** Returns {@code marks}, which may have any order, and {@code layers}. */
   public static DeleteMarks of(List<Mark> marks, List<Layer> layers) {
-    return compress(marks, layers, Outcome.ABORTED);
+    MarkRun.Builder run = new MarkRun.Builder(marks.size());
+ marks.stream().sorted(Comparator.comparingInt(Mark::position)).forEachOrdered(mark -> run.addMark(mark.position(), mark.stamp()));
+ return compress(run.buildRun(), layers, Outcome.ABORTED);
   }
 
   /** Returns the marks of an array with a stamp or null at each position. */
@@ -111,15 +116,19 @@ public final class DeleteMarks {
     return layers;
   }
 
-  /** Returns the marks outside the layers, including aborted ones. */
-  public List<Mark> listUncompressedMarks() {
-    List<Mark> marks = new ArrayList<>();
+  /**
+   * Returns the marks outside the layers, including aborted ones. A stamp is encoded as its commit version, or by
+   * {@code encodeStamp} if it was pending when these marks were created.
+   */
+  public EncodedMarks encodeListedMarks(ToLongFunction<WriteStamp> encodeStamp) {
+    int count = runs.stream().mapToInt(MarkRun::getSize).sum();
+    EncodedMarks encoded = new EncodedMarks(new int[count], new long[count]);
+    int offset = 0;
     for (MarkRun run : runs) {
-      for (int i = 0; i < run.getSize(); i++) {
-        marks.add(new Mark(run.getPosition(i), run.getStamp(i)));
-      }
+      run.encodeMarks(encodeStamp, encoded, offset);
+      offset += run.getSize();
     }
-    return marks;
+    return encoded;
   }
 
   public @Nullable WriteStamp findStamp(int position) {
@@ -184,11 +193,7 @@ public final class DeleteMarks {
 
   /** Visits the stamp and the position of each mark that is not aborted, in any order. */
   public void forEachMark(ObjIntConsumer<WriteStamp> visitor) {
-    for (Mark mark : listUncompressedMarks()) {
-      if (!mark.stamp().isAborted()) {
-        visitor.accept(mark.stamp(), mark.position());
-      }
-    }
+    runs.forEach(run -> run.forEachMark(visitor));
     for (Layer layer : layers) {
       if (!layer.stamp().isAborted()) {
         layer.positions().stream().forEach(position -> visitor.accept(layer.stamp(), position));
@@ -213,11 +218,7 @@ public final class DeleteMarks {
       newLayers.add(optimizeLayer(new Layer(stamp, RoaringBitmap.bitmapOf(newPositions))));
       return new DeleteMarks(old.runs, newLayers, estimateLayerBytes(newLayers), capacity, words);
     }
-    MarkRun.Builder builder = new MarkRun.Builder(newPositions.length);
-    for (int position : newPositions) {
-      builder.addMark(position, stamp);
-    }
-    MarkRun run = builder.buildRun();
+    MarkRun run = MarkRun.of(newPositions, stamp);
     List<MarkRun> newRuns = new ArrayList<>(old.runs);
     while (!newRuns.isEmpty()
         && newRuns.getLast().getSize() <= Math.max(MIN_RUN_SIZE, 2 * run.getSize())) {
@@ -273,46 +274,34 @@ public final class DeleteMarks {
    * horizon}. No stamp may be decided meanwhile.
    */
   DeleteMarks compress(long horizon) {
-    return compress(listUncompressedMarks(), layers, horizon);
+    MarkRun marks = runs.reversed().stream().reduce(MarkRun::mergeWith).orElseGet(() -> new MarkRun.Builder(0).buildRun());
+ return compress(marks, layers, horizon);
   }
 
-  private static DeleteMarks compress(List<Mark> marks, List<Layer> layers, long horizon) {
+  private static DeleteMarks compress(MarkRun marks, List<Layer> layers, long horizon) {
     Map<WriteStamp.OutcomeKey, Layer> merged = createEmptyLayers(marks, layers, horizon);
-    List<Mark> listed = new ArrayList<>();
+    List<MarkRun> dissolvedLayers = new ArrayList<>();
     for (Layer layer : layers) {
       Layer target = merged.get(layer.stamp().getOutcomeKey(horizon));
       if (target != null) {
         target.positions().or(layer.positions());
       } else if (!layer.stamp().isAborted()) {
-        layer.positions().stream()
-            .forEach(position -> listed.add(new Mark(position, layer.stamp())));
+        dissolvedLayers.add(MarkRun.of(layer.positions().toArray(), layer.stamp()));
       }
     }
-    for (Mark mark : marks) {
-      Layer target = merged.get(mark.stamp().getOutcomeKey(horizon));
-      if (target != null) {
-        target.positions().add(mark.position());
-      } else if (!mark.stamp().isAborted()) {
-        listed.add(mark);
-      }
-    }
-    if (listed.isEmpty() && merged.isEmpty()) {
+    MarkRun listed = dissolvedLayers.stream().reduce(MarkRun::mergeWith).map(marks::mergeWith).orElse(marks).moveMarks(merged, horizon);
+    if (listed.getSize() == 0 && merged.isEmpty()) {
       return NONE;
     }
-    listed.sort(Comparator.comparingInt(Mark::position));
-    MarkRun.Builder run = new MarkRun.Builder(listed.size());
-    listed.forEach(mark -> run.addMark(mark.position(), mark.stamp()));
     List<Layer> newLayers = merged.values().stream().map(DeleteMarks::optimizeLayer).toList();
     return new DeleteMarks(
-        listed.isEmpty() ? List.of() : List.of(run.buildRun()),
+        listed.getSize() == 0 ? List.of() : List.of(listed),
         newLayers,
-        Math.max(
-            MIN_LAYER_SIZE, listed.size() + estimateLayerBytes(newLayers) / COPIED_BYTES_PER_MARK));
+        Math.max(MIN_LAYER_SIZE, listed.getSize() + estimateLayerBytes(newLayers) / COPIED_BYTES_PER_MARK));
   }
 
   /** Returns a layer for each outcome that has enough marks. */
-  private static Map<WriteStamp.OutcomeKey, Layer> createEmptyLayers(
-      List<Mark> marks, List<Layer> layers, long horizon) {
+  private static Map<WriteStamp.OutcomeKey, Layer> createEmptyLayers(MarkRun marks, List<Layer> layers, long horizon) {
     Map<WriteStamp.OutcomeKey, Integer> counts = new HashMap<>();
     Map<WriteStamp.OutcomeKey, Layer> created = new LinkedHashMap<>();
     ObjIntConsumer<WriteStamp> countMarks =
@@ -328,7 +317,7 @@ public final class DeleteMarks {
           }
         };
     layers.forEach(layer -> countMarks.accept(layer.stamp(), layer.positions().getCardinality()));
-    marks.forEach(mark -> countMarks.accept(mark.stamp(), 1));
+    marks.countOutcomes(horizon, MIN_LAYER_SIZE, countMarks);
     int minSize = getMinLayerSize(created.size());
     created.keySet().removeIf(key -> counts.getOrDefault(key, 0) < minSize);
     return created;

@@ -1,5 +1,8 @@
 package dev.convoy.storage.table;
 
+import java.util.function.ObjIntConsumer;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import com.google.common.primitives.Ints;
 import dev.convoy.storage.Outcome;
 import java.util.ArrayList;
@@ -26,8 +29,8 @@ final class MarkRun {
 
   private MarkRun(Builder builder) {
     size = builder.size;
-    positions = builder.positions;
-    versions = builder.versions;
+    boolean isFull = size == builder.positions.length;
+ positions = isFull ? builder.positions : Arrays.copyOf(builder.positions, size); versions = isFull ? builder.versions : Arrays.copyOf(builder.versions, size);
     pendingStamps = List.copyOf(builder.pendingStamps);
     pendingPositions = builder.pendingPositions;
     minVersion = builder.minVersion;
@@ -84,7 +87,14 @@ final class MarkRun {
     }
   }
 
-  MarkRun mergeWith(MarkRun other) {
+  /** Returns marks at the ascending {@code positions}. */
+static MarkRun of(int[] positions, WriteStamp stamp) {
+ Builder builder = new Builder(positions.length);
+ for (int position : positions) { builder.addMark(position, stamp); }
+ return builder.buildRun();
+}
+
+MarkRun mergeWith(MarkRun other) {
     Builder merged = new Builder(size + other.size);
     for (int left = 0, right = 0; left < size || right < other.size; ) {
       if (right == other.size || (left < size && positions[left] < other.positions[right])) {
@@ -100,11 +110,8 @@ final class MarkRun {
     return size;
   }
 
-  int getPosition(int index) {
-    return positions[index];
-  }
 
-  WriteStamp getStamp(int index) {
+  private WriteStamp getStamp(int index) {
     long version = versions[index];
     return version < 0 ? pendingStamps.get((int) ~version) : WriteStamp.ofOutcome(version);
   }
@@ -161,5 +168,75 @@ final class MarkRun {
         visitor.accept(positions[i]);
       }
     }
+  }
+
+  /** Visits the stamp and the position of each mark that is not aborted. */
+  void forEachMark(ObjIntConsumer<WriteStamp> visitor) {
+    for (int i = 0; i < size; i++) {
+      WriteStamp stamp = getStamp(i);
+      if (!stamp.isAborted()) {
+        visitor.accept(stamp, positions[i]);
+      }
+    }
+  }
+
+  /** Writes the marks to {@code target} from {@code offset} on. See {@link DeleteMarks#encodeListedMarks}. */
+  void encodeMarks(ToLongFunction<WriteStamp> encodeStamp, DeleteMarks.EncodedMarks target, int offset) {
+    System.arraycopy(positions, 0, target.positions(), offset, size);
+    long[] stamps = target.stamps();
+    for (int i = 0; i < size; i++) {
+      stamps[offset + i] = versions[i] < 0 ? encodeStamp.applyAsLong(getStamp(i)) : versions[i];
+    }
+  }
+
+  /**
+   * Visits stamps with their mark counts: that of each pending mark, one for all commits through {@code horizon},
+   * and one for each later commit that has {@code minCount} marks.
+   */
+  void countOutcomes(long horizon, int minCount, ObjIntConsumer<WriteStamp> visitor) {
+    pendingStamps.forEach(stamp -> visitor.accept(stamp, 1));
+    long[] laterVersions = new long[size];
+    int laterCount = 0;
+    int earlierCount = 0;
+    for (int i = 0; i < size; i++) {
+      if (versions[i] > horizon) {
+        laterVersions[laterCount++] = versions[i];
+      } else if (versions[i] >= 0) {
+        earlierCount++;
+      }
+    }
+    visitor.accept(WriteStamp.ofOutcome(horizon), earlierCount);
+    if (laterCount >= minCount) {
+      Arrays.sort(laterVersions, 0, laterCount);
+      for (int start = 0, end = 1; end <= laterCount; end++) {
+        if (end == laterCount || laterVersions[end] != laterVersions[start]) {
+          if (end - start >= minCount) {
+            visitor.accept(WriteStamp.ofOutcome(laterVersions[start]), end - start);
+          }
+          start = end;
+        }
+      }
+    }
+  }
+
+  /** Moves each mark to the layer of its outcome, and returns the marks that have none. */
+  MarkRun moveMarks(Map<WriteStamp.OutcomeKey, DeleteMarks.Layer> layers, long horizon) {
+    DeleteMarks.Layer earliest = layers.get(WriteStamp.ofOutcome(horizon).getOutcomeKey(horizon));
+    boolean hasOtherLayers = layers.size() > (earliest == null ? 0 : 1);
+    Builder remaining = new Builder(size);
+    for (int i = 0; i < size; i++) {
+      DeleteMarks.Layer target = null;
+      if (versions[i] >= 0 && versions[i] <= horizon) {
+        target = earliest;
+      } else if (versions[i] < 0 || hasOtherLayers) {
+        target = layers.get(getStamp(i).getOutcomeKey(horizon));
+      }
+      if (target == null) {
+        remaining.copyMark(this, i);
+      } else {
+        target.positions().add(positions[i]);
+      }
+    }
+    return remaining.buildRun();
   }
 }
