@@ -10,6 +10,8 @@ import java.util.stream.LongStream;
  * one chunk. Immutable.
  */
 final class LeafDirectory {
+  private static final int PROBES_PER_STEP = 8;
+
   // For each leaf, its offset and its last key. Then the end of the last leaf.
   private final long[] entries;
 
@@ -53,13 +55,15 @@ final class LeafDirectory {
    */
   int findLeaf(long key, int firstLeaf) {
     int low = firstLeaf;
+    // The probes of one step are independent, so their cache misses overlap.
     for (int high = getLeafCount(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (entries[2 * middle + 1] < key) {
-        low = middle + 1;
-      } else {
-        high = middle;
+      int stride = Math.ceilDiv(high - low, PROBES_PER_STEP);
+      int smallerCount = 0;
+      for (int leaf = low + stride - 1; leaf < high; leaf += stride) {
+        smallerCount += Long.compare(entries[2 * leaf + 1], key) >>> (Integer.SIZE - 1);
       }
+      low += smallerCount * stride;
+      high = Math.min(high, low + stride - 1);
     }
     return low;
   }
