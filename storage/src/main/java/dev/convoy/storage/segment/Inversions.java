@@ -97,29 +97,48 @@ public record Inversions(
     return copies;
   }
 
-  /** Returns null if there are too many. */
+  /** Returns null if there are too many. No branch depends on a value. */
   private static long @Nullable [] findEntries(LongVector earlier, LongVector later, int[] rows) {
+    byte[] flags = new byte[rows.length];
     int count = 0;
-    for (int row = 0; row < rows.length; row++) {
-      if (isInverted(earlier, later, row) && ++count > rows.length / MIN_ROWS_PER_INVERSION) {
+    for (int start = 0; start < rows.length; start += Batch.MAX_ROW_COUNT) {
+      count += flagInvertedRows(earlier, later, start, Math.min(rows.length, start + Batch.MAX_ROW_COUNT), flags);
+      if (count > rows.length / MIN_ROWS_PER_INVERSION) {
         return null;
       }
     }
     long[] entries = new long[count];
     for (int position = 0, index = 0; index < count; position++) {
-      int row = rows[position];
-      if (isInverted(earlier, later, row)) {
-        entries[index++] =
-            2L * position + (earlier.getValues()[row] == later.getValues()[row] ? 1 : 0);
-      }
+      entries[index] = position;
+      index += flags[rows[position]];
+    }
+    for (int index = 0; index < count; index++) {
+      int row = rows[(int) entries[index]];
+      entries[index] = 2 * entries[index] + (earlier.getValues()[row] == later.getValues()[row] ? 1 : 0);
     }
     return entries;
   }
 
-  private static boolean isInverted(LongVector earlier, LongVector later, int row) {
-    return earlier.getValues()[row] >= later.getValues()[row]
-        && !earlier.isNull(row)
-        && !later.isNull(row);
+  /** Sets the flags of the inverted rows in {@code [start, end)} to 1, and returns their count. */
+  private static int flagInvertedRows(LongVector earlier, LongVector later, int start, int end, byte[] flags) {
+    long[] earlierValues = earlier.getValues();
+    long[] laterValues = later.getValues();
+    for (int row = start; row < end; row++) {
+      long difference = earlierValues[row] - laterValues[row];
+      long overflow = (earlierValues[row] ^ laterValues[row]) & (earlierValues[row] ^ difference);
+      flags[row] = (byte) (~(difference ^ overflow) >>> (Long.SIZE - 1));
+    }
+    for (LongVector column : List.of(earlier, later)) {
+      boolean[] nulls = column.getNulls();
+      for (int row = start; nulls != null && row < end; row++) {
+        flags[row] &= (byte) (nulls[row] ? 0 : 1);
+      }
+    }
+    int count = 0;
+    for (int row = start; row < end; row++) {
+      count += flags[row];
+    }
+    return count;
   }
 
   void write(ByteWriter output) {

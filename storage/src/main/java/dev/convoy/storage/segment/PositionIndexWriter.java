@@ -103,12 +103,7 @@ final class PositionIndexWriter {
       // The block ranges locate each key.
       return;
     }
-    RowSorter.sortRows(keyVector, positions, 0, rowCount);
-    Level level = new Level(new long[rowCount], new long[rowCount]);
-    for (int i = 0; i < rowCount; i++) {
-      level.keys()[i] = keys[positions[i]];
-      level.pointers()[i] = positions[i];
-    }
+    Level level = sortEntries(keyVector, positions);
     int height = 0;
     for (level = writeNodes(level); level.keys().length > 1; level = writeNodes(level)) {
       height++;
@@ -123,6 +118,28 @@ final class PositionIndexWriter {
    * The entries of all nodes of one height. Above the leaves, there is one more pointer than keys.
    */
   private record Level(long[] keys, long[] pointers) {}
+
+  /** Equal keys keep their order in {@code positions}, which it may overwrite. */
+  private static Level sortEntries(LongVector keyVector, int[] positions) {
+    long[] keys = keyVector.getValues();
+    int rowCount = positions.length;
+    Level level = new Level(new long[rowCount], new long[rowCount]);
+    DenseValues dense = DenseValues.tryCreate(keys, rowCount);
+    if (dense != null && dense.getDistinctCount() == rowCount) {
+      for (int position = 0; position < rowCount; position++) {
+        int rank = dense.getRank(keys[position]);
+        level.keys()[rank] = keys[position];
+        level.pointers()[rank] = position;
+      }
+      return level;
+    }
+    RowSorter.sortRows(keyVector, positions, 0, rowCount);
+    for (int i = 0; i < rowCount; i++) {
+      level.keys()[i] = keys[positions[i]];
+      level.pointers()[i] = positions[i];
+    }
+    return level;
+  }
 
   /** Returns the next higher level. */
   private Level writeNodes(Level level) {

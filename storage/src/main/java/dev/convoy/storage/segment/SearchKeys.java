@@ -51,14 +51,14 @@ public final class SearchKeys {
   /** Returns the distinct keys, which must be LONG, in ascending order. */
   public long[] getValues() {
     if (values == null) {
-      values = sortDistinct(Arrays.copyOf(((LongVector) keys).getValues(), keys.getRowCount()));
+      values = DenseValues.sortDistinct(((LongVector) keys).getValues(), keys.getRowCount());
     }
     return values;
   }
 
   /** Returns the distinct results of {@link #hashRows} in ascending order. */
   long[] getHashes() {
-    hashes = hashes == null ? sortDistinct(hashRows(keys)) : hashes;
+    hashes = hashes == null ? DenseValues.sortDistinct(hashRows(keys), keys.getRowCount()) : hashes;
     return hashes;
   }
 
@@ -94,14 +94,4 @@ public final class SearchKeys {
     filledRowCount += rowCount;
   }
 
-  private static long[] sortDistinct(long[] numbers) {
-    Arrays.sort(numbers);
-    int count = 0;
-    for (long number : numbers) {
-      if (count == 0 || number != numbers[count - 1]) {
-        numbers[count++] = number;
-      }
-    }
-    return Arrays.copyOf(numbers, count);
-  }
 }

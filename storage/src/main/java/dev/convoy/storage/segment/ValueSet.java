@@ -29,8 +29,7 @@ public final class ValueSet {
   }
 
   public static ValueSet ofValues(long... values) {
-    long[] sorted = values.clone();
-    Arrays.sort(sorted);
+    long[] sorted = DenseValues.sortDistinct(values, values.length);
     long[] bounds = new long[2 * sorted.length];
     int length = 0;
     for (long value : sorted) {
