@@ -108,6 +108,27 @@ class KeyLookupTest {
 
   @ParameterizedTest
   @EnumSource
+  void findsRowsInCachedBlocks(KeyKind kind, @TempDir Path directory) {
+    TableDescriptor table =
+        createTable(
+            List.of(0), List.of(1), kind.getType(), SqlType.DATE, SqlType.INTEGER, SqlType.BIGINT);
+    List<List<Object>> rows =
+        createRows(0, ROW_COUNT, number -> kind.createKeyedRow(number, -number));
+    try (TestShard shard = new TestShard(directory)) {
+      shard.store.raiseClusterVersion(ClusterVersion.LATEST);
+      shard.write(table, rows);
+      for (int number : new Random(1).ints(300, 0, ROW_COUNT).toArray()) {
+        List<Constant> keys = List.of(new Constant(kind.getType(), kind.createKey(number)));
+        assertSameRows(
+            shard.scan(requestMatches(table, columns -> new InList(columns.getFirst(), keys))),
+            List.of(rows.get(number)));
+      }
+      assertSameRows(shard.scan(TestShard.requestAll(table)), rows);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void visitsOnlyBlocksWithMatches(KeyKind kind, @TempDir Path directory) {
     // Each value of the first key column has three rows, so that some span two tree nodes.
     TableDescriptor table =
