@@ -1,24 +1,12 @@
 package dev.convoy.storage.segment;
 
-import static java.util.Objects.requireNonNull;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ByteReader;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.SyncFailedException;
-import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Many values from a narrow range, as a bitmap. It replaces a sort or a hash table for the keys of a load. */
+/**
+ * Many values from a narrow range, as a bitmap. It replaces a sort or a hash table for the keys of
+ * a load.
+ */
 public final class DenseValues {
   private static final int MIN_COUNT = 512;
   private static final int MAX_MEAN_DISTANCE = 256;
@@ -53,7 +41,8 @@ public final class DenseValues {
       maximum = Math.max(maximum, values[i]);
     }
     return Long.compareUnsigned(maximum - minimum, (long) MAX_MEAN_DISTANCE * count) < 0
-        ? new DenseValues(values, count, minimum, Math.toIntExact((maximum - minimum) / Long.SIZE + 1))
+        ? new DenseValues(
+            values, count, minimum, Math.toIntExact((maximum - minimum) / Long.SIZE + 1))
         : null;
   }
 

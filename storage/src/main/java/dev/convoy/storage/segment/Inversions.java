@@ -102,7 +102,9 @@ public record Inversions(
     byte[] flags = new byte[rows.length];
     int count = 0;
     for (int start = 0; start < rows.length; start += Batch.MAX_ROW_COUNT) {
-      count += flagInvertedRows(earlier, later, start, Math.min(rows.length, start + Batch.MAX_ROW_COUNT), flags);
+      count +=
+          flagInvertedRows(
+              earlier, later, start, Math.min(rows.length, start + Batch.MAX_ROW_COUNT), flags);
       if (count > rows.length / MIN_ROWS_PER_INVERSION) {
         return null;
       }
@@ -114,13 +116,15 @@ public record Inversions(
     }
     for (int index = 0; index < count; index++) {
       int row = rows[(int) entries[index]];
-      entries[index] = 2 * entries[index] + (earlier.getValues()[row] == later.getValues()[row] ? 1 : 0);
+      entries[index] =
+          2 * entries[index] + (earlier.getValues()[row] == later.getValues()[row] ? 1 : 0);
     }
     return entries;
   }
 
   /** Sets the flags of the inverted rows in {@code [start, end)} to 1, and returns their count. */
-  private static int flagInvertedRows(LongVector earlier, LongVector later, int start, int end, byte[] flags) {
+  private static int flagInvertedRows(
+      LongVector earlier, LongVector later, int start, int end, byte[] flags) {
     long[] earlierValues = earlier.getValues();
     long[] laterValues = later.getValues();
     for (int row = start; row < end; row++) {

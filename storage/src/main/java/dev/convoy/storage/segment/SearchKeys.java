@@ -93,5 +93,4 @@ public final class SearchKeys {
   void countFilledRows(int rowCount) {
     filledRowCount += rowCount;
   }
-
 }

@@ -1,6 +1,5 @@
 package dev.convoy.storage.table;
 
-import java.util.function.ToLongFunction;
 import dev.convoy.storage.Outcome;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -53,7 +53,7 @@ public final class DeleteMarks {
 
   public record Mark(int position, WriteStamp stamp) {}
 
- public record EncodedMarks(int[] positions, long[] stamps) {}
+  public record EncodedMarks(int[] positions, long[] stamps) {}
 
   private DeleteMarks(List<MarkRun> runs, List<Layer> layers, long uncompressedCapacity) {
     this(runs, layers, estimateLayerBytes(layers), uncompressedCapacity, NO_FILTER);
@@ -80,8 +80,10 @@ public final class DeleteMarks {
   /** Returns {@code marks}, which may have any order, and {@code layers}. */
   public static DeleteMarks of(List<Mark> marks, List<Layer> layers) {
     MarkRun.Builder run = new MarkRun.Builder(marks.size());
- marks.stream().sorted(Comparator.comparingInt(Mark::position)).forEachOrdered(mark -> run.addMark(mark.position(), mark.stamp()));
- return compress(run.buildRun(), layers, Outcome.ABORTED);
+    marks.stream()
+        .sorted(Comparator.comparingInt(Mark::position))
+        .forEachOrdered(mark -> run.addMark(mark.position(), mark.stamp()));
+    return compress(run.buildRun(), layers, Outcome.ABORTED);
   }
 
   /** Returns the marks of an array with a stamp or null at each position. */
@@ -117,8 +119,8 @@ public final class DeleteMarks {
   }
 
   /**
-   * Returns the marks outside the layers, including aborted ones. A stamp is encoded as its commit version, or by
-   * {@code encodeStamp} if it was pending when these marks were created.
+   * Returns the marks outside the layers, including aborted ones. A stamp is encoded as its commit
+   * version, or by {@code encodeStamp} if it was pending when these marks were created.
    */
   public EncodedMarks encodeListedMarks(ToLongFunction<WriteStamp> encodeStamp) {
     int count = runs.stream().mapToInt(MarkRun::getSize).sum();
@@ -274,8 +276,11 @@ public final class DeleteMarks {
    * horizon}. No stamp may be decided meanwhile.
    */
   DeleteMarks compress(long horizon) {
-    MarkRun marks = runs.reversed().stream().reduce(MarkRun::mergeWith).orElseGet(() -> new MarkRun.Builder(0).buildRun());
- return compress(marks, layers, horizon);
+    MarkRun marks =
+        runs.reversed().stream()
+            .reduce(MarkRun::mergeWith)
+            .orElseGet(() -> new MarkRun.Builder(0).buildRun());
+    return compress(marks, layers, horizon);
   }
 
   private static DeleteMarks compress(MarkRun marks, List<Layer> layers, long horizon) {
@@ -289,7 +294,12 @@ public final class DeleteMarks {
         dissolvedLayers.add(MarkRun.of(layer.positions().toArray(), layer.stamp()));
       }
     }
-    MarkRun listed = dissolvedLayers.stream().reduce(MarkRun::mergeWith).map(marks::mergeWith).orElse(marks).moveMarks(merged, horizon);
+    MarkRun listed =
+        dissolvedLayers.stream()
+            .reduce(MarkRun::mergeWith)
+            .map(marks::mergeWith)
+            .orElse(marks)
+            .moveMarks(merged, horizon);
     if (listed.getSize() == 0 && merged.isEmpty()) {
       return NONE;
     }
@@ -297,11 +307,14 @@ public final class DeleteMarks {
     return new DeleteMarks(
         listed.getSize() == 0 ? List.of() : List.of(listed),
         newLayers,
-        Math.max(MIN_LAYER_SIZE, listed.getSize() + estimateLayerBytes(newLayers) / COPIED_BYTES_PER_MARK));
+        Math.max(
+            MIN_LAYER_SIZE,
+            listed.getSize() + estimateLayerBytes(newLayers) / COPIED_BYTES_PER_MARK));
   }
 
   /** Returns a layer for each outcome that has enough marks. */
-  private static Map<WriteStamp.OutcomeKey, Layer> createEmptyLayers(MarkRun marks, List<Layer> layers, long horizon) {
+  private static Map<WriteStamp.OutcomeKey, Layer> createEmptyLayers(
+      MarkRun marks, List<Layer> layers, long horizon) {
     Map<WriteStamp.OutcomeKey, Integer> counts = new HashMap<>();
     Map<WriteStamp.OutcomeKey, Layer> created = new LinkedHashMap<>();
     ObjIntConsumer<WriteStamp> countMarks =

@@ -1,14 +1,14 @@
 package dev.convoy.storage.table;
 
-import java.util.function.ObjIntConsumer;
-import java.util.Map;
-import java.util.function.ToLongFunction;
 import com.google.common.primitives.Ints;
 import dev.convoy.storage.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ final class MarkRun {
   private MarkRun(Builder builder) {
     size = builder.size;
     boolean isFull = size == builder.positions.length;
- positions = isFull ? builder.positions : Arrays.copyOf(builder.positions, size); versions = isFull ? builder.versions : Arrays.copyOf(builder.versions, size);
+    positions = isFull ? builder.positions : Arrays.copyOf(builder.positions, size);
+    versions = isFull ? builder.versions : Arrays.copyOf(builder.versions, size);
     pendingStamps = List.copyOf(builder.pendingStamps);
     pendingPositions = builder.pendingPositions;
     minVersion = builder.minVersion;
@@ -88,13 +89,15 @@ final class MarkRun {
   }
 
   /** Returns marks at the ascending {@code positions}. */
-static MarkRun of(int[] positions, WriteStamp stamp) {
- Builder builder = new Builder(positions.length);
- for (int position : positions) { builder.addMark(position, stamp); }
- return builder.buildRun();
-}
+  static MarkRun of(int[] positions, WriteStamp stamp) {
+    Builder builder = new Builder(positions.length);
+    for (int position : positions) {
+      builder.addMark(position, stamp);
+    }
+    return builder.buildRun();
+  }
 
-MarkRun mergeWith(MarkRun other) {
+  MarkRun mergeWith(MarkRun other) {
     Builder merged = new Builder(size + other.size);
     for (int left = 0, right = 0; left < size || right < other.size; ) {
       if (right == other.size || (left < size && positions[left] < other.positions[right])) {
@@ -109,7 +112,6 @@ MarkRun mergeWith(MarkRun other) {
   int getSize() {
     return size;
   }
-
 
   private WriteStamp getStamp(int index) {
     long version = versions[index];
@@ -180,8 +182,12 @@ MarkRun mergeWith(MarkRun other) {
     }
   }
 
-  /** Writes the marks to {@code target} from {@code offset} on. See {@link DeleteMarks#encodeListedMarks}. */
-  void encodeMarks(ToLongFunction<WriteStamp> encodeStamp, DeleteMarks.EncodedMarks target, int offset) {
+  /**
+   * Writes the marks to {@code target} from {@code offset} on. See {@link
+   * DeleteMarks#encodeListedMarks}.
+   */
+  void encodeMarks(
+      ToLongFunction<WriteStamp> encodeStamp, DeleteMarks.EncodedMarks target, int offset) {
     System.arraycopy(positions, 0, target.positions(), offset, size);
     long[] stamps = target.stamps();
     for (int i = 0; i < size; i++) {
@@ -190,8 +196,8 @@ MarkRun mergeWith(MarkRun other) {
   }
 
   /**
-   * Visits stamps with their mark counts: that of each pending mark, one for all commits through {@code horizon},
-   * and one for each later commit that has {@code minCount} marks.
+   * Visits stamps with their mark counts: that of each pending mark, one for all commits through
+   * {@code horizon}, and one for each later commit that has {@code minCount} marks.
    */
   void countOutcomes(long horizon, int minCount, ObjIntConsumer<WriteStamp> visitor) {
     pendingStamps.forEach(stamp -> visitor.accept(stamp, 1));

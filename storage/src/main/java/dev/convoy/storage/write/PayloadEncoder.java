@@ -2,6 +2,7 @@ package dev.convoy.storage.write;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.RowIds;
+import dev.convoy.storage.segment.DenseValues;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
@@ -191,7 +192,7 @@ public final class PayloadEncoder {
   /** Raises 23505 if two of {@code rows} have the same primary key. */
   public static void checkDistinctKeys(TableDescriptor table, Batch rows) {
     Batch keys = selectPrimaryKey(table, rows);
-    if (keys.getColumnCount() == 0 || isAscending(keys)) {
+    if (keys.getColumnCount() == 0 || isAscending(keys) || hasDenseDistinctColumn(keys)) {
       return;
     }
     int row = new KeyIndex(keys).getDuplicateRow();
@@ -210,6 +211,18 @@ public final class PayloadEncoder {
       }
       if (row == keys.getRowCount()) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasDenseDistinctColumn(Batch keys) {
+    for (int i = 0; i < keys.getColumnCount(); i++) {
+      if (keys.getVector(i) instanceof LongVector longs && !longs.mayHaveNulls()) {
+        DenseValues dense = DenseValues.tryCreate(longs.getValues(), keys.getRowCount());
+        if (dense != null && dense.getDistinctCount() == keys.getRowCount()) {
+          return true;
+        }
       }
     }
     return false;
