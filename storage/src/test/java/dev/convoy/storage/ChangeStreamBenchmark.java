@@ -46,8 +46,8 @@ import java.util.stream.IntStream;
  */
 public final class ChangeStreamBenchmark {
   private static final int ROWS_PER_DAY = 83_000;
-  private static final int BATCH_SIZE = 35;
-  private static final int BATCHES_PER_ROUND = 143;
+  private static final int BATCH_SIZE = Integer.getInteger("batchSize", 35);
+  private static final int BATCHES_PER_ROUND = Math.ceilDiv(5000, BATCH_SIZE);
   private static final int ROUNDS_PER_REPORT = 120;
   private static final int ROUNDS_PER_CHECKPOINT = 30;
   private static final int HORIZON_LAG_ROUNDS = Integer.getInteger("horizonLag", 3);

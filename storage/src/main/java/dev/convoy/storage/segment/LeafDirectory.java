@@ -60,7 +60,7 @@ final class LeafDirectory {
       int stride = Math.ceilDiv(high - low, PROBES_PER_STEP);
       int smallerCount = 0;
       for (int leaf = low + stride - 1; leaf < high; leaf += stride) {
-        smallerCount += Long.compare(entries[2 * leaf + 1], key) >>> (Integer.SIZE - 1);
+        smallerCount += entries[2 * leaf + 1] < key ? 1 : 0;
       }
       low += smallerCount * stride;
       high = Math.min(high, low + stride - 1);

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The rows of one table on one replica. One thread at a time changes it, and may read it freely;
@@ -44,7 +43,10 @@ public final class StoredTable {
   }
 
   public static List<SqlType> getTypesWithRowId(TableDescriptor table) {
-    return Stream.concat(table.getColumnTypes().stream(), Stream.of(SqlType.BIGINT)).toList();
+    List<SqlType> types = new ArrayList<>(table.columns().size() + 1);
+    table.columns().forEach(column -> types.add(column.type()));
+    types.add(SqlType.BIGINT);
+    return types;
   }
 
   public TableDescriptor getDescriptor() {

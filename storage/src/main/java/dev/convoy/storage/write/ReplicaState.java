@@ -171,9 +171,10 @@ public final class ReplicaState {
   }
 
   boolean hasContestedPrepare(long tableId) {
-    return contestedTransactions.stream()
-        .flatMap(transaction -> transaction.contestedPrepares.values().stream())
-        .anyMatch(prepare -> prepare.table().tableId() == tableId);
+    return !contestedTransactions.isEmpty()
+        && contestedTransactions.stream()
+            .flatMap(transaction -> transaction.contestedPrepares.values().stream())
+            .anyMatch(prepare -> prepare.table().tableId() == tableId);
   }
 
   /** Returns the transaction that {@code result} names as the holder of a lock. */
