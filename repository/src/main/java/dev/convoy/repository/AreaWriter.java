@@ -35,6 +35,10 @@ public final class AreaWriter {
     return key;
   }
 
+  void deleteObject(ObjectKey key) {
+    repository.getStore().deleteObject(key.toString());
+  }
+
   public long getAddedBytes() {
     return addedBytes;
   }

@@ -26,6 +26,7 @@ public final class ShardWriter {
   private final Map<String, PackedSegment> segmentsByHash = new HashMap<>();
   private final List<AddedSegment> addedSegments = new ArrayList<>();
   private final Map<String, UnpackedSegment> unpackedSegmentsByHash = new LinkedHashMap<>();
+  private final List<ObjectKey> indexKeys = new ArrayList<>();
   private int unpackedBytes;
 
   /** What a replica knows of a segment file without reading it. */
@@ -51,13 +52,10 @@ public final class ShardWriter {
     this.targetPackBytes = targetPackBytes;
     Map<String, Long> objectSizes =
         repository.getStore().listObjects(ObjectKey.DATA_PREFIX + area + "/");
-    Stream.concat(
-            Stream.ofNullable(previousManifest),
-            objectSizes.keySet().stream()
-                .flatMap(key -> ObjectKey.parsePrefix(key).stream())
-                .filter(
-                    key ->
-                        key.backupNumber() == backupNumber && key.kind() == ObjectKey.Kind.INDEX))
+    List<ObjectKey> attemptKeys = objectSizes.keySet().stream().flatMap(key -> ObjectKey.parsePrefix(key).stream())
+        .filter(key -> key.backupNumber() == backupNumber && key.kind() != ObjectKey.Kind.PACK).toList();
+    attemptKeys.stream().filter(key -> key.kind() == ObjectKey.Kind.INDEX).forEach(indexKeys::add);
+    Stream.concat(Stream.ofNullable(previousManifest), attemptKeys.stream())
         .flatMap(key -> Repository.readIfIntact(() -> repository.readManifest(key)).stream())
         .forEach(manifest -> registerSegments(manifest, objectSizes));
   }
@@ -99,7 +97,7 @@ public final class ShardWriter {
         && unpackedSegmentsByHash.putIfAbsent(hash, new UnpackedSegment(identity, bytes)) == null) {
       unpackedBytes += bytes.length;
       if (unpackedBytes >= targetPackBytes) {
-        var _ = objects.writeObject(ObjectKey.Kind.INDEX, Repository.encodeRecord(writePack()));
+        indexKeys.add(objects.writeObject(ObjectKey.Kind.INDEX, Repository.encodeRecord(writePack())));
       }
     }
     return hash;
@@ -124,7 +122,7 @@ public final class ShardWriter {
     return new ShardManifest(entries);
   }
 
-  /** Writes the last pack and the manifest. */
+  /** Writes the last pack and the manifest, which replaces the indexes. */
   public BackupDescriptor.Shard finishShard() {
     if (unpackedBytes > 0) {
       var _ = writePack();
@@ -140,8 +138,9 @@ public final class ShardWriter {
                             added.rowCount(),
                             added.excludedPositions()))
                 .toList());
-    return new BackupDescriptor.Shard(
-        objects.writeManifest(manifest, previousManifest), manifest.getSegmentBytes());
+    ObjectKey key = objects.writeManifest(manifest, previousManifest);
+    indexKeys.forEach(objects::deleteObject);
+    return new BackupDescriptor.Shard(key, manifest.getSegmentBytes());
   }
 
   public long getAddedBytes() {

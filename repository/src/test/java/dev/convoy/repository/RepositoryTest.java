@@ -197,7 +197,6 @@ class RepositoryTest {
   @Test
   void reportsEachObjectThatIsMissingTruncatedOrChanged() {
     var _ = takeBackup(repository, IntStream.range(0, 7));
-    var _ = new RepositoryPruner(repository).pruneBackups(Instant.MIN, true);
     Map<String, byte[]> intactObjects =
         Map.copyOf(Maps.filterValues(objects, bytes -> bytes.length > 0));
     assertThat(intactObjects).hasSize(6);

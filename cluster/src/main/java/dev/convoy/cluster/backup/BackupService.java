@@ -1,5 +1,6 @@
 package dev.convoy.cluster.backup;
 
+import java.util.function.Supplier;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.gateway.Gateway;
@@ -134,7 +135,7 @@ public final class BackupService implements AutoCloseable {
     String uri = request.location().uri();
     Repository.initialize(request.location());
     JobStatus.Report report =
-        backUpAndPrune(request.location(), request.retentionMillis(), byteCount);
+        callRecordingFailure(uri, () -> backUpAndPrune(request.location(), request.retentionMillis(), byteCount));
     if (request.intervalMillis() != null) {
       storeSchedule(
           uri,
@@ -163,21 +164,25 @@ public final class BackupService implements AutoCloseable {
 
   private JobStatus.Report runSchedule(BackupSchedule schedule, AtomicLong byteCount) {
     String uri = schedule.location().uri();
-    try {
+    return callRecordingFailure(uri, () -> {
       if (statuses.getStatus(uri).lastBackupMillis() == 0) {
         loadStatus(schedule.location());
       }
       return BackupScheduler.isDue(schedule, statuses.getStatus(uri))
           ? backUpAndPrune(schedule.location(), schedule.retentionMillis(), byteCount)
           : new JobStatus.Report(List.of());
+    });
+  }
+
+  /** A cancellation is no failure. */
+  private JobStatus.Report callRecordingFailure(String uri, Supplier<JobStatus.Report> backup) {
+    try {
+      return backup.get();
     } catch (RuntimeException | OutOfMemoryError cause) {
       SqlException failure = SqlException.from(cause);
       if (!Thread.currentThread().isInterrupted()) {
-        LOG.warn("The scheduled backup to {} has failed: {}", uri, failure.getMessage());
-        statuses.changeStatus(
-            uri,
-            status ->
-                status.withInterval(schedule.intervalMillis()).withFailure(failure.getMessage()));
+        LOG.warn("The backup to {} has failed: {}", uri, failure.getMessage());
+        statuses.changeStatus(uri, status -> status.withFailure(failure.getMessage()));
       }
       throw failure;
     }
