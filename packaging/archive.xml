@@ -21,6 +21,7 @@
         <include>README.md</include>
         <include>docs/**</include>
         <include>packaging/convoy.service</include>
+        <include>packaging/backup-alerts.yml</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -28,7 +28,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -324,6 +326,40 @@ class RepositoryBackupTest {
     waitUntil("the schedule has ended", () -> !fetchPage(1, "/").contains("every 1 s"));
     runOnS3("restore", formatHosts(target)).getCheckedOutput();
     assertEqualRows();
+  }
+
+  @Test
+  void finishesABackupAfterItsShardsWereReplaced() throws Exception {
+    createTables(20_000);
+    CompletableFuture<Boolean> uploadStart = new CompletableFuture<>();
+    CompletableFuture<Boolean> switchEnd = new CompletableFuture<>();
+    server.setFaults(
+        request -> {
+          if (request.getRequestURI().getPath().endsWith(".pack")) {
+            uploadStart.complete(true);
+            switchEnd.join();
+          }
+          return Optional.empty();
+        });
+    CompletableFuture<CommandResult> backup =
+        CompletableFuture.supplyAsync(
+            () -> runOnS3("backup", formatHosts(source)), Thread::startVirtualThread);
+    try {
+      uploadStart.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      waitUntil(
+          "the backup holds no snapshot", () -> source.readMetric(1, "convoy_open_snapshots") == 0);
+      runCommand(source, "admin", "reshard", "--shards=2").getCheckedOutput();
+    } finally {
+      switchEnd.complete(true);
+    }
+    backup.join().getCheckedOutput();
+    runOnS3("restore", formatHosts(target)).getCheckedOutput();
+    assertEqualRows();
+    executeSql(target, 1, "DROP TABLE shipments, depots");
+    runOnS3("backup", "--keep=0s", formatHosts(source)).getCheckedOutput();
+    runOnS3("restore", formatHosts(target)).getCheckedOutput();
+    assertEqualRows();
+    runCommand(source, "admin", "reshard", "--shards=4").getCheckedOutput();
   }
 
   @Test

@@ -52,8 +52,11 @@ public final class ShardWriter {
     this.targetPackBytes = targetPackBytes;
     Map<String, Long> objectSizes =
         repository.getStore().listObjects(ObjectKey.DATA_PREFIX + area + "/");
-    List<ObjectKey> attemptKeys = objectSizes.keySet().stream().flatMap(key -> ObjectKey.parsePrefix(key).stream())
-        .filter(key -> key.backupNumber() == backupNumber && key.kind() != ObjectKey.Kind.PACK).toList();
+    List<ObjectKey> attemptKeys =
+        objectSizes.keySet().stream()
+            .flatMap(key -> ObjectKey.parsePrefix(key).stream())
+            .filter(key -> key.backupNumber() == backupNumber && key.kind() != ObjectKey.Kind.PACK)
+            .toList();
     attemptKeys.stream().filter(key -> key.kind() == ObjectKey.Kind.INDEX).forEach(indexKeys::add);
     Stream.concat(Stream.ofNullable(previousManifest), attemptKeys.stream())
         .flatMap(key -> Repository.readIfIntact(() -> repository.readManifest(key)).stream())
@@ -97,7 +100,8 @@ public final class ShardWriter {
         && unpackedSegmentsByHash.putIfAbsent(hash, new UnpackedSegment(identity, bytes)) == null) {
       unpackedBytes += bytes.length;
       if (unpackedBytes >= targetPackBytes) {
-        indexKeys.add(objects.writeObject(ObjectKey.Kind.INDEX, Repository.encodeRecord(writePack())));
+        indexKeys.add(
+            objects.writeObject(ObjectKey.Kind.INDEX, Repository.encodeRecord(writePack())));
       }
     }
     return hash;

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.backup;
 
-import java.util.function.Supplier;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.gateway.Gateway;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,7 +135,8 @@ public final class BackupService implements AutoCloseable {
     String uri = request.location().uri();
     Repository.initialize(request.location());
     JobStatus.Report report =
-        callRecordingFailure(uri, () -> backUpAndPrune(request.location(), request.retentionMillis(), byteCount));
+        callRecordingFailure(
+            uri, () -> backUpAndPrune(request.location(), request.retentionMillis(), byteCount));
     if (request.intervalMillis() != null) {
       storeSchedule(
           uri,
@@ -164,14 +165,16 @@ public final class BackupService implements AutoCloseable {
 
   private JobStatus.Report runSchedule(BackupSchedule schedule, AtomicLong byteCount) {
     String uri = schedule.location().uri();
-    return callRecordingFailure(uri, () -> {
-      if (statuses.getStatus(uri).lastBackupMillis() == 0) {
-        loadStatus(schedule.location());
-      }
-      return BackupScheduler.isDue(schedule, statuses.getStatus(uri))
-          ? backUpAndPrune(schedule.location(), schedule.retentionMillis(), byteCount)
-          : new JobStatus.Report(List.of());
-    });
+    return callRecordingFailure(
+        uri,
+        () -> {
+          if (statuses.getStatus(uri).lastBackupMillis() == 0) {
+            loadStatus(schedule.location());
+          }
+          return BackupScheduler.isDue(schedule, statuses.getStatus(uri))
+              ? backUpAndPrune(schedule.location(), schedule.retentionMillis(), byteCount)
+              : new JobStatus.Report(List.of());
+        });
   }
 
   /** A cancellation is no failure. */
