@@ -102,6 +102,7 @@
 - [Row policies, custom settings and column privileges](catalog/row_policies_and_column_privileges.md)
 - [Schemas, and views that are bound by id](catalog/schemas_and_views_by_id.md)
 - [A typed catalog, keyed by relation id](catalog/typed_catalog_with_relation_ids.md)
+- [Enums, domains, collations and SQL functions](catalog/user_types_and_functions.md)
 
 ## SQL
 

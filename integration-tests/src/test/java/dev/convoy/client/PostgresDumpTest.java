@@ -41,7 +41,7 @@ class PostgresDumpTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"--format=plain", "--inserts", "--quote-all-identifiers"})
-  void givesADomainItsBaseType(String dumpOption) throws Exception {
+  void keepsDomains(String dumpOption) throws Exception {
     postgres.execute(
         """
         CREATE DOMAIN amount AS numeric(12, 2) DEFAULT 7 CHECK (VALUE >= 0);
@@ -63,6 +63,7 @@ class PostgresDumpTest {
       assertThat(convoy.queryRows(sql)).as(sql).isEqualTo(postgres.queryRows(sql));
     }
     convoy.assertFails("23502", "INSERT INTO dumped_loads VALUES (5, NULL)");
+    convoy.assertFails("23514", "INSERT INTO dumped_loads VALUES (5, -1)");
   }
 
   @Test
@@ -79,17 +80,17 @@ class PostgresDumpTest {
     assertThat(refusal.exitStatus()).isEqualTo(1);
     assertThat(refusal.output())
         .contains(
-            "--text dump_source.dumped_loads.status",
             "--text dump_source.dumped_loads.cutoff",
             "--text dump_source.dumped_loads.payload",
             "--text dump_source.dumped_loads.city",
             "dumped_loads.twice")
         .doesNotContain("--text dump_source.dumped_loads.raw");
     convoy.assertFails("42P01", "TABLE dumped_loads");
+    convoy.assertFails("42704", "SELECT NULL::status");
 
     importSchema(
             "--format=plain",
-            "--text=dumped_loads.status,cutoff,payload,city",
+            "--text=dumped_loads.cutoff,payload,city",
             "--omit-generated-columns",
             "--omit-row-security")
         .getCheckedOutput();
@@ -170,5 +171,34 @@ class PostgresDumpTest {
     assertThat(process.waitFor()).isZero();
     return TransferCommands.runCommand(
         cluster, Stream.concat(Stream.of("import", dump), Stream.of(importOptions)).toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--format=plain", "--quote-all-identifiers"})
+  void keepsEnumsFunctionsCollationsAndForeignKeys(String dumpOption) throws Exception {
+    String typeSql = "CREATE TYPE status AS ENUM ('new', 'done')";
+    postgres.execute(typeSql);
+    postgres.execute(
+        """
+        CREATE TABLE dumped_loads (id integer PRIMARY KEY, parent_id integer REFERENCES dumped_loads,
+          status status DEFAULT 'new', city text COLLATE "C.utf8");
+        CREATE FUNCTION count_before(bound status = 'done') RETURNS bigint LANGUAGE sql
+          BEGIN ATOMIC SELECT count(*) FROM dumped_loads WHERE status < bound; END""");
+    postgres.execute(
+        """
+        CREATE VIEW dumped_report AS SELECT upper(city), count_before(bound => status) FROM dumped_loads ORDER BY status;
+        INSERT INTO dumped_loads VALUES (1, NULL, 'done', 'köln'), (2, 1, 'new', 'łódź')""");
+    convoy.execute("CREATE TYPE status AS ENUM ('done', 'new')");
+    assertThat(importSchema(dumpOption).output())
+        .contains("the cluster has another type dump_source.status");
+    convoy.execute("DROP TYPE status; " + typeSql);
+    importSchema(dumpOption).getCheckedOutput();
+    assertThat(convoy.queryRows("TABLE dumped_report"))
+        .hasSize(2)
+        .isEqualTo(postgres.queryRows("TABLE dumped_report"));
+    assertThat(
+            convoy.queryRows(
+                "SELECT conname FROM pg_constraint WHERE confrelid = 'dumped_loads'::regclass"))
+        .containsExactly("dumped_loads_parent_id_fkey");
   }
 }

@@ -6,6 +6,7 @@ import dev.convoy.parser.grammar.PostgresLexer;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.types.Collation;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -13,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -81,6 +81,21 @@ final class Lexemes {
   }
 
   static QualifiedName getObjectName(ObjectKind kind, PostgresParser.QualifiedNameContext context) {
+    var siblings = context.getParent().children;
+    if (context.getParent().getChild(siblings.indexOf(context) + 1)
+        instanceof PostgresParser.ParameterListContext list) {
+      if (kind != ObjectKind.FUNCTION) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "syntax error at or near \"(\"");
+      }
+      QualifiedName name = getQualifiedName(context);
+      return new QualifiedName(
+          name.schema(),
+          name.name(),
+          list.parameter().stream()
+              .filter(parameter -> parameter.OUT() == null)
+              .map(parameter -> getTypeName(parameter.typeName()))
+              .toList());
+    }
     if (kind != ObjectKind.SCHEMA) {
       return getQualifiedName(context);
     }
@@ -215,7 +230,22 @@ final class Lexemes {
     if (isKeyword && (name.equals("char") || name.equals("character"))) {
       return new TypeName("bpchar", modifiers.isEmpty() ? List.of(1) : modifiers, isArray);
     }
-    return new TypeName(name, modifiers, isArray);
+    return new TypeName(findUserSchema(base.qualifiedName()), name, modifiers, isArray, null);
+  }
+
+  static TypeName getTypeName(PostgresParser.LiteralTypeContext context) {
+    if (context.multiWordType() != null) {
+      return getTypeName(context.multiWordType(), false);
+    }
+    return List.of(PostgresLexer.CHAR, PostgresLexer.CHARACTER)
+            .contains(context.getStart().getType())
+        ? new TypeName("bpchar")
+        : new TypeName(
+            findUserSchema(context.qualifiedName()),
+            getQualifiedName(context.qualifiedName()).name(),
+            List.of(),
+            false,
+            null);
   }
 
   static TypeName getTypeName(PostgresParser.MultiWordTypeContext context, boolean isArray) {
@@ -230,6 +260,11 @@ final class Lexemes {
     return new TypeName(name, getModifiers(context.typeModifiers()), isArray);
   }
 
+  private static @Nullable String findUserSchema(PostgresParser.QualifiedNameContext context) {
+    String schema = getQualifiedName(context).schema();
+    return schema == null || SchemaQualifiers.BUILT_IN_SCHEMAS.contains(schema) ? null : schema;
+  }
+
   private static List<Integer> getModifiers(PostgresParser.@Nullable TypeModifiersContext context) {
     if (context == null) {
       return List.of();
@@ -241,10 +276,9 @@ final class Lexemes {
   }
 
   /** Accepts the collations that order by code point. */
-  static void checkCollation(PostgresParser.QualifiedNameContext context) {
+  static String getCollationName(PostgresParser.QualifiedNameContext context) {
     String name = getQualifiedName(context).name();
-    if (!Set.of("C", "POSIX", "default", "ucs_basic").contains(name)) {
-      throw SqlException.createUnsupported("collation \"" + name + "\"");
-    }
+    var _ = Collation.resolveName(name);
+    return name;
   }
 }

@@ -6,6 +6,8 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.format.ObjectKeys;
+import dev.convoy.types.format.PostgresTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -123,9 +125,13 @@ final class LiteralListScanner {
         .orElse(null);
   }
 
+  /** Declines a user's type, whose name {@link NameQualifier} must find in the parse tree. */
   private static Optional<TypeName> parseType(String word) {
     try {
       return SqlParser.parseExpression("NULL::" + word) instanceof Term.TypeCast cast
+              && PostgresTypes.findType(
+                      ObjectKeys.getInternalTypeName(cast.type().name(), List.of()))
+                  .isPresent()
           ? Optional.of(cast.type())
           : Optional.empty();
     } catch (SqlException _) {

@@ -18,9 +18,7 @@ final class ObjectStatementBuilder {
     ObjectKind kind = Lexemes.getObjectKind(context.objectKind());
     return new Statement.Drop(
         kind,
-        context.qualifiedNames().qualifiedName().stream()
-            .map(name -> Lexemes.getObjectName(kind, name))
-            .toList(),
+        context.qualifiedName().stream().map(name -> Lexemes.getObjectName(kind, name)).toList(),
         context.ifExists() != null,
         context.CASCADE() != null);
   }

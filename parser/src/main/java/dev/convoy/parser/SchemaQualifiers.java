@@ -14,13 +14,13 @@ import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the database of each name, and the schemas of functions, operators, types and collations,
- * all of which are built in.
+ * Checks the database of each name, and the schemas of operators and collations, all of which are
+ * built in.
  */
 final class SchemaQualifiers {
   static final String DATABASE_NAME = "convoy";
 
-  private static final Set<String> BUILT_IN_SCHEMAS = Set.of("pg_catalog", "information_schema");
+  static final Set<String> BUILT_IN_SCHEMAS = Set.of("pg_catalog", "information_schema");
 
   private SchemaQualifiers() {}
 
@@ -36,25 +36,22 @@ final class SchemaQualifiers {
           "cross-database references are not implemented: "
               + Lexemes.getSourceText(databases.getFirst().getParent()));
     }
-    List<ParserRuleContext> schemas = listInvalidSchemas(tree);
+    List<ParserRuleContext> schemas =
+        listInvalidSchemas(tree).stream()
+            .filter(
+                schema ->
+                    !(schema.getParent() instanceof PostgresParser.FunctionNameContext)
+                        && !(schema.getParent().getParent()
+                            instanceof PostgresParser.BaseTypeContext))
+            .toList();
     if (schemas.isEmpty()) {
       return;
     }
     ParserRuleContext name = schemas.getFirst().getParent();
     String text = Lexemes.getSourceText(name);
-    throw switch (name) {
-      case PostgresParser.FunctionNameContext _ ->
-          new ErrorDetail.UndefinedName(ErrorDetail.ObjectKind.FUNCTION, text, null)
-              .createError("function " + text + " does not exist");
-      case PostgresParser.OtherOperatorContext _ ->
-          new SqlException(SqlState.UNDEFINED_FUNCTION, "operator does not exist: " + text);
-      default ->
-          ErrorDetail.UndefinedName.createError(
-              name.getParent() instanceof PostgresParser.BaseTypeContext
-                  ? ErrorDetail.ObjectKind.TYPE
-                  : ErrorDetail.ObjectKind.COLLATION,
-              text);
-    };
+    throw name instanceof PostgresParser.OtherOperatorContext
+        ? new SqlException(SqlState.UNDEFINED_FUNCTION, "operator does not exist: " + text)
+        : ErrorDetail.UndefinedName.createError(ErrorDetail.ObjectKind.COLLATION, text);
   }
 
   /** Returns the schema names that {@link #checkSchemas} refuses, in the order of the text. */

@@ -255,7 +255,7 @@ public final class SqlParser {
         sql, calls, SqlParser::getRange, call -> replacer.apply(Lexemes.getSourceText(call)));
   }
 
-  private static PostgresParser.ExpressionContext parseExpressionTree(String sql) {
+  static PostgresParser.ExpressionContext parseExpressionTree(String sql) {
     return BoundedParser.parse(
             new StatementTokenizer(sql).readStatement(), PostgresParser::singleExpression)
         .expression();

@@ -436,4 +436,29 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
   public Statement visitAccessControl(PostgresParser.AccessControlContext context) {
     return new AccessControlBuilder().visit(context.accessControlStatement());
   }
+
+  @Override
+  public Statement visitCreateEnum(PostgresParser.CreateEnumContext context) {
+    return TypeDefinitionBuilder.buildCreateEnum(context);
+  }
+
+  @Override
+  public Statement visitAlterEnum(PostgresParser.AlterEnumContext context) {
+    return TypeDefinitionBuilder.buildAlterEnum(context);
+  }
+
+  @Override
+  public Statement visitCreateDomain(PostgresParser.CreateDomainContext context) {
+    return TypeDefinitionBuilder.buildCreateDomain(context);
+  }
+
+  @Override
+  public Statement visitAlterDomain(PostgresParser.AlterDomainContext context) {
+    return TypeDefinitionBuilder.buildAlterDomain(context);
+  }
+
+  @Override
+  public Statement visitCreateFunction(PostgresParser.CreateFunctionContext context) {
+    return FunctionBuilder.buildCreateFunction(context);
+  }
 }

@@ -49,7 +49,7 @@ final class StatementTokenizer {
   List<CommonToken> readStatement() {
     List<CommonToken> tokens = new ArrayList<>();
     for (CommonToken token = readToken(); token.getType() != Token.EOF; token = readToken()) {
-      if (token.getType() != PostgresLexer.SEMICOLON) {
+      if (token.getType() != PostgresLexer.SEMICOLON || isInFunctionBody(tokens)) {
         tokens.add(token);
         addLiteralList(tokens);
       } else if (!tokens.isEmpty()) {
@@ -58,6 +58,21 @@ final class StatementTokenizer {
     }
     markQueryParentheses(tokens);
     return tokens;
+  }
+
+  /** Returns whether {@code tokens} end between BEGIN ATOMIC and its END. */
+  private static boolean isInFunctionBody(List<CommonToken> tokens) {
+    if (getType(tokens, 0) != PostgresLexer.CREATE) {
+      return false;
+    }
+    for (int index = tokens.size() - 1; index > 0; index--) {
+      if (getType(tokens, index) == PostgresLexer.SEMICOLON
+          || (getType(tokens, index) == PostgresLexer.ATOMIC
+              && getType(tokens, index - 1) == PostgresLexer.BEGIN)) {
+        return getType(tokens, index + 1) != PostgresLexer.END;
+      }
+    }
+    return false;
   }
 
   private void addLiteralList(List<CommonToken> tokens) {

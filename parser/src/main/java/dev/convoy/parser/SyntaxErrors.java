@@ -39,8 +39,8 @@ final class SyntaxErrors {
   /** By the word at which parsing stops, or that word and the one before it. */
   private static final Map<String, String> UNSUPPORTED_CLAUSES =
       Map.ofEntries(
-          Map.entry("REFERENCES", "a foreign key"),
-          Map.entry("FOREIGN", "a foreign key"),
+          Map.entry("REFERENCES", "a foreign key without NOT ENFORCED"),
+          Map.entry("FOREIGN", "a foreign key without NOT ENFORCED"),
           Map.entry(") PARTITION", "table partitioning"),
           Map.entry("INHERITS", "table inheritance"),
           Map.entry("VARIADIC", "VARIADIC"),
@@ -51,7 +51,6 @@ final class SyntaxErrors {
           Map.entry(". *", "expansion of a composite value"),
           Map.entry("DEFERRABLE", "a DEFERRABLE constraint"),
           Map.entry("[ [", "a multidimensional array"),
-          Map.entry("= >", "a named argument"),
           Map.entry("CURSOR WITH", "a cursor WITH HOLD"),
           Map.entry("BINARY", "a BINARY cursor"),
           Map.entry("INSENSITIVE", "an INSENSITIVE cursor"),

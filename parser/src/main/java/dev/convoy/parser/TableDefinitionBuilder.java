@@ -15,7 +15,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +126,7 @@ final class TableDefinitionBuilder {
         changes);
   }
 
-  private static TableChange buildChange(PostgresParser.TableChangeContext context) {
+  static TableChange buildChange(PostgresParser.TableChangeContext context) {
     return switch (context) {
       case PostgresParser.AddConstraintContext add ->
           new TableChange.AddConstraint(buildConstraint(add.tableConstraint()));
@@ -144,10 +143,11 @@ final class TableDefinitionBuilder {
       case PostgresParser.ValidateConstraintContext validate ->
           new TableChange.ValidateConstraint(Lexemes.getName(validate.identifier()));
       case PostgresParser.SetTypeContext set -> {
-        Optional.ofNullable(set.qualifiedName()).ifPresent(Lexemes::checkCollation);
+        String collation =
+            set.qualifiedName() == null ? null : Lexemes.getCollationName(set.qualifiedName());
         yield new TableChange.SetType(
             Lexemes.getName(set.identifier()),
-            Lexemes.getTypeName(set.typeName()),
+            Lexemes.getTypeName(set.typeName()).withCollation(collation),
             set.expression() == null
                 ? null
                 : new QueryBuilder().getTermBuilder().buildTerm(set.expression()));
@@ -192,6 +192,9 @@ final class TableDefinitionBuilder {
       return buildCheck(name, context.check(), context.notValid() == null);
     }
     List<String> keyNames = Lexemes.getNames(context.identifierList(0));
+    if (context.reference() != null) {
+      return buildForeignKey(name, keyNames, context.reference());
+    }
     return context.unique() == null
         ? new ConstraintDefinition.PrimaryKey(name, keyNames)
         : new ConstraintDefinition.Unique(
@@ -200,19 +203,42 @@ final class TableDefinitionBuilder {
 
   private static List<ConstraintDefinition> listConstraints(
       PostgresParser.ColumnDefinitionContext context) {
-    List<String> columnNames = List.of(Lexemes.getName(context.identifier()));
+    return listConstraints(Lexemes.getName(context.identifier()), context.columnConstraint());
+  }
+
+  static List<ConstraintDefinition> listConstraints(
+      String columnName, List<PostgresParser.ColumnConstraintContext> clauses) {
+    List<String> columnNames = List.of(columnName);
     List<ConstraintDefinition> constraints = new ArrayList<>();
-    for (PostgresParser.ColumnConstraintContext constraint : context.columnConstraint()) {
+    for (PostgresParser.ColumnConstraintContext constraint : clauses) {
       String name = Lexemes.findName(constraint.identifier());
       if (constraint.PRIMARY() != null) {
         constraints.add(new ConstraintDefinition.PrimaryKey(name, columnNames));
       } else if (constraint.unique() != null) {
         constraints.add(new ConstraintDefinition.Unique(name, columnNames, List.of(), null, true));
+      } else if (constraint.reference() != null) {
+        constraints.add(buildForeignKey(name, columnNames, constraint.reference()));
       } else if (constraint.check() != null) {
         constraints.add(buildCheck(name, constraint.check(), true));
       }
     }
     return List.copyOf(constraints);
+  }
+
+  private static ConstraintDefinition buildForeignKey(
+      @Nullable String name, List<String> columnNames, PostgresParser.ReferenceContext context) {
+    if (context.ENFORCED() == null) {
+      throw SqlException.createUnsupported("a foreign key without NOT ENFORCED");
+    }
+    if (context.referenceOption(0) != null) {
+      throw SqlException.createUnsupported(
+          "a foreign key with " + Lexemes.getSourceText(context.referenceOption(0)));
+    }
+    return new ConstraintDefinition.ForeignKey(
+        name,
+        columnNames,
+        Lexemes.getQualifiedName(context.qualifiedName()),
+        Lexemes.getNames(context.identifierList()));
   }
 
   private static ConstraintDefinition buildCheck(
@@ -236,17 +262,25 @@ final class TableDefinitionBuilder {
   }
 
   private static ColumnDefinition buildColumn(PostgresParser.ColumnDefinitionContext context) {
+    return buildColumn(
+        Lexemes.getName(context.identifier()), context.typeName(), context.columnConstraint());
+  }
+
+  static ColumnDefinition buildColumn(
+      String name,
+      PostgresParser.TypeNameContext type,
+      List<PostgresParser.ColumnConstraintContext> clauses) {
+    String collation = null;
     boolean isNotNull = false;
     String defaultSql = null;
     IdentityDefinition identity = IdentityDefinition.NONE;
-    for (PostgresParser.ColumnConstraintContext constraint : context.columnConstraint()) {
+    for (PostgresParser.ColumnConstraintContext constraint : clauses) {
       isNotNull |= constraint.NOT() != null;
       if (constraint.DEFAULT() != null || constraint.identity() != null) {
         if (defaultSql != null || identity.kind() != IdentityKind.NONE) {
           throw new SqlException(
               SqlState.SYNTAX_ERROR,
-              "multiple default values specified for column \"%s\""
-                  .formatted(Lexemes.getName(context.identifier())));
+              "multiple default values specified for column \"%s\"".formatted(name));
         }
         if (constraint.identity() == null) {
           defaultSql = Lexemes.getSourceText(constraint.valueExpression());
@@ -254,14 +288,10 @@ final class TableDefinitionBuilder {
           identity = SequenceBuilder.buildIdentity(constraint.identity());
         }
       } else if (constraint.COLLATE() != null) {
-        Lexemes.checkCollation(constraint.qualifiedName());
+        collation = Lexemes.getCollationName(constraint.qualifiedName());
       }
     }
     return new ColumnDefinition(
-        Lexemes.getName(context.identifier()),
-        Lexemes.getTypeName(context.typeName()),
-        isNotNull,
-        defaultSql,
-        identity);
+        name, Lexemes.getTypeName(type).withCollation(collation), isNotNull, defaultSql, identity);
   }
 }

@@ -12,6 +12,7 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -239,9 +240,9 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
 
   @Override
   public Term visitCollate(PostgresParser.CollateContext context) {
-    Lexemes.checkCollation(context.qualifiedName());
+
     Term operand = buildTerm(context.valueExpression());
-    return new Term.Collated(operand, Lexemes.getQualifiedName(context.qualifiedName()).name());
+    return new Term.Collated(operand, Lexemes.getCollationName(context.qualifiedName()));
   }
 
   @Override
@@ -322,14 +323,8 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
 
   @Override
   public Term visitTypedLiteral(PostgresParser.TypedLiteralContext context) {
-    PostgresParser.LiteralTypeContext type = context.literalType();
-    boolean isCharacterKeyword =
-        List.of(PostgresLexer.CHAR, PostgresLexer.CHARACTER).contains(type.getStart().getType());
     return new Term.TypeCast(
-        visitString(context.string()),
-        type.multiWordType() != null
-            ? Lexemes.getTypeName(type.multiWordType(), false)
-            : new TypeName(isCharacterKeyword ? "bpchar" : Lexemes.getName(type)));
+        visitString(context.string()), Lexemes.getTypeName(context.literalType()));
   }
 
   @Override
@@ -464,21 +459,31 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
         isWithinGroup ? queries.buildSortItems(context.orderBy()) : call.orderBy(),
         isWithinGroup,
         buildOptionalTerm(context.expression()),
-        over);
+        over,
+        call.schema(),
+        call.argumentNames());
   }
 
   @Override
   public Term.FunctionCall visitFunctionCall(PostgresParser.FunctionCallContext context) {
     PostgresParser.FunctionNameContext name = context.functionName();
+    PostgresParser.NamedArgumentsContext named = context.namedArguments();
     return new Term.FunctionCall(
         Lexemes.getName(name.label() != null ? name.label() : name),
-        buildTerms(context.expressions()),
+        named == null
+            ? buildTerms(context.expressions())
+            : ImmutableLists.concatenate(
+                buildTerms(context.expressions()), buildEach(named.expression())),
         context.STAR() != null,
         context.DISTINCT() != null,
         queries.buildSortItems(context.orderBy()),
         false,
         null,
-        null);
+        null,
+        Optional.ofNullable(Lexemes.findName(name.identifier()))
+            .filter(schema -> !SchemaQualifiers.BUILT_IN_SCHEMAS.contains(schema))
+            .orElse(null),
+        named == null ? List.of() : named.identifier().stream().map(Lexemes::getName).toList());
   }
 
   @Override

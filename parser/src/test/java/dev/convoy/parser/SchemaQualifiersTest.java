@@ -7,6 +7,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SchemaQualifiersTest {
   @ParameterizedTest
@@ -14,11 +15,7 @@ final class SchemaQualifiersTest {
       delimiter = '|',
       textBlock =
           """
-      SELECT #.abs(#.abs(1)) | UNDEFINED_FUNCTION
-      SELECT * FROM #.generate_series(1, 2) | UNDEFINED_FUNCTION
       SELECT 1 OPERATOR(#./) 2 | UNDEFINED_FUNCTION
-      SELECT 1::#.int4 FROM public.t | UNDEFINED_OBJECT
-      SELECT CAST(x AS convoy.#.int4[]) | UNDEFINED_OBJECT
       SELECT public.t.x COLLATE #."C" | UNDEFINED_OBJECT
       """)
   void refusesAnotherSchemaOnlyInNewStatements(String template, SqlState expectedState) {
@@ -30,5 +27,19 @@ final class SchemaQualifiersTest {
     assertThat(SqlParser.parseStatements(validSql)).hasSize(1);
     assertThat(SqlParser.parseQuery(sql)).isEqualTo(SqlParser.parseQuery(validSql));
     assertThat(SqlParser.replaceInvalidSchemas(sql)).isEqualTo(validSql);
+  }
+
+  /** The binder refuses these: see sql_functions.slt. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT #.abs(#.abs(1))",
+        "SELECT * FROM #.generate_series(1, 2)",
+        "SELECT 1::#.int4 FROM public.t",
+        "SELECT CAST(x AS convoy.#.int4[])"
+      })
+  void replacesTheSchemasOfFunctionsAndTypes(String template) {
+    assertThat(SqlParser.replaceInvalidSchemas(template.replace("#", "public")))
+        .isEqualTo(template.replace("#", "pg_catalog"));
   }
 }

@@ -127,9 +127,9 @@ class SqlParserTest {
   void namesUnsupportedConstructs() {
     assertFails("WITH RECURSIVE r AS (SELECT 1) CYCLE a SET b USING c TABLE r", "0A000", "CYCLE");
     assertFails(
-        "CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ 1; $$",
+        "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$ 1; $$",
         "0A000",
-        "CREATE OR REPLACE FUNCTION");
+        "LANGUAGE plpgsql");
     assertFails("CREATE TABLE t (a int REFERENCES u)", "0A000", "foreign key");
     assertFails("SELECT * FROM t FOR UPDATE", "0A000", "FOR UPDATE");
     assertFails("WITH d AS (DELETE FROM t RETURNING a) TABLE d", "0A000", "data-modifying");

@@ -9,6 +9,9 @@ public enum ObjectKind {
   MATERIALIZED_VIEW,
   INDEX,
   SEQUENCE,
+  TYPE,
+  DOMAIN,
+  FUNCTION,
   SCHEMA;
 
   /** Takes the position of the schema in the qualified name of a schema. No identifier is empty. */
@@ -22,5 +25,9 @@ public enum ObjectKind {
   @Override
   public String toString() {
     return getKeywords().toLowerCase(Locale.ROOT);
+  }
+
+  public boolean isTypeOrFunction() {
+    return this == TYPE || this == DOMAIN || this == FUNCTION;
   }
 }

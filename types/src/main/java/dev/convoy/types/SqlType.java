@@ -2,6 +2,7 @@ package dev.convoy.types;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.io.Appended;
 import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,17 @@ import org.jspecify.annotations.Nullable;
  *     unconstrained. For the row type of a relation it is the OID of that type.
  * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR}; else 0
  * @param elementType the element type of an array, else null
+ * @param enumType the definition of an enum, else null
+ * @param collation that of a string type; null for C
  */
 @Tag("SqlType")
-public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
+public record SqlType(
+    TypeKind kind,
+    int precision,
+    int scale,
+    @Nullable SqlType elementType,
+    @Appended @Nullable EnumType enumType,
+    @Appended @Nullable Collation collation) {
   /** The largest precision of a numeric that is held as a scaled long. */
   public static final int MAX_LONG_PRECISION = 18;
 
@@ -52,6 +61,14 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
   /** Text without trailing spaces: the type in which chars are compared. */
   public static final SqlType TRIMMED_CHAR = new SqlType(TypeKind.CHAR, -1, 0, null);
 
+  public SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
+    this(kind, precision, scale, elementType, null, null);
+  }
+
+  public static SqlType createEnum(EnumType enumType) {
+    return new SqlType(TypeKind.ENUM, -1, 0, null, enumType, null);
+  }
+
   public static SqlType of(TypeKind kind) {
     return new SqlType(kind, -1, kind == TypeKind.CHAR ? 1 : 0, null);
   }
@@ -80,6 +97,33 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
     return elementType == null ? scalarType : new SqlType(kind, -1, 0, scalarType);
   }
 
+  public EnumType getEnumType() {
+    return requireNonNull(enumType);
+  }
+
+  /** Returns whether both types are versions of one enum, or neither is an enum. */
+  public boolean hasSameEnum(SqlType other) {
+    return enumType == null
+        ? other.enumType == null
+        : other.enumType != null && enumType.typeId() == other.enumType.typeId();
+  }
+
+  public boolean isCollatable() {
+    return switch (getScalarType().kind) {
+      case TEXT, VARCHAR, CHAR, NAME -> true;
+      default -> false;
+    };
+  }
+
+  /** Sets the collation of a string or of an array of strings. Returns any other type as it is. */
+  public SqlType withCollation(@Nullable Collation newCollation) {
+    SqlType scalar = getScalarType();
+    return scalar.collation == newCollation || !isCollatable()
+        ? this
+        : withScalarType(
+            new SqlType(scalar.kind, scalar.precision, scalar.scale, null, null, newCollation));
+  }
+
   /** Returns whether this is oid or one of its aliases. */
   public boolean isOid() {
     return kind == TypeKind.OID || kind.isOidAlias();
@@ -104,7 +148,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
 
   public PhysicalType getPhysicalType() {
     return switch (kind) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, TIME, DATE, TIMESTAMP, TIMESTAMPTZ ->
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, ENUM, TIME, DATE, TIMESTAMP, TIMESTAMPTZ ->
           PhysicalType.LONG;
       case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           PhysicalType.LONG;
@@ -130,7 +174,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case LONG ->
           (isInteger() && other.isInteger())
               || (isOid() && other.isOid())
-              || (kind == other.kind && scale == other.scale);
+              || (kind == other.kind && scale == other.scale && hasSameEnum(other));
       case DOUBLE, TEXT, NUMERIC, INTERVAL -> true;
       case BINARY -> kind == other.kind;
       case OBJECT ->
@@ -146,7 +190,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case NUMERIC -> precision > 0;
       case CHAR -> scale == 0;
       case REAL, DOUBLE, JSONB, INTERVAL, RECORD -> false;
-      case JSON, TIME, BYTEA -> true;
+      case JSON, TIME, BYTEA, ENUM -> true;
       case NAME, BYTE_CHAR, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           true;
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
@@ -174,6 +218,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case VARCHAR -> precision < 0 ? "character varying" : "character varying(" + precision + ")";
       case CHAR -> precision < 0 ? "bpchar" : "character(" + precision + ")";
       case DOUBLE -> "double precision";
+      case ENUM -> getEnumType().toString();
       case TIME -> "time without time zone";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
@@ -204,5 +249,11 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
           REGPROCEDURE ->
           kind.name().toLowerCase(Locale.ROOT);
     };
+  }
+
+  /** Adds the collation of {@code source}, unless that is C. */
+  public SqlType inheritCollation(SqlType source) {
+    Collation inherited = source.getScalarType().collation;
+    return inherited == null ? this : withCollation(inherited);
   }
 }

@@ -45,7 +45,9 @@ public enum TypeKind {
   JSONB,
   /** Microseconds since midnight, up to 24:00:00. */
   TIME,
-  BYTEA;
+  BYTEA,
+  /** The sort key of a label of an {@link EnumType}. */
+  ENUM;
 
   /** Returns whether a value is an OID whose text is the name of its object. */
   public boolean isOidAlias() {

@@ -70,10 +70,16 @@ public final class BackupMigration {
                       definition.withSql(DefinitionUpgrade.upgradeSearchPaths(definition.sql())))
               .toList();
     }
+    List<Definition> userObjects =
+        definitions.stream().filter(Definition::isTypeOrFunction).toList();
     // An upgraded cluster keeps such definitions, so any backup can have them.
     definitions =
         definitions.stream()
-            .map(BackupMigration::upgradeSchemas)
+            .map(
+                definition ->
+                    userObjects.stream().noneMatch(definition::namesObject)
+                        ? upgradeSchemas(definition)
+                        : definition)
             .map(RoleUpgrade::omitReservedRole)
             .toList();
     return new BackupManifest(

@@ -1,6 +1,8 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -170,9 +173,27 @@ public final class CatalogContents {
         .toList();
   }
 
-  /** Returns the ascending ids of the views that have an edge to {@code relationId}. */
+  /**
+   * Returns the ascending ids of the views that have an edge to {@code relationId}, and of all
+   * other users of a type or function.
+   */
   public List<Long> listDependentIds(long relationId) {
-    return List.copyOf(indexEntries.getIds(SecondaryIndex.VIEWS_BY_DEPENDENCY, relationId));
+    Set<Long> ids =
+        new TreeSet<>(indexEntries.getIds(SecondaryIndex.VIEWS_BY_DEPENDENCY, relationId));
+    if (findRelation(relationId).orElse(null) instanceof RelationDescriptor.TypeOrFunction object) {
+      getMap(CatalogMap.RELATIONS).values().stream()
+          // Unlike its text, the edges of a view tell the overloads of a function apart.
+          .filter(user -> user.findQuery().isEmpty() || !(object instanceof FunctionDescriptor))
+          .filter(user -> ObjectReferences.of(user).containsObject(object))
+          .forEach(user -> ids.add(user.relationId()));
+    }
+    return List.copyOf(ids);
+  }
+
+  public List<FunctionDescriptor> listFunctions(String name) {
+    return searchIndex(SecondaryIndex.FUNCTIONS_BY_NAME, name)
+        .map(FunctionDescriptor.class::cast)
+        .toList();
   }
 
   public List<RelationDescriptor.Sequence> listOwnedSequences(long relationId) {
@@ -284,5 +305,9 @@ public final class CatalogContents {
   private <K extends Comparable<K>, V> Stream<CatalogEntry> streamEntries(CatalogMap<K, V> map) {
     return getMap(map).entrySet().stream()
         .map(entry -> map.createEntry(entry.getKey(), entry.getValue()));
+  }
+
+  List<Long> listReferencingIds(long relationId) {
+    return List.copyOf(indexEntries.getIds(SecondaryIndex.TABLES_BY_REFERENCED_ID, relationId));
   }
 }

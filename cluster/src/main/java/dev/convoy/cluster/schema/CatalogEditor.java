@@ -1,6 +1,8 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.plan.catalog.DefinitionRewriter;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SequenceReferences;
@@ -11,6 +13,7 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -265,12 +268,22 @@ public final class CatalogEditor {
 
   private void putRelation(RelationDescriptor relation) {
     requireUnused(CatalogContents.Name.of(relation), relation.relationId());
-    boolean isNew = contents.findRelation(relation.relationId()).isEmpty();
+    RelationDescriptor previous = contents.findRelation(relation.relationId()).orElse(null);
+    ObjectReferences references = ObjectReferences.of(relation);
+    requireUnchanged(
+        (previous == null
+                ? references
+                : references.subtractReferences(ObjectReferences.of(previous)))
+            .areValid(new SchemaCatalog(contents, Map.of())),
+        relation.name());
     putValue(CatalogMap.RELATIONS, relation.relationId(), relation);
+    if (previous instanceof RelationDescriptor.TypeOrFunction) {
+      rewriteDefinitions(ObjectReferences.createRewriter(previous, relation));
+    }
     contents.listOwnedSequences(relation.relationId()).stream()
         .filter(sequence -> !relation.columnIds().contains(sequence.getOwnerColumnId()))
         .forEach(sequence -> removeRelation(sequence.relationId()));
-    if (!isNew) {
+    if (previous != null) {
       checkPolicies();
       contents
           .find(CatalogMap.RELATION_PRIVILEGES, relation.relationId())
@@ -283,6 +296,21 @@ public final class CatalogEditor {
                   putValue(CatalogMap.RELATION_PRIVILEGES, relation.relationId(), remaining);
                 }
               });
+    }
+  }
+
+  private void rewriteDefinitions(DefinitionRewriter rewriter) {
+    for (RelationDescriptor object : contents.getMap(CatalogMap.RELATIONS).values()) {
+      RelationDescriptor rewritten = rewriter.rewriteObject(object);
+      if (!rewritten.equals(object)) {
+        putValue(CatalogMap.RELATIONS, object.relationId(), rewritten);
+      }
+    }
+    for (IndexState index : contents.getMap(CatalogMap.INDEXES).values()) {
+      IndexDescriptor rewritten = rewriter.rewriteIndex(index.descriptor());
+      if (!rewritten.equals(index.descriptor())) {
+        putIndex(index.withDescriptor(rewritten));
+      }
     }
   }
 

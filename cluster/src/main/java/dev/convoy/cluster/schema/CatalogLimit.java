@@ -130,7 +130,8 @@ public final class CatalogLimit {
           measureTable(table.descriptor())
               + measureConstraints(table.constraints())
               + table.findQuery().map(CatalogLimit::measureView).orElse(0L);
-      case RelationDescriptor.Sequence sequence -> RecordCodec.encode(sequence).length;
+      case RelationDescriptor.Sequence _, RelationDescriptor.TypeOrFunction _ ->
+          RecordCodec.encode(relation).length;
       case RelationDescriptor.View view -> measureView(view.descriptor());
     };
   }

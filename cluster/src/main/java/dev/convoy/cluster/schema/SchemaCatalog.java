@@ -1,6 +1,7 @@
 package dev.convoy.cluster.schema;
 
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -132,5 +133,15 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
   @Override
   public List<RelationDescriptor.Table> listTablesWithDefault(RelationDescriptor sequence) {
     return schema.listTablesWithDefault(sequence);
+  }
+
+  @Override
+  public List<FunctionDescriptor> listFunctions(String name) {
+    return schema.listFunctions(name);
+  }
+
+  @Override
+  public List<Long> listReferencingIds(long relationId) {
+    return schema.listReferencingIds(relationId);
   }
 }

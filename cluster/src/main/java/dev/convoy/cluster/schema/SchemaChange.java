@@ -212,6 +212,7 @@ public sealed interface SchemaChange {
                     table.descriptor().primaryKey());
             case RelationDescriptor.View _,
                 RelationDescriptor.Schema _,
+                RelationDescriptor.TypeOrFunction _,
                 RelationDescriptor.Sequence _ ->
                 (Record) relation.withName("", "");
           };

@@ -1,12 +1,15 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.PSortedSet;
@@ -46,6 +49,22 @@ final class SecondaryIndex<K, V> {
   static final SecondaryIndex<String, RelationDescriptor> TABLES_BY_SEQUENCE_CALL =
       indexTables(SequenceReferences::listCalls);
 
+  static final SecondaryIndex<String, RelationDescriptor> FUNCTIONS_BY_NAME =
+      new SecondaryIndex<>(
+          CatalogMap.RELATIONS,
+          relation ->
+              relation instanceof FunctionDescriptor function
+                  ? List.of(function.functionName())
+                  : List.of());
+  static final SecondaryIndex<Long, RelationDescriptor> TABLES_BY_REFERENCED_ID =
+      new SecondaryIndex<>(
+          CatalogMap.RELATIONS,
+          relation ->
+              relation instanceof RelationDescriptor.Table table
+                  ? table.listConstraints(TableConstraint.ForeignKey.class).stream()
+                      .flatMap(key -> Stream.ofNullable(key.referencedId()))
+                      .toList()
+                  : List.of());
   static final SecondaryIndex<String, IndexState> INDEXES_BY_NAME =
       new SecondaryIndex<>(
           CatalogMap.INDEXES, index -> List.of(index.descriptor().storage().name()));

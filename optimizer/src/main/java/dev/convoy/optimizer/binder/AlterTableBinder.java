@@ -7,6 +7,7 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.ColumnHistory;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -32,8 +33,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,9 @@ final class AlterTableBinder {
                 .orElseGet(() -> new RelationDescriptor.Table(table.tableId(), table, List.of()));
     indexes = new UniqueIndexDraft(context, context.catalog.listUniqueIndexes(table.tableId()));
     constraints = new ConstraintDraft(context, relation.constraints(), indexes);
+    relation.listConstraints(TableConstraint.ForeignKey.class).stream()
+        .filter(key -> key.findReferencedTable(context.catalog, relation).isEmpty())
+        .forEach(constraints::dropConstraint);
     policies = new PolicyDraft(context, table, TableConstraint.RowSecurity.of(relation));
     primaryKeyName = table.getPrimaryKeyName();
     sequences = new ColumnSequences(context, table.schema(), table.name());
@@ -119,11 +123,7 @@ final class AlterTableBinder {
         constraints.changeColumnType(createDraft(), set.columnName());
       }
     }
-    Set<Integer> droppedOrdinals =
-        IntStream.range(0, table.columns().size())
-            .filter(ordinal -> !sources.contains(scan.columns().get(ordinal)))
-            .boxed()
-            .collect(Collectors.toUnmodifiableSet());
+    Set<Integer> droppedOrdinals = Set.copyOf(listDroppedOrdinals());
     TableDescriptor draft = createDraft();
     BoundStatement.Drop drop =
         new DropBinder(storedViews, context.catalog)
@@ -143,6 +143,23 @@ final class AlterTableBinder {
             : bindViolatedCheck(draft, rows),
         sequences.getChanges(),
         indexes.getChanges());
+  }
+
+  private List<Integer> listDroppedOrdinals() {
+    return IntStream.range(0, table.columns().size())
+        .filter(ordinal -> !sources.contains(scan.columns().get(ordinal)))
+        .boxed()
+        .toList();
+  }
+
+  private void rejectForeignKeys(
+      String part, boolean isCascade, Predicate<TableConstraint.ForeignKey> usesPart) {
+    if (!isCascade) {
+      DropBinder.rejectDependents(
+          part + " of table " + name,
+          ForeignKeyBinder.listReferencingTables(
+              context.catalog, Set.of(relation.relationId()), usesPart));
+    }
   }
 
   private TableDescriptor keepStorage(TableDescriptor draft) {
@@ -242,6 +259,13 @@ final class AlterTableBinder {
           addDependents("column " + columnName, listColumnDependents(columnName), isCascade);
           addSequenceDependents(columnName, isCascade);
           policies.dropColumn(columnName, isCascade);
+          rejectForeignKeys(
+              "column " + columnName,
+              isCascade,
+              key ->
+                  key.referencedColumnIds()
+                      .contains(
+                          relation.columnIds().get(relation.columnNames().indexOf(columnName))));
           dropColumn(index);
         }
       }
@@ -253,6 +277,9 @@ final class AlterTableBinder {
         indexes.addIndex(createDraft(), unique);
         rewritesRows = true;
       }
+      case TableChange.AddConstraint(ConstraintDefinition.ForeignKey key) ->
+          constraints.addForeignKey(
+              relation.withDescriptor(keepStorage(createDraft()), listDroppedOrdinals()), key);
       case TableChange.DropConstraint drop -> dropConstraint(drop);
       case TableChange.RenameConstraint(String oldName, String newName)
           when table.hasPrimaryKey(oldName) -> {
@@ -281,11 +308,7 @@ final class AlterTableBinder {
         DefinitionBinder.rejectDuplicateNames(
             List.of(columns.get(getIndex(columnName)).name(), newName));
 
-        replaceColumn(
-            columnName,
-            column ->
-                new ColumnDescriptor(
-                    newName, column.type(), column.isNullable(), column.defaultSql()));
+        replaceColumn(columnName, column -> column.withName(newName));
         constraints.renameColumn(columnName, newName);
         indexes.renameColumn(columnName, newName);
         policies.renameColumn(columnName, newName);
@@ -310,10 +333,7 @@ final class AlterTableBinder {
         // Writing the rows again checks them, and fails the concurrent writes that were bound to
         // the old definition.
         rewritesRows |= !isNullable;
-        replaceColumn(
-            columnName,
-            column ->
-                new ColumnDescriptor(columnName, column.type(), isNullable, column.defaultSql()));
+        replaceColumn(columnName, column -> column.withNullable(isNullable));
       }
     }
   }
@@ -322,7 +342,9 @@ final class AlterTableBinder {
     int index = getIndex(set.columnName());
     ColumnDescriptor column = columns.get(index);
     Expression source = sources.get(index);
-    SqlType type = TypeResolver.resolveType(set.type());
+    ColumnDescriptor declared = new UserTypes(context).resolveType(set.type());
+    SqlType type = declared.type();
+    rewritesRows |= new UserTypes(context).hasConstraints(declared);
     Expression value =
         set.conversion() == null
             ? source
@@ -351,7 +373,12 @@ final class AlterTableBinder {
     columns.set(
         index,
         definitions.bindNewDefault(
-            new ColumnDescriptor(column.name(), type, column.isNullable(), column.defaultSql())));
+            new ColumnDescriptor(
+                column.name(),
+                type,
+                column.isNullable(),
+                column.defaultSql(),
+                declared.domainId())));
     if (sequences.findIdentity(column).isPresent()) {
       sequences.alterIdentity(columns.get(index), IdentityDefinition.NONE);
     } // A unique index must not be missing while it is built again.
@@ -371,6 +398,10 @@ final class AlterTableBinder {
 
   private void dropConstraint(TableChange.DropConstraint drop) {
     if (!primaryKey.isEmpty() && primaryKeyName.equals(drop.name())) {
+      rejectForeignKeys(
+          "constraint " + drop.name(),
+          drop.isCascade(),
+          key -> key.matchesKey(relation, table.primaryKey()));
       primaryKey = List.of();
       rewritesRows = true;
       // A view that groups by the key may select the other columns.
@@ -379,7 +410,10 @@ final class AlterTableBinder {
           storedViews.listInvalidatedViews(relation, keepStorage(createDraft())),
           drop.isCascade());
     } else if (indexes.findConstraint(drop.name()).isPresent()) {
-      indexes.findConstraint(drop.name()).ifPresent(indexes::dropIndex);
+      IndexDescriptor index = indexes.findConstraint(drop.name()).orElseThrow();
+      rejectForeignKeys(
+          "constraint " + drop.name(), drop.isCascade(), key -> key.matchesIndex(relation, index));
+      indexes.dropIndex(index);
     } else if (!drop.ifExists() || constraints.findConstraint(drop.name()).isPresent()) {
       constraints.dropConstraint(constraints.getConstraint(table, drop.name()));
     }
@@ -433,7 +467,8 @@ final class AlterTableBinder {
     columns.add(definitions.bindNewDefault(column));
 
     sources.add(TargetTable.bindDefault(context, column));
-    if (context.factory.foldConstants(sources.getLast()) instanceof Constant initial
+    if (context.factory.foldConstants(new UserTypes(context).addChecks(sources.getLast(), column))
+            instanceof Constant initial
         && (initial.value() != null || column.isNullable())) {
       TimeRanges.checkValue(column.name(), column.type(), initial.value());
       extendHistory(history.addColumn(column.type(), initial.value()));

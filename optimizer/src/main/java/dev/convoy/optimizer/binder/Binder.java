@@ -1,29 +1,38 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.DomainDescriptor;
+import dev.convoy.plan.catalog.EnumDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Sort;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -130,7 +139,7 @@ public final class Binder {
   public String makeLiteralsAbsolute(
       String sql, Statement.Bindable statement, List<SqlType> parameterTypes) {
     BindingContext context = createContext(Parameters.createPlaceholders(parameterTypes));
-    return context.timeLiterals.makeAbsolute(
+    return context.textNormalizer.makeAbsolute(
         sql,
         () -> {
           var _ = bindStatement(context, statement);
@@ -164,7 +173,80 @@ public final class Binder {
         checks, expressions.row(), checks.stream().map(expressions::bindViolation).toList());
   }
 
-  /** Resolves a parameter type of PREPARE, which ignores a length, precision and scale. */
+  /** Returns a check for each column of {@code table} whose domain has constraints. */
+  public List<DomainCheck> bindDomainChecks(TableDescriptor table) {
+    BindingContext context = createContext(Parameters.createValues(List.of()));
+    UserTypes types = new UserTypes(context);
+    return table.columns().stream()
+        .filter(types::hasConstraints)
+        .map(
+            column -> {
+              DomainDescriptor domain = DomainDescriptor.findDomain(catalog, column).orElseThrow();
+              Column value = context.ids.createColumn(column.name(), domain.value().type());
+              return new DomainCheck(
+                  table.columns().indexOf(column),
+                  domain.isElementOf(column),
+                  value,
+                  types.addChecks(value, domain));
+            })
+        .toList();
+  }
+
+  /** Raises the error that binding a call of {@code function} would raise. */
+  public void checkBody(FunctionDescriptor function) {
+    BindingContext context = createContext(Parameters.createValues(List.of()));
+    new FunctionInliner(Scope.createRoot(context))
+        .checkBody(
+            new FunctionInvocation(
+                function,
+                function.parameters().stream()
+                    .<Expression>map(
+                        parameter -> context.ids.createColumn(parameter.name(), parameter.type()))
+                    .toList()));
+  }
+
+  /** Returns the ALTER statement that DROP with CASCADE implies for a remaining table or domain. */
+  public BoundStatement bindCascade(
+      RelationDescriptor object, List<RelationDescriptor> droppedObjects) {
+    return new CascadeBinder(createContext(Parameters.createValues(List.of())), droppedObjects)
+        .bindRemoval(object);
+  }
+
+  public RelationDescriptor getTypeOrFunction(ObjectKind kind, QualifiedName name) {
+    return new ObjectBinder(createContext(Parameters.createValues(List.of())))
+        .getTypeOrFunction(kind, name);
+  }
+
+  /** Resolves a parameter type of PREPARE. A domain stands for its base type. */
+  public SqlType resolveParameterType(TypeName name) {
+    return TypeCoercion.removeModifiers(
+        new UserTypes(createContext(Parameters.createValues(List.of()))).resolveType(name).type());
+  }
+
+  /** As above, for a Parse message. */
+  public SqlType resolveParameterType(int oid) {
+    return catalog.listMembers(ObjectKind.NO_SCHEMA).stream()
+        .flatMap(schema -> catalog.listMembers(schema.name()).stream())
+        .filter(
+            object ->
+                (object instanceof EnumDescriptor || object instanceof DomainDescriptor)
+                    && PostgresTypes.getUserOid(object.relationId()) == (oid & ~1))
+        .findFirst()
+        .map(
+            type ->
+                TypeCoercion.removeModifiers(UserTypes.describeType(type, (oid & 1) == 1).type()))
+        .orElseGet(() -> PostgresTypes.getType(oid));
+  }
+
+  /** Returns {@code type} with the current labels if it is an enum, or an array of one. */
+  public SqlType refreshType(SqlType type) {
+    return Optional.ofNullable(type.getScalarType().enumType())
+        .flatMap(enumType -> catalog.findRelation(enumType.typeId()))
+        .map(object -> type.withScalarType(UserTypes.describeType(object, false).type()))
+        .orElse(type);
+  }
+
+  /** Resolves a built-in type, and ignores its length, precision and scale. */
   public static SqlType resolveType(TypeName name) {
     return TypeCoercion.removeModifiers(TypeResolver.resolveType(name));
   }
@@ -216,6 +298,12 @@ public final class Binder {
               .bindDrop(drop, new ObjectBinder(context));
       case Statement.CreateSequence create -> new SequenceBinder(context).bindCreation(create);
       case Statement.AlterSequence alter -> new SequenceBinder(context).bindAlteration(alter);
+      case Statement.CreateEnum create -> new EnumBinder(context).bindCreation(create);
+      case Statement.AddEnumLabel add -> new EnumBinder(context).bindAddition(add);
+      case Statement.RenameEnumLabel rename -> new EnumBinder(context).bindRename(rename);
+      case Statement.CreateDomain create -> new DomainBinder(context).bindCreation(create);
+      case Statement.AlterDomain alter -> new DomainBinder(context).bindAlteration(alter);
+      case Statement.CreateFunction create -> new FunctionBinder(context).bindCreation(create);
       case Statement.CreateSchema create -> new BoundStatement.CreateSchema(create);
       case Statement.CreateMaterializedView create ->
           new MaterializedViewBinder(context).bindCreation(create);

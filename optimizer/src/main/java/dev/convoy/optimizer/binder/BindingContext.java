@@ -3,6 +3,8 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -47,7 +49,7 @@ final class BindingContext {
   final SqlFunctionProvider functions;
   final Parameters parameters;
   final ExpressionFactory factory;
-  final TimeLiterals timeLiterals;
+  final TextNormalizer textNormalizer;
   final IdAllocator ids = new IdAllocator();
   final PlanProperties properties = new PlanProperties();
   final DeferredValues deferredValues = new DeferredValues(ids, properties);
@@ -123,6 +125,15 @@ final class BindingContext {
   /** The innermost view that is being expanded. */
   @Nullable ViewDescriptor enclosingView;
 
+  /** The user's functions that are being inlined, the innermost last. */
+  final List<FunctionDescriptor> enclosingFunctions = new ArrayList<>();
+
+  /** The declarations of the columns and casts that have a domain, by identity. */
+  final IdentityHashMap<Expression, ColumnDescriptor> domainValues = new IdentityHashMap<>(0);
+
+  /** The materialized view that is being refreshed. Its owner is the caller of all functions. */
+  @Nullable ViewDescriptor refreshedView;
+
   private int queryDepth;
   private int queryCount;
 
@@ -134,14 +145,23 @@ final class BindingContext {
     this.catalog = catalog;
     this.functions = functions;
     this.parameters = parameters;
-    this.timeLiterals = new TimeLiterals(evaluation);
+    this.textNormalizer = new TextNormalizer(evaluation);
     this.factory =
-        new ExpressionFactory(evaluation, new RelationLiterals(this), timeLiterals::recordValue);
+        new ExpressionFactory(evaluation, new RelationLiterals(this), textNormalizer::recordValue);
   }
 
   void recordReference(Column column, Block owner) {
     owners.put(column, owner);
     referencedBlocks.add(owner);
+  }
+
+  void recordUse(RelationDescriptor.TypeOrFunction object) {
+    if (!textNormalizer.isStoredText() || enclosingView != null) {
+      readListener.handleRead(object.schema(), object.name(), enclosingView);
+    }
+    if (viewDependencies != null) {
+      viewDependencies.addObject(object);
+    }
   }
 
   <T> T bindNested(Supplier<T> binding) {

@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
@@ -35,6 +36,7 @@ public sealed interface BoundStatement
         BoundStatement.AlterTable,
         BoundStatement.CreateSchema,
         BoundStatement.CreateSequence,
+        BoundStatement.CreateObject,
         BoundStatement.ObjectChange,
         BoundStatement.Skipped {
   /** The command of a Write. */
@@ -161,6 +163,16 @@ public sealed interface BoundStatement
   /** REFRESH MATERIALIZED VIEW. {@code rows} is null for WITH NO DATA. */
   record Refresh(RelationDescriptor.Table object, @Nullable BoundQuery rows)
       implements ObjectChange {}
+
+  /** CREATE TYPE, DOMAIN or FUNCTION. */
+  record CreateObject(RelationDescriptor.TypeOrFunction object) implements BoundStatement {}
+
+  /** ALTER DOMAIN. */
+  record AlterDomain(DomainDescriptor object, List<Validation> validations)
+      implements ObjectChange {}
+
+  /** {@code query} fails if a value in {@code table} violates a new constraint. */
+  record Validation(TableDescriptor table, BoundQuery query) {}
 
   /** CREATE SEQUENCE. */
   record CreateSequence(RelationDescriptor.Sequence sequence) implements BoundStatement {}

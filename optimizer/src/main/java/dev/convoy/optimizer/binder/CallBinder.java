@@ -4,6 +4,7 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.evaluation.CollatedCalls;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
@@ -11,6 +12,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Collation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -54,6 +56,17 @@ final class CallBinder {
           SqlState.WRONG_OBJECT_TYPE,
           "count(*) must be used to call a parameterless aggregate function");
     }
+    if (call.schema() != null || !call.argumentNames().isEmpty()) {
+      boolean isBuiltIn =
+          context.textNormalizer.isStoredText()
+              && FunctionInvocation.listCandidates(context, call).isEmpty();
+      if (!isBuiltIn) {
+        return bindPlainCall(call);
+      }
+    }
+    if (isShadowed(call)) {
+      return bindPlainCall(call);
+    }
     if (call.over() != null) {
       return new WindowBinder(scope, expressions).bindCall(call, call.over());
     }
@@ -79,22 +92,57 @@ final class CallBinder {
     if (JsonCalls.returnsRows(name)) {
       throw SqlException.createUnsupported(name + " outside FROM");
     }
+    return bindPlainCall(call);
+  }
+
+  /**
+   * Returns whether a user's function takes a call that the aggregate or window function of its
+   * name cannot.
+   */
+  private boolean isShadowed(Term.FunctionCall call) {
+    return call.over() == null
+        && !call.isWithinGroup()
+        && (WindowBinder.isWindowFunction(call.name())
+            || AggregateRegistry.isOrderedSet(call.name())
+            || (Set.of("min", "max", "sum", "avg", "count").contains(call.name())
+                && call.arguments().size() > 1))
+        && FunctionInvocation.listCandidates(context, call).stream()
+            .anyMatch(function -> FunctionInvocation.acceptsArguments(function, call));
+  }
+
+  private Expression bindPlainCall(Term.FunctionCall call) {
+    String name = call.name();
     List<Expression> arguments =
         SequenceCalls.isSequenceCall(call)
             ? new SequenceCalls(context).bindArguments(expressions, call.arguments())
-            : jsonCalls.bindArguments(call);
+            : expressions.applyExplicitCollation(call.arguments(), jsonCalls.bindArguments(call));
+    FunctionInvocation invocation = FunctionInvocation.tryResolve(context, call, arguments);
     Expression result =
-        SetFunctions.containsFunction(name)
-            ? bindSetCall(name, arguments)
-            : bindScalarCall(SequenceCalls.selectFunction(name, scope.block().clause), arguments);
-    if (call.isStar() || call.isDistinct() || !call.orderBy().isEmpty() || call.filter() != null) {
+        invocation != null
+            ? inlineFunction(invocation)
+            : SetFunctions.containsFunction(name)
+                ? bindSetCall(name, arguments)
+                : bindScalarCall(
+                    SequenceCalls.selectFunction(name, scope.block().clause), arguments);
+    if (call.isStar()
+        || call.isDistinct()
+        || !call.orderBy().isEmpty()
+        || call.filter() != null
+        || call.over() != null) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
           "*, DISTINCT, ORDER BY or FILTER specified, but "
               + name
               + " is not an aggregate function");
     }
-    return ZeroBasedArrays.convertResult(context, name, arguments, result);
+    return invocation != null
+        ? result
+        : ZeroBasedArrays.convertResult(context, name, arguments, result);
+  }
+
+  private Expression inlineFunction(FunctionInvocation call) {
+    Expression value = new FunctionInliner(scope).bindValue(call);
+    return call.function().returnsSet() ? bindSetCall("unnest", List.of(value)) : value;
   }
 
   /**
@@ -209,7 +257,7 @@ final class CallBinder {
             context.deferredValues.bindIsolated(
                 () ->
                     context.resolveUnknown(
-                        context.timeLiterals.bindOtherText(
+                        context.textNormalizer.bindOtherText(
                             () -> body.bindTerm(SqlParser.parseExpression(function.bodySql()))))));
   }
 
@@ -226,11 +274,19 @@ final class CallBinder {
           "aggregate function calls cannot contain set-returning function calls");
     }
     FunctionSignature signature = SetFunctions.resolve(name, getTypes(arguments));
-    List<Expression> converted = coerceArguments(context, arguments, signature.argumentTypes());
-    return block.clause == Clause.GROUP_BY
-        ? block.groupingSetCalls.addCall(name, converted, signature.resultType())
-        : block.setCalls.addCall(
-            name, block.grouping.keys.replaceArgumentCasts(converted), signature.resultType());
+    List<Expression> converted =
+        coerceArguments(
+            context,
+            new CollatedCalls(context.factory).markPattern(name, arguments),
+            signature.argumentTypes());
+    Expression result =
+        block.clause == Clause.GROUP_BY
+            ? block.groupingSetCalls.addCall(name, converted, signature.resultType())
+            : block.setCalls.addCall(
+                name, block.grouping.keys.replaceArgumentCasts(converted), signature.resultType());
+    return CollatedCalls.hasCollation(arguments)
+        ? context.coerce(result, result.type().withCollation(Collation.C_UTF8))
+        : result;
   }
 
   static List<SqlType> getTypes(List<Expression> values) {
@@ -337,7 +393,7 @@ final class CallBinder {
   private Ordering bindOrdering(SortItem item, Term.FunctionCall call, List<Expression> arguments) {
     int argumentIndex = call.isWithinGroup() ? -1 : call.arguments().indexOf(item.term());
     if (argumentIndex >= 0) {
-      context.timeLiterals.recordRepetition(call.arguments().get(argumentIndex), item.term());
+      context.textNormalizer.recordRepetition(call.arguments().get(argumentIndex), item.term());
     }
     return new Ordering(
         context.resolveUnknown(

@@ -14,7 +14,6 @@ import dev.convoy.types.IdentityKind;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,22 +63,20 @@ final class ColumnSequences {
     String serialType = SERIAL_TYPES.get(column.type().name());
     boolean isSerial =
         serialType != null && column.type().equals(new TypeName(column.type().name()));
-    SqlType type =
-        TypeResolver.resolveType(
-            serialType != null && isSerial ? new TypeName(serialType) : column.type());
+    ColumnDescriptor declared =
+        new UserTypes(context)
+            .resolveType(serialType != null && isSerial ? new TypeName(serialType) : column.type())
+            .withName(column.name());
     boolean isIdentity = column.identity().kind() != IdentityKind.NONE;
     if (!isSerial && !isIdentity) {
-      return setDefault(
-          new ColumnDescriptor(column.name(), type, !column.isNotNull(), null),
-          column.defaultSql());
+      return setDefault(declared.withNullable(!column.isNotNull()), column.defaultSql());
     }
     if (isSerial && (isIdentity || column.defaultSql() != null)) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
           "multiple default values specified for " + describeColumn(column.name()));
     }
-    return createSequence(
-        new ColumnDescriptor(column.name(), type, false, null), column.identity(), null);
+    return createSequence(declared.withNullable(false), column.identity(), null);
   }
 
   ColumnDescriptor setDefault(ColumnDescriptor column, @Nullable String sql) {

@@ -106,10 +106,10 @@ final class ComparisonBinder {
   Expression bindInfix(String symbol, Term left, Term right) {
 
     if (symbol.equals("||")) {
-      return bindConcatenation(expressions.bindTerms(List.of(left, right)));
+      return bindConcatenation(expressions.bindOperands(List.of(left, right)));
     }
     if (!OPERATORS.containsKey(symbol)) {
-      return context.factory.createCall(symbol, expressions.bindTerms(List.of(left, right)));
+      return context.factory.createCall(symbol, expressions.bindOperands(List.of(left, right)));
     }
 
     if (isWholeRow(left) || isWholeRow(right)) {

@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ConstraintDefinition;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
@@ -46,7 +47,7 @@ final class ConstraintDraft {
         .toList();
   }
 
-  private List<TableConstraint.Check> listChecks() {
+  List<TableConstraint.Check> listChecks() {
     return getConstraints().stream()
         .filter(TableConstraint.Check.class::isInstance)
         .map(TableConstraint.Check.class::cast)
@@ -118,6 +119,21 @@ final class ConstraintDraft {
     }
   }
 
+  void addForeignKey(RelationDescriptor.Table table, ConstraintDefinition.ForeignKey key) {
+    String name =
+        Objects.requireNonNullElseGet(
+            key.name(),
+            () ->
+                IndexBinder.generateName(
+                    table.name(),
+                    key.columnNames(),
+                    "_fkey",
+                    candidate -> isNameInUse(table.descriptor(), candidate)));
+    requireUnusedName(table.descriptor(), name);
+    constraints.add(
+        new ForeignKeyBinder(context).bindKey(table, indexes.getChanges().created(), name, key));
+  }
+
   void dropConstraint(TableConstraint constraint) {
     constraints.remove(constraint);
   }
@@ -144,9 +160,25 @@ final class ConstraintDraft {
 
   void dropColumn(String columnName) {
     constraints.removeAll(listChecksOf(columnName));
+    constraints.removeIf(
+        constraint ->
+            constraint instanceof TableConstraint.ForeignKey key
+                && key.columnNames().contains(columnName));
   }
 
   void renameColumn(String columnName, String newName) {
+    constraints.replaceAll(
+        constraint ->
+            constraint instanceof TableConstraint.ForeignKey key
+                ? new TableConstraint.ForeignKey(
+                    key.constraintId(),
+                    key.name(),
+                    key.columnNames().stream()
+                        .map(name -> name.equals(columnName) ? newName : name)
+                        .toList(),
+                    key.referencedId(),
+                    key.referencedColumnIds())
+                : constraint);
     for (TableConstraint.Check check : listChecksOf(columnName)) {
       replaceConstraint(
           new TableConstraint.Check(

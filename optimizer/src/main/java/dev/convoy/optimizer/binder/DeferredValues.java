@@ -85,10 +85,10 @@ final class DeferredValues {
    * Runs {@code binding} so that the plans it builds treat the values registered so far as outer
    * columns.
    */
-  Expression bindIsolated(Supplier<Expression> binding) {
+  <T> T bindIsolated(Supplier<T> binding) {
     Map<Column, DeferredValue> outerSources = sources;
     sources = new HashMap<>();
-    Expression result = binding.get();
+    T result = binding.get();
     outerSources.putAll(sources);
     sources = outerSources;
     return result;

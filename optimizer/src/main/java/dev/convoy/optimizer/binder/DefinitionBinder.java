@@ -5,10 +5,12 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.Strings;
@@ -54,12 +56,21 @@ final class DefinitionBinder {
   ColumnDescriptor bindNewDefault(ColumnDescriptor column) {
     return column.defaultSql() == null
         ? column
-        : new ColumnDescriptor(
-            column.name(),
-            column.type(),
-            column.isNullable(),
-            context.timeLiterals.makeAbsolute(
+        : column.withDefault(
+            context.textNormalizer.makeAbsolute(
                 column.defaultSql(), () -> TargetTable.bindDefault(context, column)));
+  }
+
+  /**
+   * As {@link #bindNewDefault}, for a domain or a parameter. Only the default of a table follows
+   * the rename of a sequence.
+   */
+  ColumnDescriptor bindIndependentDefault(ColumnDescriptor column) {
+    ColumnDescriptor bound = bindNewDefault(column);
+    if (Expressions.usesSequence(TargetTable.bindDefault(context, bound))) {
+      throw SqlException.createUnsupported("a sequence in the default of a domain or parameter");
+    }
+    return bound;
   }
 
   BoundStatement bindCreateTable(Statement.CreateTable create) {
@@ -88,6 +99,11 @@ final class DefinitionBinder {
       } else if (constraint instanceof ConstraintDefinition.Check check) {
         constraints.addCheck(
             table, new ConstraintDefinition.Check(check.name(), check.conditionSql(), true));
+      }
+    }
+    for (ConstraintDefinition constraint : elements.getConstraints()) {
+      if (constraint instanceof ConstraintDefinition.ForeignKey key) {
+        constraints.addForeignKey(new RelationDescriptor.Table(0, table, List.of()), key);
       }
     }
     return new BoundStatement.CreateTable(
@@ -222,11 +238,8 @@ final class DefinitionBinder {
         columns.stream()
             .map(
                 column ->
-                    new ColumnDescriptor(
-                        column.name(),
-                        column.type(),
-                        column.isNullable() && !primaryKeyNames.contains(column.name()),
-                        column.defaultSql()))
+                    column.withNullable(
+                        column.isNullable() && !primaryKeyNames.contains(column.name())))
             .toList();
     return new TableDescriptor(
         0,

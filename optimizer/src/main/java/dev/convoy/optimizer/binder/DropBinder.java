@@ -5,6 +5,8 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.DependencyGraph;
+import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -33,11 +35,17 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
     Set<RelationDescriptor> objects = new LinkedHashSet<>();
     List<String> notices = new ArrayList<>();
     for (QualifiedName name : drop.names()) {
-      if (drop.ifExists() && !names.containsObject(name)) {
+      if (drop.ifExists()
+          && (drop.kind().isTypeOrFunction()
+              ? names.findTypeOrFunction(drop.kind(), name).isEmpty()
+              : !names.containsObject(name))) {
         notices.add(drop.kind() + " \"" + name + "\" does not exist, skipping");
       } else {
         objects.add(
-            ObjectBinder.checkKind(names.getObject(name, drop.kind().toString()), drop.kind()));
+            drop.kind().isTypeOrFunction()
+                ? names.getTypeOrFunction(drop.kind(), name)
+                : ObjectBinder.checkKind(
+                    names.getObject(name, drop.kind().toString()), drop.kind()));
       }
     }
     BoundStatement.Drop bound =
@@ -72,7 +80,13 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
       Set<RelationDescriptor> expected = new LinkedHashSet<>(addOwnedSequences(objects));
       rejectDependents(
           objects.stream().map(DropBinder::describeObject).collect(Collectors.joining(", ")),
-          drop.objects().stream().filter(Predicate.not(expected::contains)).toList());
+          Stream.of(
+                  drop.objects(),
+                  listAlteredObjects(catalog, drop.objects()),
+                  ForeignKeyBinder.listReferencingTables(catalog, droppedIds, _ -> true))
+              .flatMap(List::stream)
+              .filter(Predicate.not(expected::contains))
+              .toList());
       expected.forEach(object -> rejectDefaults(object, (table, _) -> expected.contains(table)));
     }
     return drop;
@@ -160,5 +174,33 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
 
   private static String describeObject(RelationDescriptor object) {
     return object.getKind() + " " + SchemaNames.describeName(object.schema(), object.name());
+  }
+
+  /**
+   * Returns whether {@code dependent} loses only columns, defaults, checks or policies when {@code
+   * object} is dropped.
+   */
+  static boolean survivesDrop(RelationDescriptor dependent, RelationDescriptor object) {
+    return dependent.getKind() == ObjectKind.TABLE
+        || (dependent instanceof DomainDescriptor domain
+            && !Objects.equals(domain.value().findUserTypeId(), object.relationId()));
+  }
+
+  /**
+   * Returns the remaining tables and domains that use a type or function among {@code
+   * droppedObjects}.
+   */
+  public static List<RelationDescriptor> listAlteredObjects(
+      Catalog catalog, List<RelationDescriptor> droppedObjects) {
+    Set<Long> droppedIds =
+        droppedObjects.stream().map(RelationDescriptor::relationId).collect(Collectors.toSet());
+    return new DependencyGraph(catalog)
+        .findRelations(
+            droppedObjects.stream()
+                .filter(RelationDescriptor.TypeOrFunction.class::isInstance)
+                .flatMap(object -> catalog.listDependentIds(object.relationId()).stream())
+                .filter(id -> !droppedIds.contains(id))
+                .distinct()
+                .toList());
   }
 }

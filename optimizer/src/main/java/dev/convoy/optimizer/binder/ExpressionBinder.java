@@ -5,6 +5,8 @@ import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.evaluation.CollatedCalls;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
@@ -18,11 +20,11 @@ import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.Collation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
-import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.numeric.Decimals;
@@ -87,7 +89,7 @@ final class ExpressionBinder {
   private Expression translateTerm(Term term) {
     return switch (term) {
       case Term.NumberLiteral(String text) -> parseNumber(text);
-      case Term.StringLiteral literal -> context.timeLiterals.bindLiteral(literal);
+      case Term.StringLiteral literal -> context.textNormalizer.bindLiteral(literal);
       case Term.BooleanLiteral(boolean value) -> value ? Constant.TRUE : Constant.FALSE;
       case Term.NullLiteral() -> new Constant(SqlType.UNKNOWN, null);
       case Term.DefaultValue() ->
@@ -96,8 +98,11 @@ final class ExpressionBinder {
           scope.arguments() == null
               ? context.parameters.getParameter(number)
               : scope.arguments().get(number - 1);
-      case Term.Name(List<String> parts) -> scope.resolveColumn(parts);
-      case Term.Collated(Term operand, _) -> bindTerm(operand);
+      case Term.Name(List<String> parts) -> {
+        Expression argument = FunctionInliner.findArgument(scope, parts);
+        yield argument != null ? argument : scope.resolveColumn(parts);
+      }
+      case Term.Collated(Term operand, String name) -> applyCollation(bindTerm(operand), name);
       case Term.Star _, Term.Row _ ->
           throw SqlException.createUnsupported("a row value that is neither compared nor printed");
       case Term.FieldSelection selection ->
@@ -127,7 +132,8 @@ final class ExpressionBinder {
           context.deferredValues.addMarkSubquery(
               QueryBinder.bindExistenceTest(scope, query), Constant.TRUE);
       case Term.Subquery(Query query) -> bindScalarSubquery(query, QueryBinder.Usage.COMPUTED);
-      case Term.ArraySubquery(Query query) -> bindArraySubquery(query);
+      case Term.ArraySubquery(Query query) ->
+          collectArray(bindOneColumn(query, QueryBinder.Usage.COMPUTED).projectValues(context));
       case Term.ArrayConstructor(List<Term> elements) -> {
         if (elements.isEmpty()) {
           throw new SqlException(
@@ -146,9 +152,33 @@ final class ExpressionBinder {
     };
   }
 
+  /** Lets COLLATE "C" on one of {@code terms} override the collations of the other operands. */
+  List<Expression> applyExplicitCollation(List<Term> terms, List<Expression> operands) {
+    return CollatedCalls.hasCollation(operands)
+            && terms.stream()
+                .anyMatch(
+                    term ->
+                        term instanceof Term.Collated(_, String name)
+                            && Collation.resolveName(name) == null)
+        ? operands.stream().map(operand -> applyCollation(operand, "C")).toList()
+        : operands;
+  }
+
+  List<Expression> bindOperands(List<Term> terms) {
+    return applyExplicitCollation(terms, bindTerms(terms));
+  }
+
+  private Expression applyCollation(Expression value, String name) {
+    if (Collation.resolveName(name) == null && !value.type().isCollatable()) {
+      return value;
+    }
+    Expression text = context.resolveUnknown(value);
+    return context.coerce(text, UserTypes.applyCollation(text.type(), name));
+  }
+
   private Expression bindTypeOf(Term term) {
-    SqlType type = new CompositeValues(scope, this).bindPrinted(term).type();
-    return new Constant(SqlType.REGTYPE, (long) PostgresTypes.getOid(type));
+    Expression value = new CompositeValues(scope, this).bindPrinted(term);
+    return new Constant(SqlType.REGTYPE, (long) new UserTypes(context).getDeclaredOid(value));
   }
 
   private Expression bindSubscript(Term container, Term subscriptTerm) {
@@ -195,8 +225,8 @@ final class ExpressionBinder {
     return relation;
   }
 
-  private Expression bindArraySubquery(Query query) {
-    Relation relation = bindOneColumn(query, QueryBinder.Usage.COMPUTED).projectValues(context);
+  /** Returns the array of the only column of a projected {@code relation}. */
+  Expression collectArray(Relation relation) {
     List<SqlType> orderTypes = relation.order().stream().map(key -> key.column().type()).toList();
     SqlType arrayType =
         AggregateRegistry.resolve(
@@ -249,7 +279,20 @@ final class ExpressionBinder {
               List.of(time));
     }
 
-    SqlType type = TypeResolver.resolveType(typeName);
+    UserTypes types = new UserTypes(context);
+    ColumnDescriptor declaration = types.resolveType(typeName);
+    Expression value = types.addChecks(bindBaseCast(operand, declaration.type()), declaration);
+    if (declaration.domainId() != null) {
+      value =
+          value instanceof Column(int id, String name, SqlType type)
+              ? new Column(id, name, type)
+              : value;
+      context.domainValues.put(value, declaration);
+    }
+    return value;
+  }
+
+  private Expression bindBaseCast(Term operand, SqlType type) {
     SqlType elementType = type.elementType();
     if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {
       List<Expression> values =
@@ -266,10 +309,12 @@ final class ExpressionBinder {
             : bindTerm(operand);
     Expression result =
         context.coerce(
-            value, ZeroBasedArrays.keepLowerBound(value.type(), type), CoercionContext.EXPLICIT);
+            value,
+            ZeroBasedArrays.keepLowerBound(value.type(), type).inheritCollation(value.type()),
+            CoercionContext.EXPLICIT);
     if (result instanceof Constant) {
       context.declaredValues.add(result);
-    } else if (!typeName.modifiers().isEmpty()) {
+    } else if (type.getScalarType().precision() >= 0) {
       // A cast to the derived type is omitted. Other uses of its operand stay undeclared.
       if (result instanceof Column(int id, String name, SqlType columnType)) {
         result = new Column(id, name, columnType);

@@ -3,6 +3,7 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
 import dev.convoy.plan.catalog.RowPolicy;
@@ -279,6 +280,9 @@ final class FromBinder {
     for (ColumnDescriptor column : table.columns()) {
       ordinals.add(columns.size());
       columns.add(context.ids.createColumn(column.name(), column.type()));
+      if (column.domainId() != null) {
+        context.domainValues.put(columns.getLast(), column);
+      }
     }
     TableDescriptor scanned = context.catalog.getScannedTable(table);
     if (withRowId) {
@@ -311,6 +315,10 @@ final class FromBinder {
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {
     Term.FunctionCall call = function.call();
+    Relation inlined = new FunctionInliner(functionScope).tryBindTable(function);
+    if (inlined != null) {
+      return inlined;
+    }
     Map<String, Term> jsonColumns = JsonCalls.splitColumns(function);
     boolean isParallelUnnest = call.name().equals("unnest") && call.arguments().size() > 1;
     List<Term> calls =
@@ -322,12 +330,20 @@ final class FromBinder {
     List<Expression> values =
         new ArrayList<>(functionScope.enterClause(Clause.FROM).bindTerms(calls));
     for (int index = 0; index < function.columnTypes().size(); index++) {
+      TypeName name = function.columnTypes().get(index);
+      UserTypes types = new UserTypes(context);
+      ColumnDescriptor column = types.resolveType(name);
+      // The member for an enum or domain is extracted as text.
       values.set(
           index,
-          context.coerce(
-              values.get(index),
-              TypeResolver.resolveType(function.columnTypes().get(index)),
-              CoercionContext.ASSIGNMENT));
+          types.addChecks(
+              context.coerce(
+                  values.get(index),
+                  column.type(),
+                  TypeResolver.isBuiltIn(name) || column.type().isCollatable()
+                      ? CoercionContext.ASSIGNMENT
+                      : CoercionContext.EXPLICIT),
+              column));
     }
     List<String> names =
         new ArrayList<>(

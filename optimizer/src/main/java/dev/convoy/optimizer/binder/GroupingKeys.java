@@ -178,7 +178,7 @@ final class GroupingKeys {
   @Nullable Column findKeyBySyntax(Term term) {
     Column key = keysByTerm.isEmpty() ? null : keysByTerm.get(term);
     if (key != null) {
-      context.timeLiterals.recordRepetition(Objects.requireNonNull(terms.get(key)), term);
+      context.textNormalizer.recordRepetition(Objects.requireNonNull(terms.get(key)), term);
     }
     return key;
   }

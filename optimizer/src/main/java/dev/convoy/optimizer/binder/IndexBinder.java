@@ -10,7 +10,10 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.EnumDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -32,6 +35,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.Strings;
+import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -139,7 +143,7 @@ public final class IndexBinder {
       EvaluationContext evaluation) {
     BindingContext context =
         new BindingContext(
-            new NoRelations(),
+            new NoRelations(table),
             evaluation,
             SqlFunctionProvider.NONE,
             Parameters.createValues(List.of()));
@@ -147,16 +151,18 @@ public final class IndexBinder {
     // Only a whole-row reference reads this column, because no identifier is empty.
     Column futureColumn = context.ids.createColumn("", SqlType.TEXT);
     Expression predicate =
-        Scope.createRoot(context)
-            .createBlock()
-            .withNamespace(
-                Namespace.createTable(
-                    table.name(),
-                    Stream.concat(FromBinder.getColumnNames(table).stream(), Stream.of(""))
-                        .toList(),
-                    ImmutableLists.concatenate(ownColumns, List.of(futureColumn))))
-            .enterClause(Clause.WHERE)
-            .bindCondition("WHERE", SqlParser.parseExpression(predicateSql));
+        context.textNormalizer.bindOtherText(
+            () ->
+                Scope.createRoot(context)
+                    .createBlock()
+                    .withNamespace(
+                        Namespace.createTable(
+                            table.name(),
+                            Stream.concat(FromBinder.getColumnNames(table).stream(), Stream.of(""))
+                                .toList(),
+                            ImmutableLists.concatenate(ownColumns, List.of(futureColumn))))
+                    .enterClause(Clause.WHERE)
+                    .bindCondition("WHERE", SqlParser.parseExpression(predicateSql)));
     if (context.deferredValues.containsDeferredValue(predicate)) {
       throw createSubqueryFailure();
     }
@@ -240,8 +246,37 @@ public final class IndexBinder {
     }
     return new BoundStatement.CreateIndex(
         table,
-        describeIndex(table, name, keyNames, create.includedNames(), create.predicateSql(), null)
+        describeIndex(
+                table,
+                name,
+                keyNames,
+                create.includedNames(),
+                normalizePredicate(table, create.predicateSql()),
+                null)
             .withNonce(ThreadLocalRandom.current().nextLong()));
+  }
+
+  /** Gives the enum values of a predicate the spelling that follows a rename. */
+  private @Nullable String normalizePredicate(TableDescriptor table, @Nullable String sql) {
+    if (sql == null) {
+      return null;
+    }
+    Term predicate = SqlParser.parseExpression(sql);
+    if (SyntaxTrees.streamNodes(predicate, Term.FunctionCall.class)
+        .anyMatch(
+            call ->
+                !context.catalog.listFunctions(call.name()).isEmpty()
+                    && (call.schema() != null
+                        || !FunctionRegistry.containsFunction(call.name())))) {
+      throw SqlException.createUnsupported("a SQL function in the predicate of an index");
+    }
+    if (RowExpressions.containsQuery(predicate)) {
+      return sql;
+    }
+    String normalized =
+        context.textNormalizer.makeAbsolute(
+            sql, () -> new RowExpressions(context, table).bindTerm(predicate, "index predicate"));
+    return ObjectReferences.listNames(normalized).isEmpty() ? sql : normalized;
   }
 
   private BoundStatement bindUniqueIndex(
@@ -264,7 +299,7 @@ public final class IndexBinder {
                         create.name(),
                         keyNames,
                         create.includedNames(),
-                        create.predicateSql(),
+                        normalizePredicate(table, create.predicateSql()),
                         false))));
   }
 
@@ -458,7 +493,17 @@ public final class IndexBinder {
   }
 
   /** The catalog of a predicate, in which only a subquery could name a relation. */
-  private record NoRelations() implements Catalog {
+  private record NoRelations(TableDescriptor table) implements Catalog {
+    /** Finds the enums of the table's columns. */
+    @Override
+    public Optional<RelationDescriptor> findRelation(String schema, String name) {
+      return table.getColumnTypes().stream()
+          .flatMap(type -> Stream.ofNullable(type.getScalarType().enumType()))
+          .filter(type -> type.schema().equals(schema) && type.name().equals(name))
+          .findFirst()
+          .map(EnumDescriptor::new);
+    }
+
     @Override
     public Optional<TableDescriptor> findTable(String schema, String name) {
       throw createSubqueryFailure();

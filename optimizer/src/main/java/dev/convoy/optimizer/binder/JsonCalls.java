@@ -123,7 +123,9 @@ final class JsonCalls {
               call.orderBy(),
               call.isWithinGroup(),
               call.filter(),
-              call.over()));
+              call.over(),
+              call.schema(),
+              call.argumentNames()));
     }
     return formatObjectNames(expressions.bindTerm(term));
   }
@@ -219,7 +221,10 @@ final class JsonCalls {
    * truncate text.
    */
   private static Term createField(Term object, String name, TypeName typeName) {
-    SqlType type = TypeResolver.resolveType(typeName);
+    SqlType type =
+        TypeResolver.isBuiltIn(typeName)
+            ? TypeResolver.resolveType(typeName)
+            : TypeResolver.resolveType(new TypeName("text", List.of(), typeName.isArray()));
     return new Term.TypeCast(
         new Term.FunctionCall(
             type.elementType() == null ? "convoy_json_field" : "convoy_json_array_field",

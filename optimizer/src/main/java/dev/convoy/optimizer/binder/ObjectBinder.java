@@ -4,6 +4,7 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -62,6 +63,43 @@ record ObjectBinder(BindingContext context) {
                         + name
                         + "\" is a system "
                         + (isSchema(name) ? "schema" : "table")));
+  }
+
+  /** As in PostgreSQL, TYPE also denotes a domain. */
+  Optional<RelationDescriptor> findTypeOrFunction(ObjectKind kind, QualifiedName name) {
+    return (kind == ObjectKind.FUNCTION
+            ? new FunctionBinder(context).findFunction(name)
+            : new UserTypes(context).findType(name))
+        .map(object -> kind == ObjectKind.TYPE ? object : checkKind(object, kind));
+  }
+
+  RelationDescriptor getTypeOrFunction(ObjectKind kind, QualifiedName name) {
+    SearchPath.checkSchemaExists(context.catalog, name.schema());
+    return findTypeOrFunction(kind, name)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    kind == ObjectKind.FUNCTION
+                        ? SqlState.UNDEFINED_FUNCTION
+                        : SqlState.UNDEFINED_OBJECT,
+                    kind + " \"" + name + "\" does not exist"));
+  }
+
+  String getPermanentSchema(QualifiedName name) {
+    String schema = context.searchPath.getCreationSchema(context.catalog, name);
+    if (!SchemaNames.isUserSchema(schema)) {
+      throw SqlException.createUnsupported("a temporary type or function");
+    }
+    return schema;
+  }
+
+  String getSchemaOfNewType(QualifiedName name) {
+    String schema = getPermanentSchema(name);
+    if (context.catalog.findRelation(schema, name.name()).isPresent()) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT, "type \"" + name.name() + "\" already exists");
+    }
+    return schema;
   }
 
   private Optional<RelationDescriptor> findObject(QualifiedName name) {
@@ -149,6 +187,24 @@ record ObjectBinder(BindingContext context) {
   BoundStatement bindRename(Statement.Rename rename) {
     String commandTag = "ALTER " + rename.kind().getKeywords();
     QualifiedName name = rename.name();
+    if (rename.kind().isTypeOrFunction()) {
+      RelationDescriptor object = getTypeOrFunction(rename.kind(), name);
+      QualifiedName target =
+          rename.changesSchema()
+              ? new QualifiedName(rename.newName(), object.name())
+              : new QualifiedName(object.schema(), rename.newName());
+      if (object instanceof FunctionDescriptor function) {
+        new FunctionBinder(context)
+            .checkRename(function, function.withName(target.getSchema(), target.name()));
+      }
+      return new BoundStatement.Rename(
+          object,
+          object instanceof FunctionDescriptor
+              ? getPermanentSchema(target)
+              : getSchemaOfNewType(target),
+          target.name(),
+          commandTag);
+    }
     if (rename.ifExists() && !containsObject(name)) {
       return skipMissing(commandTag, name);
     }
@@ -194,6 +250,10 @@ record ObjectBinder(BindingContext context) {
 
   BoundStatement bindComment(Statement.Comment comment) {
     QualifiedName name = comment.name();
+    if (comment.kind().isTypeOrFunction()) {
+      return new BoundStatement.Comment(
+          getTypeOrFunction(comment.kind(), name), CommentKeys.OBJECT, comment.text());
+    }
     if (comment.kind() == ObjectKind.INDEX && isIndex(name)) {
       RelationDescriptor.Table table = getIndexedTable(name);
       return new BoundStatement.Comment(

@@ -154,7 +154,7 @@ final class PolicyBinder {
     context.policies =
         (schema, name, view) ->
             provider.findPolicies(schema, name, view == null ? outerView : view);
-    Expression condition = context.timeLiterals.bindOtherText(() -> expressions.bindPolicy(sql));
+    Expression condition = context.textNormalizer.bindOtherText(() -> expressions.bindPolicy(sql));
     unusedColumns.forEach(context.usedColumns::remove);
     context.enclosingView = outerView;
     context.viewDependencies = dependencies;

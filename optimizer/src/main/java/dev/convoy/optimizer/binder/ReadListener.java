@@ -4,7 +4,10 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Is told each table and view that a statement names in a FROM clause. */
+/**
+ * Is told each table and view that a statement names in a FROM clause, and each user's type or
+ * function that it uses.
+ */
 public interface ReadListener {
   /**
    * {@code enclosingView} is the view whose definition has the name, or null for the statement

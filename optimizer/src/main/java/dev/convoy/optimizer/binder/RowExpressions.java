@@ -31,7 +31,8 @@ record RowExpressions(BindingContext context, TableDescriptor table, List<Column
 
   /** Returns a condition that is TRUE for the rows that violate {@code check}. */
   Expression bindViolation(TableConstraint.Check check) {
-    return new Not(bindCheck(parseCondition(check.conditionSql())));
+    return context.textNormalizer.bindOtherText(
+        () -> new Not(bindCheck(parseCondition(check.conditionSql()))));
   }
 
   private static Term parseCondition(String sql) {
@@ -54,7 +55,7 @@ record RowExpressions(BindingContext context, TableDescriptor table, List<Column
     int literalCount = context.relationLiteralCount;
     int sideEffectCount = context.sideEffectCount;
     String sql =
-        context.timeLiterals.makeAbsolute(
+        context.textNormalizer.makeAbsolute(
             conditionSql,
             () -> {
               if (Expressions.usesSequence(binding.apply(this))) {

@@ -161,7 +161,7 @@ final class SelectList {
       }
       if (value != null && scope.block().grouping.keys.isSameValue(value, key)) {
         if (item != null && item.equals(term)) {
-          scope.context().timeLiterals.recordRepetition(term, item);
+          scope.context().textNormalizer.recordRepetition(term, item);
         }
         return index;
       }
@@ -172,7 +172,7 @@ final class SelectList {
   private void recordRepetition(int index, Term term) {
     Term original = index < 0 ? null : terms.get(index);
     if (original != null) {
-      scope.context().timeLiterals.recordRepetition(original, term);
+      scope.context().textNormalizer.recordRepetition(original, term);
     }
   }
 

@@ -2,10 +2,12 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.DependencyGraph;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Answers questions about the views of a catalog, by binding their text. A converted catalog may
@@ -78,7 +81,9 @@ public final class StoredViews {
             .addDependents(
                 roots,
                 (dependent, relation) ->
-                    listDependencyIds(dependent).contains(relation.relationId()))
+                    relation instanceof RelationDescriptor.TypeOrFunction
+                        ? !DropBinder.survivesDrop(dependent, relation)
+                        : listDependencyIds(dependent).contains(relation.relationId()))
             .stream()
             .skip(roots.size())
             .toList();
@@ -205,8 +210,27 @@ public final class StoredViews {
       new DependencyGraph(catalog)
           .findRelations(listDependencyIds(object))
           .forEach(dependency -> addAfterDependencies(dependency, visitedIds, sorted));
+      List<RelationDescriptor> used = ObjectReferences.of(object).listObjects(catalog);
+      Stream.of(
+              catalog.findRelation(ObjectKind.NO_SCHEMA, object.schema()).stream().toList(),
+              used,
+              object.findQuery().isEmpty() || used.isEmpty()
+                  ? List.<RelationDescriptor>of()
+                  : listReadRelations(object))
+          .flatMap(List::stream)
+          .forEach(dependency -> addAfterDependencies(dependency, visitedIds, sorted));
       sorted.add(object);
     }
+  }
+
+  /** Includes the relations that the functions of a view read, to which it has no edges. */
+  private List<RelationDescriptor> listReadRelations(RelationDescriptor object) {
+    List<RelationDescriptor> relations = new ArrayList<>();
+    BindingContext context = createContext(catalog);
+    context.readListener =
+        (schema, name, _) -> catalog.findRelation(schema, name).ifPresent(relations::add);
+    var _ = object.findQuery().flatMap(view -> tryBinding(() -> bindView(context, view)));
+    return relations;
   }
 
   private BindingContext createContext(Catalog viewCatalog) {

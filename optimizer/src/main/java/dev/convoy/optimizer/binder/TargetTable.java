@@ -85,7 +85,7 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
   Expression bindDefault(int ordinal) {
     ColumnDescriptor column = descriptor.columns().get(ordinal);
     try {
-      return bindDefault(context, column);
+      return context.textNormalizer.bindOtherText(() -> bindDefault(context, column));
     } catch (SqlException failure) {
       throw new SqlException(
           failure.getState(),
@@ -96,14 +96,17 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
   }
 
   static Expression bindDefault(BindingContext context, ColumnDescriptor column) {
-    if (column.defaultSql() == null) {
+    String sql = new UserTypes(context).findDefault(column);
+    if (sql == null) {
       return new Constant(column.type(), null);
     }
     int literalCount = context.relationLiteralCount;
     Expression value =
-        Scope.createRoot(context)
-            .enterClause(Clause.VALUES)
-            .bindTerm(SqlParser.parseExpression(column.defaultSql()));
+        context.textNormalizer.bindDefinition(
+            () ->
+                Scope.createRoot(context)
+                    .enterClause(Clause.VALUES)
+                    .bindTerm(SqlParser.parseExpression(sql)));
     if (context.deferredValues.containsDeferredValue(value)) {
       throw SqlException.createUnsupported("a subquery in a DEFAULT expression");
     }

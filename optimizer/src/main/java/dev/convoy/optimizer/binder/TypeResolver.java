@@ -87,6 +87,11 @@ final class TypeResolver {
     return type.isArray() ? SqlType.createArray(elementType) : elementType;
   }
 
+  static boolean isBuiltIn(TypeName type) {
+    String name = getInternalName(type);
+    return PostgresTypes.findType(name).isPresent() || UNSUPPORTED_TYPES.contains(name);
+  }
+
   private static SqlType resolveBaseType(String name) {
     if (UNSUPPORTED_TYPES.contains(name)) {
       throw SqlException.createUnsupported("type " + name);

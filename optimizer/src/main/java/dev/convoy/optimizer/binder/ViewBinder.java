@@ -30,8 +30,11 @@ final class ViewBinder {
   static Relation bindStoredText(BindingContext context, ViewDescriptor view) {
     ViewDescriptor outerView = context.enclosingView;
     context.enclosingView = view;
+    if (outerView == null && context.catalog.findView(view.schema(), view.name()).isEmpty()) {
+      context.refreshedView = view;
+    }
     Relation relation =
-        context.timeLiterals.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
+        context.textNormalizer.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
     context.enclosingView = outerView;
     return view.isSecurityBarrier()
         ? relation.withPlan(Limit.createBarrier(relation.plan()))
@@ -119,7 +122,7 @@ final class ViewBinder {
             schema,
             name,
             relation.names(),
-            context.timeLiterals.makeAbsolute(
+            context.textNormalizer.makeAbsolute(
                 create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
             context.searchPath.schemas(),
             dependencies.listReferences(),

@@ -20,6 +20,7 @@ final class ViewDependencies {
   private final BindingContext context;
   private final @Nullable ViewDescriptor view;
   private final List<Reference> references = new ArrayList<>();
+  private final Set<Long> objectIds = new TreeSet<>();
 
   /**
    * {@code values} are the columns of {@code relation} in one FROM item, by ordinal; a literal has
@@ -42,16 +43,26 @@ final class ViewDependencies {
     return dependencies;
   }
 
+  void addObject(RelationDescriptor.TypeOrFunction object) {
+    if (isOwnText()) {
+      objectIds.add(object.relationId());
+    }
+  }
+
+  private boolean isOwnText() {
+    return context.enclosingFunctions.isEmpty() && Objects.equals(view, context.enclosingView);
+  }
+
   /** For a regclass literal. */
   void addLiteral(QualifiedName name) {
-    if (Objects.equals(context.enclosingView, view)) {
+    if (isOwnText()) {
       addValues(name, List.of());
     }
   }
 
   /** Returns what the query must read in place of {@code bound}, the table or view {@code name}. */
   Relation addReference(QualifiedName name, Relation bound) {
-    if (!Objects.equals(context.enclosingView, view)) {
+    if (!isOwnText()) {
       return bound;
     }
     Relation projected = bound.projectValues(context);
@@ -80,6 +91,7 @@ final class ViewDependencies {
           .filter(ordinal -> context.usedColumns.contains(reference.values().get(ordinal)))
           .forEach(ordinal -> usedIds.add(columnIds.get(ordinal)));
     }
+    objectIds.forEach(objectId -> columnIdsByRelation.put(objectId, Set.of()));
     return columnIdsByRelation.entrySet().stream()
         .map(
             entry ->

@@ -28,9 +28,16 @@ statement
     | CREATE SCHEMA ifNotExists? (identifier (AUTHORIZATION roleName)? | AUTHORIZATION roleName) # createSchema
     | CREATE UNLOGGED? SEQUENCE ifNotExists? qualifiedName sequenceOption* # createSequence
     | ALTER SEQUENCE ifExists? qualifiedName sequenceOption+ # alterSequence
-    | DROP objectKind ifExists? qualifiedNames (CASCADE | RESTRICT)? # drop
-    | ALTER (objectKind | INDEX) ifExists? ONLY? qualifiedName (RENAME TO | SET SCHEMA) identifier # rename
-    | COMMENT ON ((objectKind | INDEX | CONSTRAINT identifier ON) qualifiedName | COLUMN identifier (DOT label)+)
+    | CREATE TYPE qualifiedName AS ENUM OPEN (string (COMMA string)*)? CLOSE_PAREN (WITH optionList)? # createEnum
+    | ALTER TYPE qualifiedName (ADD VALUE ifNotExists? string ((BEFORE | AFTER) string)? | RENAME VALUE string TO string) # alterEnum
+    | CREATE DOMAIN qualifiedName AS? typeName columnConstraint* # createDomain
+    | ALTER DOMAIN qualifiedName (SET DEFAULT expression | DROP DEFAULT | (SET | DROP) NOT NULL | tableChange) # alterDomain
+    | CREATE (OR REPLACE)? FUNCTION qualifiedName parameters=parameterList
+      (RETURNS (TABLE columns=parameterList | SETOF? typeName))? functionOption*
+      (RETURN expression | BEGIN ATOMIC (query | RETURN expression) SEMICOLON END)? # createFunction
+    | DROP objectKind ifExists? qualifiedName parameterList? (COMMA qualifiedName parameterList?)* (CASCADE | RESTRICT)? # drop
+    | ALTER (objectKind | INDEX) ifExists? ONLY? qualifiedName parameterList? (RENAME TO | SET SCHEMA) identifier # rename
+    | COMMENT ON ((objectKind | INDEX | CONSTRAINT identifier ON) qualifiedName parameterList? | COLUMN identifier (DOT label)+)
       IS (string | NULL) # comment
     | TRUNCATE TABLE? ONLY? qualifiedNames ((RESTART | CONTINUE) IDENTITY)? (CASCADE | RESTRICT)? # truncate
     | LOCK TABLE? lockTarget (COMMA lockTarget)* (IN lockMode MODE)? NOWAIT? # lockTable
@@ -73,12 +80,12 @@ accessControlStatement
     | (GRANT privileges ON grantTarget TO | REVOKE privileges ON grantTarget FROM) roleNames (CASCADE | RESTRICT)? # grant
     | ALTER DEFAULT PRIVILEGES (FOR (ROLE | USER) owners=roleNames)? (IN SCHEMA identifiers)?
       (GRANT privileges ON TABLES TO | REVOKE privileges ON TABLES FROM) grantees=roleNames # alterDefaultPrivileges
-    | ALTER objectKind ifExists? ONLY? qualifiedName OWNER TO roleName # alterOwner
+    | ALTER objectKind ifExists? ONLY? qualifiedName parameterList? OWNER TO roleName # alterOwner
     | REASSIGN OWNED BY roleNames TO roleName # reassignOwned
     | DROP OWNED BY roleNames (CASCADE | RESTRICT)? # dropOwned
     ;
 
-objectKind: TABLE | MATERIALIZED? VIEW | SCHEMA | SEQUENCE;
+objectKind: TABLE | MATERIALIZED? VIEW | SCHEMA | SEQUENCE | TYPE | DOMAIN | FUNCTION;
 privileges: ALL PRIVILEGES? identifierList? | privilege (COMMA privilege)*;
 privilege: (SELECT | CREATE | REFERENCES | identifier) identifierList?;
 grantTarget: ALL (TABLES | SEQUENCES) IN SCHEMA identifiers | (SCHEMA | DATABASE) identifiers | (TABLE | SEQUENCE)? qualifiedNames;
@@ -139,7 +146,11 @@ indexKey: expression operatorClass=qualifiedName? (ASC | DESC)? (NULLS (FIRST | 
 
 tableElement: tableConstraint | columnDefinition | LIKE qualifiedName likeOption*;
 likeOption: (INCLUDING | EXCLUDING) (ALL | identifier);
-tableConstraint: (CONSTRAINT identifier)? (PRIMARY KEY identifierList | unique identifierList (INCLUDE identifierList)? | check notValid?) immediate*;
+tableConstraint: (CONSTRAINT identifier)? (PRIMARY KEY identifierList | unique identifierList (INCLUDE identifierList)? | check notValid?
+    | FOREIGN KEY identifierList reference) immediate*;
+reference: REFERENCES qualifiedName identifierList? referenceOption* (NOT ENFORCED)? notValid?;
+referenceOption: IDENTIFIER (FULL | IDENTIFIER) | NOT? DEFERRABLE | INITIALLY (IMMEDIATE | IDENTIFIER)
+    | ON (DELETE | UPDATE) (NO ACTION | RESTRICT | CASCADE | SET (NULL | DEFAULT));
 check: CHECK (OPEN expression CLOSE_PAREN | subquery) (NO INHERIT)?;
 unique: UNIQUE (NULLS DISTINCT)?;
 notValid: NOT VALID;
@@ -157,12 +168,24 @@ sequenceOption
     | SEQUENCE IDENTIFIER qualifiedName
     ;
 
+parameterList: OPEN (parameter (COMMA parameter)*)? CLOSE_PAREN;
+parameter: (IN | OUT | INOUT)? (typeName | identifier typeName) ((DEFAULT | EQUAL) expression)?;
+
+// Words such as STABLE and COST are identifiers.
+functionOption
+    : AS string
+    | LANGUAGE optionValue
+    | (CALLED | RETURNS NULL) ON NULL INPUT
+    | SET setting
+    | (NOT | SECURITY)? (IDENTIFIER | ROWS) NUMBER?
+    ;
+
 policyClauses: (TO roleNames)? (USING OPEN visible=expression CLOSE_PAREN)? (WITH CHECK OPEN writable=expression CLOSE_PAREN)?;
 immediate: NOT DEFERRABLE | INITIALLY IMMEDIATE;
 columnDefinition: identifier typeName columnConstraint*;
 
 columnConstraint
-    : (CONSTRAINT identifier)? (NOT? NULL | (PRIMARY KEY | unique) immediate* | check | identity | DEFAULT valueExpression | COLLATE qualifiedName)
+    : (CONSTRAINT identifier)? (NOT? NULL | (PRIMARY KEY | unique) immediate* | check | reference | identity | DEFAULT valueExpression | COLLATE qualifiedName)
     ;
 
 tableChange
@@ -339,7 +362,8 @@ primary
     | identifier (DOT label)* (DOT STAR)? # name
     ;
 
-functionCall: functionName open (STAR | (ALL | DISTINCT)? expressions orderBy?)? CLOSE_PAREN;
+functionCall: functionName open (STAR | namedArguments | (ALL | DISTINCT)? expressions (orderBy | COMMA namedArguments)?)? CLOSE_PAREN;
+namedArguments: identifier ARROW expression (COMMA identifier ARROW expression)*;
 functionName: identifier DOT label | plainIdentifier | LEFT | RIGHT;
 
 // A function's only argument may be a subquery, which makes its parenthesis look like the start of a query.
@@ -353,7 +377,7 @@ baseType
     | qualifiedName typeModifiers?
     ;
 
-literalType: multiWordType | identifier;
+literalType: multiWordType | qualifiedName;
 
 multiWordType
     : DOUBLE PRECISION
@@ -410,6 +434,7 @@ unreservedWord
     | ACCESS | EXCLUSIVE | LOCK | MODE | NOWAIT | SHARE | EXCLUDING | INCLUDING | MATCHED | MERGE
     | IMMEDIATE | INHERIT | INITIALLY | TYPE | VALIDATE
     | ALWAYS | CACHE | CYCLE | GENERATED | INCREMENT | MAXVALUE | MINVALUE | OVERRIDING | SEQUENCE | SEQUENCES | VALUE
+    | ACTION | ENFORCED | AFTER | ATOMIC | BEFORE | CALLED | DOMAIN | ENUM | FUNCTION | INOUT | INPUT | LANGUAGE | OUT | RETURN | RETURNS | SETOF
     ;
 
 // Tokens
@@ -464,6 +489,9 @@ COMMENT: 'COMMENT'; REFRESH: 'REFRESH';
 IMMEDIATE: 'IMMEDIATE'; INHERIT: 'INHERIT'; INITIALLY: 'INITIALLY'; TYPE: 'TYPE'; VALIDATE: 'VALIDATE';
 ALWAYS: 'ALWAYS'; CACHE: 'CACHE'; CYCLE: 'CYCLE'; GENERATED: 'GENERATED'; INCREMENT: 'INCREMENT'; MAXVALUE: 'MAXVALUE';
 MINVALUE: 'MINVALUE'; OVERRIDING: 'OVERRIDING'; SEQUENCE: 'SEQUENCE'; SEQUENCES: 'SEQUENCES'; VALUE: 'VALUE';
+ACTION: 'ACTION'; ENFORCED: 'ENFORCED';
+AFTER: 'AFTER'; ATOMIC: 'ATOMIC'; BEFORE: 'BEFORE'; CALLED: 'CALLED'; DOMAIN: 'DOMAIN'; ENUM: 'ENUM'; FUNCTION: 'FUNCTION';
+INOUT: 'INOUT'; INPUT: 'INPUT'; LANGUAGE: 'LANGUAGE'; OUT: 'OUT'; RETURN: 'RETURN'; RETURNS: 'RETURNS'; SETOF: 'SETOF';
 
 OPEN: '(';
 CLOSE_PAREN: ')';
@@ -474,6 +502,7 @@ SEMICOLON: ';';
 DOT: '.';
 COLON: ':';
 DOUBLE_COLON: '::';
+ARROW: '=>' | ':=';
 PLUS: '+';
 MINUS: '-';
 STAR: '*';

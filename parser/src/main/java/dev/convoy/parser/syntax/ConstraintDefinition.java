@@ -24,4 +24,12 @@ public sealed interface ConstraintDefinition {
       @Nullable String predicateSql,
       boolean isConstraint)
       implements ConstraintDefinition {}
+
+  /** FOREIGN KEY with NOT ENFORCED. Empty {@code referencedNames} stand for the primary key. */
+  record ForeignKey(
+      @Nullable String name,
+      List<String> columnNames,
+      QualifiedName referencedTable,
+      List<String> referencedNames)
+      implements ConstraintDefinition {}
 }

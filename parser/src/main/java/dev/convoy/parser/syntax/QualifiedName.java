@@ -6,10 +6,18 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The name of an object in a schema, or of a schema. */
-public record QualifiedName(@Nullable String schema, String name) {
+/**
+ * The name of an object in a schema, or of a schema. {@code parameterTypes} selects an overload of
+ * a function.
+ */
+public record QualifiedName(
+    @Nullable String schema, String name, @Nullable List<TypeName> parameterTypes) {
   /** The alias of the session's schema for temporary tables. */
   public static final String TEMPORARY_SCHEMA = "pg_temp";
+
+  public QualifiedName(@Nullable String schema, String name) {
+    this(schema, name, null);
+  }
 
   /** For a name that has been resolved. */
   public String getSchema() {

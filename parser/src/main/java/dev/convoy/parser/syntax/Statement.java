@@ -133,6 +133,45 @@ public sealed interface Statement {
   record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade)
       implements Bindable {}
 
+  /** CREATE TYPE AS ENUM. */
+  record CreateEnum(QualifiedName name, List<String> labels, List<Option> options)
+      implements Bindable {}
+
+  /** ALTER TYPE with ADD VALUE. */
+  record AddEnumLabel(
+      QualifiedName name,
+      String label,
+      boolean ifNotExists,
+      @Nullable String neighbor,
+      boolean isAfter)
+      implements Bindable {}
+
+  /** ALTER TYPE with RENAME VALUE. */
+  record RenameEnumLabel(QualifiedName name, String label, String newLabel) implements Bindable {}
+
+  /** CREATE DOMAIN, as the definition of a column called value. */
+  record CreateDomain(
+      QualifiedName name, ColumnDefinition value, List<ConstraintDefinition> constraints)
+      implements Bindable {}
+
+  /** ALTER DOMAIN, as a change of a column called value. */
+  record AlterDomain(QualifiedName name, TableChange change) implements Bindable {}
+
+  /** CREATE FUNCTION. {@code resultType} is null without RETURNS, and with RETURNS TABLE. */
+  record CreateFunction(
+      QualifiedName name,
+      boolean orReplace,
+      List<ColumnDefinition> parameters,
+      List<ColumnDefinition> outputs,
+      @Nullable TypeName resultType,
+      boolean returnsSet,
+      String querySql,
+      boolean isStrict,
+      String volatility,
+      boolean hasStandardBody,
+      @Nullable String searchPath)
+      implements Bindable {}
+
   /** CREATE MATERIALIZED VIEW. */
   record CreateMaterializedView(CreateTableAs table, String querySql) implements Bindable {}
 

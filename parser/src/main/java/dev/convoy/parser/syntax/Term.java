@@ -116,7 +116,10 @@ public sealed interface Term {
   /** CAST, {@code ::} or a typed literal. */
   record TypeCast(Term operand, TypeName type) implements Term {}
 
-  /** A scalar, aggregate or window call. {@code count(*)} has {@code isStar} and no arguments. */
+  /**
+   * A scalar, aggregate or window call. {@code count(*)} has {@code isStar} and no arguments.
+   * {@code argumentNames} belong to the last arguments.
+   */
   record FunctionCall(
       String name,
       List<Term> arguments,
@@ -125,10 +128,12 @@ public sealed interface Term {
       List<SortItem> orderBy,
       boolean isWithinGroup,
       @Nullable Term filter,
-      @Nullable WindowDefinition over)
+      @Nullable WindowDefinition over,
+      @Nullable String schema,
+      List<String> argumentNames)
       implements Term {
     public FunctionCall(String name, List<Term> arguments) {
-      this(name, arguments, false, false, List.of(), false, null, null);
+      this(name, arguments, false, false, List.of(), false, null, null, null, List.of());
     }
   }
 }

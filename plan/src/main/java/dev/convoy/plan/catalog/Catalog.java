@@ -114,4 +114,14 @@ public interface Catalog {
         ? indexes
         : indexes.stream().filter(IndexDescriptor::isUnique).toList();
   }
+
+  /** Returns the user's functions of all schemas that are called {@code name}. */
+  default List<FunctionDescriptor> listFunctions(String name) {
+    return List.of();
+  }
+
+  /** Returns the ids of the other tables that have a foreign key to {@code relationId}. */
+  default List<Long> listReferencingIds(long relationId) {
+    return List.of();
+  }
 }

@@ -66,4 +66,14 @@ public interface ForwardingCatalog extends Catalog {
   default List<RelationDescriptor.Table> listTablesWithDefault(RelationDescriptor sequence) {
     return catalog().listTablesWithDefault(sequence);
   }
+
+  @Override
+  default List<FunctionDescriptor> listFunctions(String name) {
+    return catalog().listFunctions(name);
+  }
+
+  @Override
+  default List<Long> listReferencingIds(long relationId) {
+    return catalog().listReferencingIds(relationId);
+  }
 }

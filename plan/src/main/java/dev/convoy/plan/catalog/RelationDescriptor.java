@@ -127,6 +127,23 @@ public sealed interface RelationDescriptor {
     }
   }
 
+  /** An object without columns, to which other definitions have {@link ObjectReferences}. */
+  @Tag("TypeOrFunction")
+  sealed interface TypeOrFunction extends RelationDescriptor
+      permits EnumDescriptor, DomainDescriptor, FunctionDescriptor {
+    @Override
+    default List<Integer> columnIds() {
+      return List.of();
+    }
+
+    @Override
+    default List<String> columnNames() {
+      return List.of();
+    }
+
+    TypeOrFunction withId(long relationId);
+  }
+
   /** What makes a table a materialized view. {@code query} has the names of the table. */
   @Tag("Materialization")
   record Materialization(

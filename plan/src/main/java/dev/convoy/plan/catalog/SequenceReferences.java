@@ -100,16 +100,6 @@ public final class SequenceReferences {
                                 : Objects.requireNonNull(column.defaultSql())
                                     .replace(formatCall(sequence), formatCall(renamed))))
             .toList();
-    return new TableDescriptor(
-        table.tableId(),
-        table.schema(),
-        table.name(),
-        columns,
-        table.distribution(),
-        table.shardKey(),
-        table.primaryKey(),
-        table.sortKey(),
-        table.history(),
-        table.primaryKeyName());
+    return table.withColumns(columns);
   }
 }

@@ -3,7 +3,9 @@ package dev.convoy.plan.catalog;
 import dev.convoy.types.Tag;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rule for the rows of a table that shards need not know, and that is therefore not in the {@link
@@ -81,6 +83,57 @@ public sealed interface TableConstraint {
     @Override
     public RowSecurity withName(String newName) {
       throw new UnsupportedOperationException("row security has no name");
+    }
+  }
+
+  /**
+   * A foreign key that is not enforced, and that the optimizer ignores. It counts as dropped once
+   * the referenced key is gone.
+   *
+   * @param referencedId the relation id of the referenced table; null for the constraint's own
+   *     table
+   */
+  @Tag("ForeignKey")
+  record ForeignKey(
+      long constraintId,
+      String name,
+      List<String> columnNames,
+      @Nullable Long referencedId,
+      List<Integer> referencedColumnIds)
+      implements TableConstraint {
+    @Override
+    public ForeignKey withName(String newName) {
+      return new ForeignKey(constraintId, newName, columnNames, referencedId, referencedColumnIds);
+    }
+
+    /**
+     * Returns nothing if the referenced table has no primary or unique key on exactly those
+     * columns.
+     */
+    public Optional<RelationDescriptor.Table> findReferencedTable(
+        Catalog catalog, RelationDescriptor.Table ownTable) {
+      return (referencedId == null
+              ? Optional.of(ownTable)
+              : catalog.findRelation(referencedId).map(RelationDescriptor.Table.class::cast))
+          .filter(
+              table ->
+                  matchesKey(table, table.descriptor().primaryKey())
+                      || catalog.listUniqueIndexes(table.descriptor().tableId()).stream()
+                          .anyMatch(index -> matchesIndex(table, index)));
+    }
+
+    public boolean matchesIndex(RelationDescriptor.Table table, IndexDescriptor index) {
+      return index.isUnique()
+          && index.getWrittenPredicate() == null
+          && matchesKey(table, index.getKeyOrdinals());
+    }
+
+    public boolean matchesKey(RelationDescriptor.Table table, List<Integer> keyOrdinals) {
+      return keyOrdinals.stream()
+          .map(table.columnIds()::get)
+          .sorted()
+          .toList()
+          .equals(referencedColumnIds.stream().sorted().toList());
     }
   }
 }

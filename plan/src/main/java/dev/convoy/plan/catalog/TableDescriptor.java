@@ -150,4 +150,18 @@ public record TableDescriptor(
             : Collections.binarySearch(history.storedOrdinals(), storedOrdinal);
     return ordinal >= 0 ? columns.get(ordinal).type() : getHistory().types().get(storedOrdinal);
   }
+
+  public TableDescriptor withColumns(List<ColumnDescriptor> newColumns) {
+    return new TableDescriptor(
+        tableId,
+        schema,
+        name,
+        newColumns,
+        distribution,
+        shardKey,
+        primaryKey,
+        sortKey,
+        history,
+        primaryKeyName);
+  }
 }

@@ -58,6 +58,12 @@ public final class ExpressionFactory {
 
   /** Calls a function or operator. Raises 42883 or 42725. */
   public Expression createCall(String name, List<Expression> arguments) {
+    return CollatedCalls.hasCollation(arguments)
+        ? new CollatedCalls(this).createCall(name, arguments)
+        : createPlainCall(name, arguments);
+  }
+
+  Expression createPlainCall(String name, List<Expression> arguments) {
     Expression lookup = nameCasts.tryCreateLookup(name, arguments);
     if (lookup != null) {
       return lookup;

@@ -287,7 +287,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     PreparedQuery query =
         new PreparedQuery(
             statements.isEmpty() ? null : statements.getFirst(),
-            ParameterDecoder.readTypes(message));
+            ParameterDecoder.readTypes(message, session));
     query.setDefinitionContext(session.getFormatContext());
     session.checkAllowed(query);
     boolean isAnalysisDeferred = query.isAnalyzedAtParse() && "BD".indexOf(peekNextType()) >= 0;

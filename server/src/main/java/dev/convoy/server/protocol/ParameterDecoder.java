@@ -8,7 +8,6 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.BinaryFormat;
-import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.format.TextFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the parameter types of a Parse message and the parameter values of a Bind message. */
 record ParameterDecoder(Session session, MessageDecoder decoder) {
-  static List<SqlType> readTypes(Message message) {
+  static List<SqlType> readTypes(Message message, Session session) {
     return Stream.generate(message::readInt)
         .limit(message.readUnsignedShort())
-        .map(PostgresTypes::getType)
+        .map(session::resolveType)
         .toList();
   }
 
@@ -53,7 +52,7 @@ record ParameterDecoder(Session session, MessageDecoder decoder) {
           && query.getParameterType(parameters.size()).kind() == TypeKind.UNKNOWN) {
         typeInference.run();
       }
-      SqlType type = query.getParameterType(parameters.size());
+      SqlType type = session.refreshType(query.getParameterType(parameters.size()));
       try {
         parameters.add(
             decoder.decodeValue(

@@ -165,7 +165,7 @@ final class PipelineLookahead {
     if (parsed == null) {
       return false;
     }
-    PreparedQuery query = new PreparedQuery(parsed, ParameterDecoder.readTypes(message));
+    PreparedQuery query = new PreparedQuery(parsed, ParameterDecoder.readTypes(message, session));
     queriesByName.put(name, query);
     return query.isRowWrite();
   }

@@ -264,6 +264,8 @@ final class DataStatementRunner {
       case BoundStatement.Drop drop -> new ObjectWriter(context).dropObjects(drop);
       case BoundStatement.CreateSchema create ->
           new ObjectWriter(context).createSchema(create.statement());
+      case BoundStatement.CreateObject create ->
+          new ObjectWriter(context).createObject(create.object());
       case BoundStatement.CreateSequence create ->
           new SequenceWriter(context).createSequence(create.sequence());
       case BoundStatement.ObjectChange change -> new ObjectWriter(context).changeObject(change);

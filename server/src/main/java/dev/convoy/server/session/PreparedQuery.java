@@ -12,7 +12,6 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.PostgresTypes;
-import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
@@ -154,16 +153,20 @@ public final class PreparedQuery {
 
   /** Raises 0A000 if the client may have been told other column names or types before. */
   void checkResultColumns(ResultColumns columns) {
-    ResultColumns current =
-        new ResultColumns(
-            columns.names(), columns.types().stream().map(TypeCoercion::removeModifiers).toList());
-    if (describedColumns != null && !describedColumns.equals(current)) {
+
+    if (describedColumns != null
+        && !(describedColumns.names().equals(columns.names())
+            && listTypeOids(describedColumns).equals(listTypeOids(columns)))) {
       throw SqlException.createDetailed(
           SqlState.FEATURE_NOT_SUPPORTED,
           "cached plan must not change result type",
           new ErrorDetail.ChangedResultType());
     }
-    describedColumns = current;
+    describedColumns = columns;
+  }
+
+  private static List<Integer> listTypeOids(ResultColumns columns) {
+    return columns.types().stream().map(PostgresTypes::getOid).toList();
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.convoy.server.session;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -22,7 +21,9 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
     PreparedQuery query =
         new PreparedQuery(
             parsed.withStatement(prepare.statement()),
-            prepare.parameterTypes().stream().map(Binder::resolveType).toList());
+            session.withBinder(
+                binder ->
+                    prepare.parameterTypes().stream().map(binder::resolveParameterType).toList()));
     query.setDefinitionContext(session.getFormatContext());
     var _ = session.analyzeQuery(query);
     objects.addPreparedQuery(prepare.name(), query);
@@ -85,7 +86,8 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
             IntStream.range(0, types.size())
                 .mapToObj(
                     index ->
-                        binder.evaluateArgument(execute.arguments().get(index), types.get(index)))
+                        binder.evaluateArgument(
+                            execute.arguments().get(index), binder.refreshType(types.get(index))))
                 .toList());
   }
 

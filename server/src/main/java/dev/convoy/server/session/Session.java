@@ -29,6 +29,8 @@ import dev.convoy.server.system.UnimplementedNames;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.format.ObjectDirectory;
+import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.format.Strings;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
@@ -555,5 +557,19 @@ public final class Session implements AutoCloseable {
       controlRunner.resetSetting(null);
       controlRunner.resetSetting(Setting.ROLE.getParameterName());
     }
+  }
+
+  /** Returns the type of a parameter that a Parse message declares. */
+  public SqlType resolveType(int oid) {
+    return oid < ObjectDirectory.FIRST_USER_OID
+        ? PostgresTypes.getType(oid)
+        : withBinder(binder -> binder.resolveParameterType(oid));
+  }
+
+  /** See {@link Binder#refreshType}. */
+  public SqlType refreshType(SqlType type) {
+    return type.getScalarType().enumType() == null
+        ? type
+        : withBinder(binder -> binder.refreshType(type));
   }
 }

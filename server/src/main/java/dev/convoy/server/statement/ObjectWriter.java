@@ -8,9 +8,11 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.DropBinder;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
@@ -21,12 +23,16 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.BatchSource;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,6 +65,39 @@ public record ObjectWriter(StatementContext context) {
     return new StatementResult.Command("CREATE SCHEMA");
   }
 
+  public StatementResult createObject(RelationDescriptor.TypeOrFunction object) {
+    checkBody(object);
+    new SchemaPreconditions(context).requireSchema(object.schema());
+    new AccessStore(context.transaction())
+        .addObject(
+            context.transaction().createObject(object::withId),
+            AccessControlList.create(context.authorizer().getRoleName(), Map.of()));
+    return new StatementResult.Command("CREATE " + object.getKind().getKeywords());
+  }
+
+  private void checkBody(RelationDescriptor object) {
+    if (object instanceof FunctionDescriptor function
+        && context.settings().isEnabled(Setting.CHECK_FUNCTION_BODIES)) {
+      context.createBinder().checkBody(function);
+    }
+  }
+
+  private void validateRows(BoundStatement.Validation validation) {
+    context.transaction().getLocks().requireLatestRows(validation.table());
+    try (BatchSource source = new QueryRunner(context).openQuery(validation.query())) {
+      var _ = source.readBatch();
+    }
+  }
+
+  private void replaceObject(RelationDescriptor object) {
+    context
+        .transaction()
+        .addPrecondition(
+            SchemaChange.RequireDefinition.of(
+                context.getCatalog().findRelation(object.relationId()).orElseThrow()));
+    context.transaction().changeSchema(new SchemaChange.ReplaceObject(object));
+  }
+
   private boolean containsSchema(String name) {
     return SchemaNames.isSystemSchema(name)
         || context.getCatalog().findRelation(ObjectKind.NO_SCHEMA, name).isPresent();
@@ -77,14 +116,37 @@ public record ObjectWriter(StatementContext context) {
 
   public StatementResult dropObjects(BoundStatement.Drop drop) {
     drop.notices().forEach(context::sendNotice);
+    SchemaWriter tables = new SchemaWriter(context);
+    Set<RelationDescriptor> objects = new LinkedHashSet<>();
+    List<BoundStatement> alterations =
+        DropBinder.listAlteredObjects(context.getCatalog(), drop.objects()).stream()
+            .map(object -> context.createBinder().bindCascade(object, drop.objects()))
+            .toList();
+    for (BoundStatement.AlterTable alter :
+        Iterables.filter(alterations, BoundStatement.AlterTable.class)) {
+      tables.prepareAlteration(alter);
+      objects.addAll(alter.dependents().objects());
+      context.sendNotice("drop cascades to parts of table " + alter.oldTable().name());
+    }
+    objects.addAll(drop.objects());
+    if (!objects.isEmpty()) {
+      removeObjects(List.copyOf(objects));
+    }
+    Iterables.filter(alterations, BoundStatement.AlterTable.class).forEach(tables::applyAlteration);
+    Iterables.filter(alterations, BoundStatement.AlterDomain.class)
+        .forEach(alter -> replaceObject(alter.object()));
+    return new StatementResult.Command(drop.commandTag());
+  }
+
+  private void removeObjects(List<RelationDescriptor> objects) {
     SchemaPreconditions preconditions = new SchemaPreconditions(context);
-    preconditions.prepareChange(drop.objects());
-    preconditions.requireDependents(drop.objects());
-    dropDependentPolicies(drop.objects());
-    for (RelationDescriptor object : drop.objects()) {
+    preconditions.prepareChange(objects);
+    preconditions.requireDependents(objects);
+    dropDependentPolicies(objects);
+    for (RelationDescriptor object : objects) {
       if (object instanceof RelationDescriptor.Table table) {
         recordRemoval(table);
-        context.transaction().dropTable(removeDefaults(table.descriptor(), drop.objects()));
+        context.transaction().dropTable(removeDefaults(table.descriptor(), objects));
         context.residentTables().removeTable(table.descriptor());
       } else {
         context.transaction().addPrecondition(SchemaChange.RequireName.of(object));
@@ -94,7 +156,6 @@ public record ObjectWriter(StatementContext context) {
             .changeSchema(new SchemaChange.DropObject(object.relationId(), object.name()));
       }
     }
-    return new StatementResult.Command(drop.commandTag());
   }
 
   /** Returns {@code table} as it is once the sequences among {@code droppedObjects} are gone. */
@@ -152,13 +213,17 @@ public record ObjectWriter(StatementContext context) {
             if (object instanceof RelationDescriptor.Sequence sequence) {
               new SequenceWriter(context).checkReplacement(sequence);
             }
-            context
-                .transaction()
-                .addPrecondition(
-                    SchemaChange.RequireDefinition.of(
-                        context.getCatalog().findRelation(object.relationId()).orElseThrow()));
-            context.transaction().changeSchema(new SchemaChange.ReplaceObject(object));
+            checkBody(object);
+            replaceObject(object);
             yield commandTag;
+          }
+          case BoundStatement.AlterDomain alter -> {
+            new SchemaPreconditions(context)
+                .prepareRedefinition(
+                    context.getCatalog().findRelation(alter.object().relationId()).orElseThrow());
+            alter.validations().forEach(this::validateRows);
+            replaceObject(alter.object());
+            yield "ALTER DOMAIN";
           }
           case BoundStatement.Comment comment -> {
             changeComments(

@@ -52,6 +52,10 @@ record PrivilegeChecker(
     if (enclosingView == null) {
       checkUsage(schema);
     }
+    if (catalog.findRelation(schema, name).orElse(null)
+        instanceof RelationDescriptor.TypeOrFunction) {
+      return;
+    }
     if (statement instanceof Statement.CreateView) {
       // The privileges of the view's owner are checked when the view is read.
       return;
@@ -170,6 +174,7 @@ record PrivilegeChecker(
           authorizer.checkOwner(Securable.ofRelation(create.view().schema(), create.view().name()));
       case BoundStatement.CreateTable create -> checkCreation(create.table().schema());
       case BoundStatement.CreateView create -> checkCreation(create.view().schema());
+      case BoundStatement.CreateObject create -> checkCreation(create.object().schema());
       case BoundStatement.CreateSequence create -> checkCreation(create.sequence().schema());
       case BoundStatement.AlterTable alter -> checkOwner(alter.oldTable());
       case BoundStatement.CreateIndex create -> checkOwner(create.table());

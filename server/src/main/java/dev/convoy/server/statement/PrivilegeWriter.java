@@ -131,8 +131,12 @@ record PrivilegeWriter(
     Securable object =
         alter.kind() == ObjectKind.SCHEMA
             ? getSchema(alter.relation().name())
-            : getRelation(alter.relation());
+            : alter.kind().isTypeOrFunction()
+                ? Securable.of(
+                    context.createBinder().getTypeOrFunction(alter.kind(), alter.relation()))
+                : getRelation(alter.relation());
     if (alter.kind() != ObjectKind.TABLE
+        && !alter.kind().isTypeOrFunction()
         && store
                 .readRelations()
                 .findRelation(object.schema(), object.name())
@@ -258,6 +262,7 @@ record PrivilegeWriter(
           schemas.stream()
               .map(this::getSchema)
               .flatMap(schema -> store.readRelations().listMembers(schema.name()).stream())
+              .filter(member -> !member.getKind().isTypeOrFunction())
               .filter(member -> (member.getKind() == ObjectKind.SEQUENCE) == areSequences)
               .map(Securable::of)
               .toList();

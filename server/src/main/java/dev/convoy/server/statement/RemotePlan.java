@@ -9,6 +9,7 @@ import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
@@ -43,6 +44,10 @@ record RemotePlan(
   static String computeDigest(List<RelationRead> reads, Catalog catalog) {
     ByteWriter bytes = new ByteWriter();
     for (RelationRead read : reads) {
+      catalog
+          .findRelation(read.schema(), read.name())
+          .filter(RelationDescriptor.TypeOrFunction.class::isInstance)
+          .ifPresent(object -> RecordCodec.write(object, bytes));
       catalog
           .findView(read.schema(), read.name())
           .ifPresent(view -> RecordCodec.write(view, bytes));

@@ -10,6 +10,7 @@ import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.DropBinder;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -59,6 +60,17 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
           BoundStatement.Skipped _ ->
           listNamedTarget();
       case BoundStatement.CreateTable create -> createSchemaLock(create.table().schema());
+      case BoundStatement.CreateObject create -> createSchemaLock(create.object().schema());
+      case BoundStatement.AlterDomain alter ->
+          Stream.concat(
+              createObjectLocks(context, List.of(alter.object()), LockMode.EXCLUSIVE),
+              createLocks(
+                  context,
+                  alter.validations().stream()
+                      .map(validation -> CatalogContents.Name.of(validation.table())),
+                  ACCESS_EXCLUSIVE));
+      case BoundStatement.Replace(RelationDescriptor.TypeOrFunction object, _) ->
+          createObjectLocks(context, List.of(object), LockMode.EXCLUSIVE);
       case BoundStatement.CreateSequence create -> createSchemaLock(create.sequence().schema());
       case BoundStatement.CreateView create ->
           Stream.concat(
@@ -108,7 +120,9 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
       case BoundStatement.Drop drop ->
           createObjectLocks(
               context,
-              drop.objects().stream()
+              Stream.concat(
+                      drop.objects().stream(),
+                      DropBinder.listAlteredObjects(context.getCatalog(), drop.objects()).stream())
                   .sorted(Comparator.comparing(object -> object.getKind() != ObjectKind.SCHEMA))
                   .toList(),
               ACCESS_EXCLUSIVE);

@@ -4,9 +4,12 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DependencyGraph;
+import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.types.ObjectKind;
@@ -82,6 +85,20 @@ final class SchemaPreconditions {
     requireDefinitions(
         graph.findRelations(
             dependencies.stream().map(RelationDescriptor.Dependency::relationId).toList()));
+  }
+
+  /** For a table whose rows are checked against the current constraints of its domains. */
+  void requireDomains(TableDescriptor table) {
+    table.columns().forEach(this::requireDomain);
+  }
+
+  private void requireDomain(ColumnDescriptor column) {
+    DomainDescriptor.findDomain(catalog, column)
+        .ifPresent(
+            domain -> {
+              requireDefinitions(List.of(domain));
+              requireDomain(domain.value());
+            });
   }
 
   /** For a statement that would have had another effect if {@code name} had been in use. */

@@ -47,6 +47,7 @@ public record SchemaWriter(StatementContext context) {
     }
     SchemaPreconditions preconditions = new SchemaPreconditions(context);
     preconditions.requireSchema(table.schema());
+    preconditions.requireDomains(table);
     TableDescriptor created = context.transaction().createTable(table);
     if (materialization != null) {
       preconditions.prepareRead(materialization.dependencies());
@@ -172,20 +173,33 @@ public record SchemaWriter(StatementContext context) {
   }
 
   public StatementResult alterTable(BoundStatement.AlterTable alter, String commandTag) {
-    Transaction transaction = context.transaction();
-    RelationDescriptor.Table relation =
-        (RelationDescriptor.Table)
-            context
-                .getCatalog()
-                .findRelation(alter.oldTable().schema(), alter.oldTable().name())
-                .orElseThrow();
+    prepareAlteration(alter);
+    var _ = new ObjectWriter(context).dropObjects(alter.dependents());
+    applyAlteration(alter);
+    return new StatementResult.Command(commandTag);
+  }
+
+  private RelationDescriptor.Table getRelation(TableDescriptor table) {
+    return (RelationDescriptor.Table)
+        context.getCatalog().findRelation(table.schema(), table.name()).orElseThrow();
+  }
+
+  /** Adds the preconditions of {@code alter}. */
+  void prepareAlteration(BoundStatement.AlterTable alter) {
+    RelationDescriptor.Table relation = getRelation(alter.oldTable());
     SchemaPreconditions preconditions = new SchemaPreconditions(context);
     preconditions.prepareChange(List.of(relation));
+    preconditions.requireDomains(alter.newTable());
     if (changesColumn(alter, ColumnDescriptor::type)
         || !alter.newTable().primaryKey().equals(alter.oldTable().primaryKey())) {
       preconditions.prepareRedefinition(relation);
-      var _ = new ObjectWriter(context).dropObjects(alter.dependents());
     }
+  }
+
+  /** Call it once the dependents of {@code alter} are dropped. */
+  void applyAlteration(BoundStatement.AlterTable alter) {
+    Transaction transaction = context.transaction();
+    RelationDescriptor.Table relation = getRelation(alter.oldTable());
     if (changesColumn(alter, ColumnDescriptor::name)) {
       recordRemoval(alter.oldTable());
     }
@@ -233,7 +247,6 @@ public record SchemaWriter(StatementContext context) {
                       .toList());
       context.residentTables().removeTable(alter.oldTable());
     }
-    return new StatementResult.Command(commandTag);
   }
 
   private void createIndexes(TableDescriptor table, List<IndexDescriptor> indexes) {

@@ -12,6 +12,7 @@ sealed class WriteTarget permits ResidentTarget {
   final StatementContext context;
   final TableDescriptor table;
   private @Nullable CheckEnforcer enforcer;
+  private List<DomainEnforcer> domainEnforcers = List.of();
 
   WriteTarget(StatementContext context, TableDescriptor table) {
     this.context = context;
@@ -27,9 +28,16 @@ sealed class WriteTarget permits ResidentTarget {
   /** Call before the first change. */
   void setChecks(List<TableConstraint.Check> checks) {
     enforcer = checks.isEmpty() ? null : new CheckEnforcer(context, table, checks);
+    if (table.columns().stream().anyMatch(column -> column.domainId() != null)) {
+      domainEnforcers =
+          context.createBinder().bindDomainChecks(table).stream()
+              .map(check -> new DomainEnforcer(check, context.evaluation()))
+              .toList();
+    }
   }
 
   void enforceChecks(Batch rows) {
+    domainEnforcers.forEach(domain -> domain.checkRows(rows));
     if (enforcer != null) {
       enforcer.checkRows(rows);
     }

@@ -44,4 +44,12 @@ public final class TypeMapping {
   public static boolean isSupportedCollation(@Nullable String collation) {
     return collation == null || BYTE_ORDER_COLLATION.matcher(collation).matches();
   }
+
+  /**
+   * Returns whether {@code collation} is C.utf8, which a column keeps only with a COLLATE clause.
+   */
+  public static boolean isUnicodeCollation(@Nullable String collation) {
+    return collation != null
+        && collation.matches("(\"?pg_catalog\"?\\.)?\"?(C\\.utf8|C\\.UTF-8|pg_c_utf8)\"?");
+  }
 }

@@ -7,6 +7,7 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.parser.NameLists;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -176,8 +177,13 @@ record AccessFormatter(AccessCatalog catalog) {
     List<String> statements = new ArrayList<>();
     if (!list.ownerName().equals(initial.ownerName()) && catalog.isGrantee(list.ownerName())) {
       statements.add(
-          (object.kind() == Securable.Kind.SCHEMA ? "ALTER SCHEMA " : "ALTER TABLE ")
-              + name
+          (catalog.contents().findRelation(object.getRelationName()).orElse(null)
+                      instanceof RelationDescriptor.TypeOrFunction owned
+                  ? "ALTER "
+                      + new TypeFormatter(new SchemaCatalog(catalog.contents(), Map.of()))
+                          .formatIdentity(owned)
+                  : (object.kind() == Securable.Kind.SCHEMA ? "ALTER SCHEMA " : "ALTER TABLE ")
+                      + name)
               + " OWNER TO "
               + quoteName(list.ownerName()));
     }

@@ -15,6 +15,7 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.server.system.CatalogRelation.Index;
@@ -85,9 +86,20 @@ final class AttributeTables {
         .addColumn("attrelid", OID, attribute -> attribute.relation().oid())
         .addColumn("attname", NAME, attribute -> attribute.column().name())
         .addColumn("attnum", SMALLINT, Attribute::number)
-        .addColumn("atttypid", OID, attribute -> attribute.getTypeProperty("oid"))
+        .addContextColumn(
+            "atttypid",
+            OID,
+            context ->
+                attribute ->
+                    DomainDescriptor.getDeclaredOid(
+                        context.snapshot().getCatalog(), attribute.column()))
         .addColumn(
-            "atttypmod", INTEGER, attribute -> PostgresTypes.getModifier(attribute.column().type()))
+            "atttypmod",
+            INTEGER,
+            attribute ->
+                attribute.column().domainId() == null
+                    ? PostgresTypes.getModifier(attribute.column().type())
+                    : -1)
         .addColumn("attlen", SMALLINT, attribute -> attribute.getTypeProperty("typlen"))
         .addColumn(
             "attndims",

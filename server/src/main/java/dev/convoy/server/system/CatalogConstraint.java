@@ -6,26 +6,29 @@ import static dev.convoy.types.SqlType.OID;
 import static dev.convoy.types.SqlType.TEXT;
 
 import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.StringFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A row of {@code pg_constraint}. The column condefinition is Convoy's own.
  *
- * @param index that of a key
- * @param check null for a key
+ * @param index that of a key, or the one that a foreign key references
+ * @param constraint null for a primary or unique key
  */
 record CatalogConstraint(
     long oid,
     CatalogRelation.Table table,
     CatalogRelation.@Nullable Index index,
-    TableConstraint.@Nullable Check check) {
+    @Nullable TableConstraint constraint) {
   static VirtualTable<?> createTable() {
     return new VirtualTable<>("pg_catalog", "pg_constraint", CatalogConstraint::listAll)
         .addColumn("oid", OID, CatalogConstraint::oid)
@@ -34,43 +37,73 @@ record CatalogConstraint(
         .addColumn(
             "contype",
             BYTE_CHAR,
-            row -> row.index == null ? "c" : row.index.descriptor() == null ? "p" : "u")
+            row ->
+                row.index == null
+                    ? "c"
+                    : row.isForeignKey() ? "f" : row.index.descriptor() == null ? "p" : "u")
         .addConstants("condeferrable condeferred", BOOLEAN, false)
-        .addColumn("convalidated", BOOLEAN, row -> row.check == null || row.check.isValidated())
+        .addColumn(
+            "convalidated",
+            BOOLEAN,
+            row ->
+                row.constraint == null
+                    || (row.constraint instanceof TableConstraint.Check check
+                        && check.isValidated()))
         .addColumn("conrelid", OID, row -> row.table.oid())
         .addConstants("contypid", OID, 0)
         .addColumn("conindid", OID, row -> row.index == null ? 0 : row.index.oid())
-        .addConstants("conparentid confrelid", OID, 0)
-        .addConstants("confupdtype confdeltype confmatchtype", BYTE_CHAR, " ")
+        .addConstants("conparentid", OID, 0)
+        .addColumn(
+            "confrelid",
+            OID,
+            row -> row.isForeignKey() ? Objects.requireNonNull(row.index).table().oid() : 0)
+        .addColumn("confupdtype", BYTE_CHAR, row -> row.isForeignKey() ? "a" : " ")
+        .addColumn("confdeltype", BYTE_CHAR, row -> row.isForeignKey() ? "a" : " ")
+        .addColumn("confmatchtype", BYTE_CHAR, row -> row.isForeignKey() ? "s" : " ")
         .addConstants("conislocal", BOOLEAN, true)
         .addConstants("coninhcount", SqlType.INTEGER, 0)
-        .addColumn("connoinherit", BOOLEAN, row -> row.check == null)
+        .addColumn("connoinherit", BOOLEAN, row -> row.constraint == null)
         .addColumn(
             "conkey",
             SqlType.createArray(SqlType.SMALLINT),
             row -> row.getColumnIds().isEmpty() ? null : row.getColumnIds())
-        .addConstants("confkey", SqlType.createArray(SqlType.SMALLINT), null)
         .addColumn(
-            "conbin", TEXT, row -> row.check == null ? null : "(" + row.check.conditionSql() + ")")
-        .addColumn("condefinition", TEXT, CatalogConstraint::formatDefinition);
+            "confkey",
+            SqlType.createArray(SqlType.SMALLINT),
+            row ->
+                row.constraint instanceof TableConstraint.ForeignKey key
+                    ? key.referencedColumnIds()
+                    : null)
+        .addColumn(
+            "conbin",
+            TEXT,
+            row ->
+                row.constraint instanceof TableConstraint.Check check
+                    ? "(" + check.conditionSql() + ")"
+                    : null)
+        .addContextColumn("condefinition", TEXT, context -> row -> row.formatDefinition(context));
   }
 
   static List<CatalogConstraint> listAll(SystemContext context) {
     OidAllocator oids = new OidAllocator();
     List<CatalogConstraint> rows = new ArrayList<>();
-    for (CatalogRelation relation : CatalogRelation.listAll(context)) {
+    List<CatalogRelation> relations = CatalogRelation.listAll(context);
+    for (CatalogRelation relation : relations) {
       if (relation instanceof CatalogRelation.Table table) {
-        table
-            .relation()
-            .listConstraints(TableConstraint.Check.class)
-            .forEach(
-                check ->
-                    rows.add(
-                        new CatalogConstraint(
-                            oids.allocateHashed(CommentKeys.getConstraintKey(check)),
-                            table,
-                            null,
-                            check)));
+        for (TableConstraint constraint : table.relation().constraints()) {
+          CatalogRelation.Index index =
+              constraint instanceof TableConstraint.ForeignKey key
+                  ? findReferencedIndex(relations, table, key)
+                  : null;
+          if (index != null || constraint instanceof TableConstraint.Check) {
+            rows.add(
+                new CatalogConstraint(
+                    oids.allocateHashed(CommentKeys.getConstraintKey(constraint)),
+                    table,
+                    index,
+                    constraint));
+          }
+        }
       } else if (relation instanceof CatalogRelation.Index index && index.descriptor() == null) {
         rows.add(
             new CatalogConstraint(
@@ -92,16 +125,16 @@ record CatalogConstraint(
   }
 
   String getName() {
-    return check == null ? Objects.requireNonNull(index).name() : check.name();
+    return constraint == null ? Objects.requireNonNull(index).name() : constraint.name();
   }
 
   String getCommentKey() {
-    if (index != null && index.descriptor() != null) {
+    if (constraint == null && index != null && index.descriptor() != null) {
       return CommentKeys.getConstraintKey(index.descriptor());
     }
-    return check == null
+    return constraint == null
         ? CommentKeys.getPrimaryConstraintKey(table.relation())
-        : CommentKeys.getConstraintKey(check);
+        : CommentKeys.getConstraintKey(constraint);
   }
 
   List<Integer> getColumnIds() {
@@ -109,16 +142,50 @@ record CatalogConstraint(
   }
 
   private List<Integer> getOrdinals() {
-    return check == null
+    return constraint == null
         ? Objects.requireNonNull(index).getOrdinals().subList(0, index.getKeyCount())
-        : SqlParser.listColumnNames(check.conditionSql()).stream()
-            .map(table.relation().columnNames()::indexOf)
-            .toList();
+        : (constraint instanceof TableConstraint.ForeignKey key
+                ? key.columnNames()
+                : SqlParser.listColumnNames(((TableConstraint.Check) constraint).conditionSql()))
+            .stream().map(table.relation().columnNames()::indexOf).toList();
   }
 
-  private String formatDefinition() {
+  private boolean isForeignKey() {
+    return constraint instanceof TableConstraint.ForeignKey;
+  }
+
+  private static CatalogRelation.@Nullable Index findReferencedIndex(
+      List<CatalogRelation> relations,
+      CatalogRelation.Table table,
+      TableConstraint.ForeignKey key) {
+    long referencedId =
+        Objects.requireNonNullElse(key.referencedId(), table.relation().relationId());
+    for (CatalogRelation relation : relations) {
+      if (relation instanceof CatalogRelation.Index index
+          && index.table().relation().relationId() == referencedId
+          && (index.descriptor() == null
+              ? key.matchesKey(index.table().relation(), index.getOrdinals())
+              : key.matchesIndex(index.table().relation(), index.descriptor()))) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  private String formatDefinition(SystemContext context) {
     if (index == null) {
-      return SchemaFormatter.formatCheck(Objects.requireNonNull(check));
+      return SchemaFormatter.formatCheck(
+          (TableConstraint.Check) Objects.requireNonNull(constraint));
+    }
+    if (constraint instanceof TableConstraint.ForeignKey key) {
+      RelationDescriptor referenced = index.table().relation();
+      return SchemaFormatter.formatForeignKey(
+          key,
+          referenced,
+          context
+              .getSearchPath()
+              .findSchema(context.getCatalog(), new QualifiedName(null, referenced.name()))
+              .equals(Optional.of(referenced.schema())));
     }
     return (index.descriptor() == null ? "PRIMARY KEY " : "UNIQUE ")
         + SchemaFormatter.formatIndexColumns(

@@ -9,7 +9,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.server.security.AccessCatalog;
-import dev.convoy.server.system.ResourceRows.Row;
 import dev.convoy.server.system.TypeTables.CatalogType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ObjectDirectory;
@@ -93,7 +92,7 @@ final class CatalogNames implements ObjectNames {
 
   /** An array type has two entries, for its own name and for its element's with brackets. */
   private List<Entry> listTypeEntries(List<CatalogRelation> relations) {
-    List<CatalogType> types = new ArrayList<>(TypeTables.listTypes(relations));
+    List<CatalogType> types = new ArrayList<>(TypeTables.listTypes(snapshot, relations));
     UNIMPLEMENTED_TYPES
         .rows()
         .forEach(row -> types.add(new CatalogType(CatalogSchema.PG_CATALOG, row)));
@@ -123,14 +122,18 @@ final class CatalogNames implements ObjectNames {
   }
 
   /** As in PostgreSQL, an overloaded name is printed with its schema. */
-  private static List<Entry> listFunctionEntries() {
+  private List<Entry> listFunctionEntries() {
+    List<String> schemas = searchedSchemas.get();
+    List<ObjectName> functions =
+        TypeTables.listFunctions(snapshot).stream().map(CatalogNames::getFunctionName).toList();
     Multiset<String> names =
-        TypeTables.listFunctions().stream()
-            .map(row -> row.getText("proname"))
-            .collect(ImmutableMultiset.toImmutableMultiset());
-    return TypeTables.listFunctions().stream()
-        .map(CatalogNames::getFunctionName)
-        .map(name -> createEntry(name, true, names.count(name.name()) == 1))
+        functions.stream().map(ObjectName::name).collect(ImmutableMultiset.toImmutableMultiset());
+    return functions.stream()
+        .map(
+            name -> {
+              boolean isVisible = schemas.contains(name.schema().name());
+              return createEntry(name, isVisible, isVisible && names.count(name.name()) == 1);
+            })
         .toList();
   }
 
@@ -138,11 +141,13 @@ final class CatalogNames implements ObjectNames {
     Map<Object, Entry> types = new HashMap<>();
     listTypeEntries(List.of()).forEach(type -> types.put(type.oid(), type));
     List<Entry> entries = new ArrayList<>();
-    for (Row function : TypeTables.listFunctions()) {
-      Entry entry = createEntry(getFunctionName(function), true, true);
+    List<String> schemas = searchedSchemas.get();
+    for (TypeTables.CatalogFunction function : TypeTables.listFunctions(snapshot)) {
+      boolean isVisible = schemas.contains(function.schema().name());
+      Entry entry = createEntry(getFunctionName(function), isVisible, isVisible);
       StringJoiner texts = new StringJoiner(",", "(", ")");
       StringJoiner keys = new StringJoiner(",", "(", ")");
-      for (Object typeOid : (List<?>) function.getValue("proargtypes")) {
+      for (Object typeOid : (List<?>) function.row().getValue("proargtypes")) {
         Entry type = requireNonNull(types.get(typeOid));
         texts.add(type.text());
         keys.add(type.shortKey());
@@ -177,8 +182,9 @@ final class CatalogNames implements ObjectNames {
     return entries;
   }
 
-  private static ObjectName getFunctionName(Row function) {
-    return new ObjectName(function.getOid(), CatalogSchema.PG_CATALOG, function.getText("proname"));
+  private static ObjectName getFunctionName(TypeTables.CatalogFunction function) {
+    return new ObjectName(
+        function.row().getOid(), function.schema(), function.row().getText("proname"));
   }
 
   private static Entry createEntry(ObjectName object, boolean isVisible, boolean omitsSchema) {

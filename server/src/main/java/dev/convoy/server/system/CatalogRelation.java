@@ -205,7 +205,7 @@ sealed interface CatalogRelation {
             ? oids.allocateBlock(snapshot.getClusterId(), relation.relationId())
             : fixed.relationOid();
     switch (relation) {
-      case RelationDescriptor.Schema _ -> {}
+      case RelationDescriptor.Schema _, RelationDescriptor.TypeOrFunction _ -> {}
       case RelationDescriptor.Sequence sequence ->
           relations.add(new Sequence(oid, schema, sequence));
       case RelationDescriptor.View view -> relations.add(new View(oid, schema, view));

@@ -36,6 +36,15 @@ final class CommentTable {
               0,
               context.getComments(schema).get(CommentKeys.OBJECT)));
     }
+    for (RelationDescriptor object :
+        UserTypeRows.listObjects(context.getCatalog(), RelationDescriptor.TypeOrFunction.class)) {
+      rows.add(
+          new Row(
+              object.getKind() == ObjectKind.FUNCTION ? "pg_proc" : "pg_type",
+              UserTypeRows.getOid(object),
+              0,
+              context.getComments(object).get(CommentKeys.OBJECT)));
+    }
     for (CatalogRelation relation : CatalogRelation.listAll(context)) {
       if (relation instanceof CatalogRelation.UserRelation user) {
         Map<String, String> comments = context.getComments(user.relation());

@@ -13,6 +13,7 @@ import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -75,6 +76,11 @@ final class DefinitionLister {
             object,
             "REFRESH MATERIALIZED VIEW " + qualifyName(object.schema(), object.name()));
       }
+      if (object instanceof DomainDescriptor domain) {
+        domain.checks().stream()
+            .filter(check -> !check.isValidated())
+            .forEach(check -> addConstraint(domain, check, SchemaFormatter.formatCheck(check)));
+      }
       if (object instanceof RelationDescriptor.Table table) {
         addChecks(table);
         addRowSecurity(table);
@@ -85,22 +91,34 @@ final class DefinitionLister {
 
   /** They are added after the rows, which need not satisfy one that is NOT VALID. */
   private void addChecks(RelationDescriptor.Table table) {
-    String tableName = qualifyName(table.schema(), table.name());
-    for (TableConstraint.Check check : table.listConstraints(TableConstraint.Check.class)) {
-      String comment = context.getComments(table).get(CommentKeys.getConstraintKey(check));
-      addDefinition(
-          "check",
-          table,
-          "ALTER TABLE %s ADD CONSTRAINT %s %s"
-                  .formatted(tableName, quoteName(check.name()), SchemaFormatter.formatCheck(check))
-              + (comment == null
-                  ? ""
-                  : "; COMMENT ON CONSTRAINT %s ON %s IS %s"
-                      .formatted(
-                          quoteName(check.name()),
-                          tableName,
-                          SchemaFormatter.quoteLiteral(comment))));
+    table
+        .listConstraints(TableConstraint.Check.class)
+        .forEach(check -> addConstraint(table, check, SchemaFormatter.formatCheck(check)));
+    for (TableConstraint.ForeignKey key : table.listConstraints(TableConstraint.ForeignKey.class)) {
+      key.findReferencedTable(catalog, table)
+          .ifPresent(
+              referenced ->
+                  addConstraint(
+                      table, key, SchemaFormatter.formatForeignKey(key, referenced, false)));
     }
+  }
+
+  private void addConstraint(RelationDescriptor object, TableConstraint constraint, String sql) {
+    String objectName = qualifyName(object.schema(), object.name());
+    String comment = context.getComments(object).get(CommentKeys.getConstraintKey(constraint));
+    addDefinition(
+        "check",
+        object,
+        "ALTER %s %s ADD CONSTRAINT %s %s"
+                .formatted(
+                    object.getKind().getKeywords(), objectName, quoteName(constraint.name()), sql)
+            + (comment == null
+                ? ""
+                : "; COMMENT ON CONSTRAINT %s ON %s IS %s"
+                    .formatted(
+                        quoteName(constraint.name()),
+                        objectName,
+                        SchemaFormatter.quoteLiteral(comment))));
   }
 
   /**
@@ -151,6 +169,8 @@ final class DefinitionLister {
           return;
         }
       }
+      case RelationDescriptor.TypeOrFunction definition ->
+          addDefinition(kind, object, new TypeFormatter(catalog).formatCreation(definition));
       case RelationDescriptor.View view ->
           addDefinition(
               kind,
@@ -172,7 +192,9 @@ final class DefinitionLister {
                     query ->
                         SchemaFormatter.formatCreateMaterializedView(table, formatQuery(query)))
                 .orElseGet(
-                    () -> SchemaFormatter.formatCreateTable(removeIdentities(stored, creatable))));
+                    () ->
+                        SchemaFormatter.formatCreateTable(
+                            catalog, removeIdentities(stored, creatable))));
         for (IndexDescriptor index : catalog.getIndexes(table.tableId())) {
           addDefinition(
               "index",
@@ -267,7 +289,7 @@ final class DefinitionLister {
     String name = qualifyName(object.schema(), object.name());
     Map<String, String> targets =
         new LinkedHashMap<>(
-            Map.of(CommentKeys.OBJECT, object.getKind().getKeywords() + " " + name));
+            Map.of(CommentKeys.OBJECT, new TypeFormatter(catalog).formatIdentity(object)));
     Streams.forEachPair(
         object.columnIds().stream(),
         object.columnNames().stream(),

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows about built-in objects, with the values that PostgreSQL 15 has for them. The resource is in
@@ -24,6 +25,11 @@ record ResourceRows(String tableName, Map<String, SqlType> columnTypes, List<Row
   record Row(Map<String, Object> values) {
     Object getValue(String columnName) {
       return requireNonNull(values.get(columnName));
+    }
+
+    static Function<Row, @Nullable Object> createGetter(
+        String columnName, @Nullable Object defaultValue) {
+      return row -> row.values.getOrDefault(columnName, defaultValue);
     }
 
     long getOid() {

@@ -4,8 +4,10 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.SequenceOptions;
@@ -51,12 +53,16 @@ public final class SchemaFormatter {
   }
 
   /** A default that CREATE TABLE would take only in parentheses follows in an ALTER TABLE. */
-  static String formatCreateTable(TableDescriptor table) {
+  static String formatCreateTable(Catalog catalog, TableDescriptor table) {
     List<String> elements = new ArrayList<>();
     StringBuilder alterations = new StringBuilder();
     for (ColumnDescriptor column : table.columns()) {
       String name = quoteName(column.name());
-      String element = name + " " + column.type() + (column.isNullable() ? "" : " NOT NULL");
+      String element =
+          name
+              + " "
+              + new TypeFormatter(catalog).formatColumnType(column)
+              + (column.isNullable() ? "" : " NOT NULL");
       String defaultSql = column.defaultSql();
       if (defaultSql != null && isValidInColumnDefinition(defaultSql)) {
         element += " DEFAULT " + defaultSql;
@@ -225,5 +231,21 @@ public final class SchemaFormatter {
                     .collect(Collectors.joining(", ")))
         + (policy.usingSql() == null ? "" : " USING (" + policy.usingSql() + ")")
         + (policy.checkSql() == null ? "" : " WITH CHECK (" + policy.checkSql() + ")");
+  }
+
+  static String formatForeignKey(
+      TableConstraint.ForeignKey key, RelationDescriptor referenced, boolean omitsSchema) {
+    return "FOREIGN KEY (%s) REFERENCES %s%s(%s) NOT ENFORCED"
+        .formatted(
+            key.columnNames().stream()
+                .map(StringFunctions::quoteIdentifier)
+                .collect(Collectors.joining(", ")),
+            omitsSchema ? "" : StringFunctions.quoteIdentifier(referenced.schema()) + ".",
+            StringFunctions.quoteIdentifier(referenced.name()),
+            key.referencedColumnIds().stream()
+                .map(referenced.columnIds()::indexOf)
+                .map(referenced.columnNames()::get)
+                .map(StringFunctions::quoteIdentifier)
+                .collect(Collectors.joining(", ")));
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.server.system;
 
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -198,5 +199,15 @@ public final class SystemCatalog implements Catalog {
   @Override
   public List<RelationDescriptor.Table> listTablesWithDefault(RelationDescriptor sequence) {
     return userCatalog.listTablesWithDefault(sequence);
+  }
+
+  @Override
+  public List<FunctionDescriptor> listFunctions(String name) {
+    return userCatalog.listFunctions(name);
+  }
+
+  @Override
+  public List<Long> listReferencingIds(long relationId) {
+    return userCatalog.listReferencingIds(relationId);
   }
 }

@@ -9,6 +9,8 @@ import static dev.convoy.types.SqlType.TEXT;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.server.system.ResourceRows.Row;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.PostgresTypes;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of {@code pg_catalog} about types, functions, operator classes and key words. */
@@ -29,6 +32,12 @@ final class TypeTables {
   private static final ResourceRows OPERATOR_CLASSES = ResourceRows.readResource("pg_opclass");
   private static final Map<Long, Row> TYPES_BY_OID = Maps.uniqueIndex(TYPES.rows(), Row::getOid);
   private static final long SCHEMA_OID = CatalogSchema.PG_CATALOG.oid();
+
+  private static final long INTERNAL_LANGUAGE_OID = 12;
+  private static final long UTF8_COLLATION_OID = 811;
+
+  /** A row of pg_proc. */
+  record CatalogFunction(CatalogSchema schema, Row row) {}
 
   /** A row of pg_type. */
   record CatalogType(CatalogSchema schema, Row row) {
@@ -44,7 +53,7 @@ final class TypeTables {
         TYPES
             .createTable(
                 context ->
-                    listTypes(CatalogRelation.listAll(context)).stream()
+                    listTypes(context.snapshot(), CatalogRelation.listAll(context)).stream()
                         .map(CatalogType::row)
                         .toList())
             .addColumn(
@@ -54,21 +63,31 @@ final class TypeTables {
                 "typrelid",
                 OID,
                 row -> row.getText("typtype").equals("c") ? row.getValue("typrelid") : 0)
-            .addConstants("typbasetype", OID, 0)
+            .addColumn("typbasetype", OID, Row.createGetter("typbasetype", 0))
             .addConstants("typdelim", BYTE_CHAR, ",")
-            .addConstants("typnotnull", BOOLEAN, false)
+            .addColumn("typnotnull", BOOLEAN, Row.createGetter("typnotnull", false))
             .addConstants("typisdefined", BOOLEAN, true)
-            .addConstants("typtypmod", INTEGER, -1)
+            .addColumn("typtypmod", INTEGER, Row.createGetter("typtypmod", -1))
             .addConstants("typndims", INTEGER, 0)
-            .addConstants("typdefault typdefaultbin", TEXT, null)
+            .addColumn("typdefault", TEXT, Row.createGetter("typdefault", null))
+            .addColumn("typdefaultbin", TEXT, Row.createGetter("typdefault", null))
             .addConstants("typacl", TEXT_ARRAY, null),
         FUNCTIONS
-            .createTable()
+            .createTable(
+                context ->
+                    listFunctions(context.snapshot()).stream().map(CatalogFunction::row).toList())
             .addColumn("pronargs", SMALLINT, row -> ((List<?>) row.getValue("proargtypes")).size())
-            .addConstants("pronamespace", OID, SCHEMA_OID)
-            .addConstants("proowner", OID, AccessTables.ADMINISTRATOR_OID)
+            .addColumn("pronamespace", OID, Row.createGetter("pronamespace", SCHEMA_OID))
+            .addColumn(
+                "proowner", OID, Row.createGetter("proowner", AccessTables.ADMINISTRATOR_OID))
+            .addColumn("prolang", OID, Row.createGetter("prolang", INTERNAL_LANGUAGE_OID))
+            .addColumn("pronargdefaults", SMALLINT, Row.createGetter("pronargdefaults", 0))
+            .addColumn("prosrc", TEXT, Row.createGetter("prosrc", ""))
+            .addColumn("proidentity", TEXT, Row.createGetter("proidentity", null))
+            .addColumn("prodefinition", TEXT, Row.createGetter("prodefinition", null))
             .addConstants("prosecdef", BOOLEAN, false)
             .addConstants("proconfig proacl", TEXT_ARRAY, null),
+        UserTypeRows.createEnumTable(),
         OPERATOR_CLASSES
             .createTable()
             .addConstants("opcmethod", OID, RelationTables.BTREE_OID)
@@ -79,16 +98,38 @@ final class TypeTables {
             .addColumn("catdesc", TEXT, row -> describeCategory(row.getText("catcode"))));
   }
 
-  static List<Row> listFunctions() {
-    return FUNCTIONS.rows();
+  static List<CatalogFunction> listFunctions(Snapshot snapshot) {
+    UserTypeRows rows = new UserTypeRows(snapshot);
+    return Stream.concat(
+            FUNCTIONS.rows().stream()
+                .map(row -> new CatalogFunction(CatalogSchema.PG_CATALOG, row)),
+            UserTypeRows.listObjects(snapshot.getCatalog(), FunctionDescriptor.class).stream()
+                .map(
+                    function ->
+                        new CatalogFunction(
+                            rows.getSchema(function), rows.describeFunction(function))))
+        .toList();
   }
 
-  /** Returns the built-in types, and the row type of each table and view with its array type. */
-  static List<CatalogType> listTypes(List<CatalogRelation> relations) {
+  static String allocateArrayName(
+      Set<List<Object>> usedNames, CatalogSchema schema, String elementName) {
+    String name = "_" + elementName;
+    while (!usedNames.add(List.of(schema, name))) {
+      name = "_" + name;
+    }
+    return name;
+  }
+
+  /**
+   * Returns the built-in and the user's types, and the row type of each table and view with its
+   * array type.
+   */
+  static List<CatalogType> listTypes(Snapshot snapshot, List<CatalogRelation> relations) {
     List<CatalogType> types = new ArrayList<>();
     TYPES.rows().forEach(row -> types.add(new CatalogType(CatalogSchema.PG_CATALOG, row)));
     Set<List<Object>> usedNames = new HashSet<>();
     relations.forEach(relation -> usedNames.add(List.of(relation.schema(), relation.name())));
+    types.addAll(new UserTypeRows(snapshot).listTypes(usedNames));
     for (CatalogRelation relation : relations) {
       if (relation instanceof CatalogRelation.Index
           || relation instanceof CatalogRelation.Sequence) {
@@ -96,10 +137,7 @@ final class TypeTables {
       }
       long oid = relation.getDependentOid(OidAllocator.ROW_TYPE_OFFSET);
       long arrayOid = relation.getDependentOid(OidAllocator.ARRAY_TYPE_OFFSET);
-      String arrayName = "_" + relation.name();
-      while (!usedNames.add(List.of(relation.schema(), arrayName))) {
-        arrayName = "_" + arrayName;
-      }
+      String arrayName = allocateArrayName(usedNames, relation.schema(), relation.name());
       types.add(
           deriveType(
               relation,
@@ -134,9 +172,32 @@ final class TypeTables {
     return types;
   }
 
-  /** Returns the row of pg_type for a built-in {@code type}. */
+  /** Returns the row of pg_type for {@code type}. That of an enum lacks its names. */
   static Row getRow(SqlType type) {
-    return requireNonNull(TYPES_BY_OID.get((long) PostgresTypes.getOid(type)));
+    long oid = PostgresTypes.getOid(type);
+    if (type.getScalarType().enumType() != null) {
+      Row row = getRow(type.withScalarType(INTEGER)).withValues(Map.of("oid", oid));
+      return type.enumType() == null
+          ? row
+          : row.withValues(
+              Map.of(
+                  "typtype",
+                  "e",
+                  "typcategory",
+                  "E",
+                  "typinput",
+                  3506L,
+                  "typoutput",
+                  3507L,
+                  "typreceive",
+                  3532L,
+                  "typsend",
+                  3533L));
+    }
+    Row row = requireNonNull(TYPES_BY_OID.get(oid));
+    return type.getScalarType().collation() == null
+        ? row
+        : row.withValues(Map.of("typcollation", UTF8_COLLATION_OID));
   }
 
   /**
@@ -146,6 +207,7 @@ final class TypeTables {
     String name =
         switch (type.kind()) {
           case VARCHAR -> "text";
+          case ENUM -> "enum";
           case ARRAY -> "array";
           case VECTOR -> type.equals(SqlType.OIDVECTOR) ? "oidvector" : "array";
           default -> PostgresTypes.getName(type.isOid() ? OID : type);
@@ -182,7 +244,9 @@ final class TypeTables {
     Function<CatalogRelation, @Nullable Object> owners = AccessTables.createOwnerGetter(context);
     return row -> {
       CatalogRelation relation = relations.get(row.values().get("typrelid"));
-      return relation == null ? AccessTables.ADMINISTRATOR_OID : owners.apply(relation);
+      return relation == null
+          ? row.values().getOrDefault("typowner", AccessTables.ADMINISTRATOR_OID)
+          : owners.apply(relation);
     };
   }
 

@@ -34,7 +34,8 @@ CREATE FUNCTION pg_get_userbyid(oid) RETURN
 CREATE FUNCTION convoy_is_visible(text) RETURN CASE WHEN $1 !~ '^[-0-9]' THEN $1 !~ '^(\w+|("[^"]*")+)\.' END;
 CREATE FUNCTION pg_table_is_visible(oid) RETURN convoy_is_visible($1::regclass);
 CREATE FUNCTION pg_type_is_visible(oid) RETURN convoy_is_visible($1::regtype);
-CREATE FUNCTION pg_function_is_visible(oid) RETURN true;
+CREATE FUNCTION pg_function_is_visible(oid) RETURN $1 IN (SELECT p.oid FROM pg_catalog.pg_proc p
+  JOIN pg_catalog.pg_namespace n ON n.oid = p.pronamespace WHERE n.nspname = ANY (convoy_searched_schemas()));
 CREATE FUNCTION pg_collation_is_visible(oid) RETURN true;
 
 -- Definitions.
@@ -65,6 +66,9 @@ CREATE FUNCTION pg_get_constraintdef(oid) RETURN pg_get_constraintdef($1, false)
 CREATE FUNCTION pg_get_ruledef(oid, boolean) RETURN
   (SELECT max('CREATE RULE "_RETURN" AS ON SELECT TO ' || c.oid::regclass || ' DO INSTEAD ' || c.reldefinition)
    FROM pg_catalog.pg_rewrite r JOIN pg_catalog.pg_class c ON c.oid = r.ev_class WHERE r.oid = $1);
+CREATE FUNCTION pg_get_functiondef(oid) RETURN (SELECT max(prodefinition) FROM pg_catalog.pg_proc WHERE oid = $1);
+CREATE FUNCTION pg_get_function_identity_arguments(oid) RETURN
+  (SELECT max(coalesce(proidentity, proarguments)) FROM pg_catalog.pg_proc WHERE oid = $1);
 CREATE FUNCTION pg_get_function_result(oid) RETURN (SELECT max(proresult) FROM pg_catalog.pg_proc WHERE oid = $1);
 CREATE FUNCTION pg_get_function_arguments(oid) RETURN (SELECT max(proarguments) FROM pg_catalog.pg_proc WHERE oid = $1);
 

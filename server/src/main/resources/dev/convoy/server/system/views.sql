@@ -10,7 +10,7 @@ CREATE VIEW pg_catalog.pg_collation AS
 SELECT oid::oid, collname::name, 11::oid AS collnamespace, 10::oid AS collowner, collprovider::"char",
   true AS collisdeterministic, -1 AS collencoding, nullif(collname, 'default') AS collcollate, nullif(collname, 'default') AS collctype,
   NULL::text AS colliculocale, NULL::text AS collicurules, NULL::text AS collversion
-FROM (VALUES (100, 'default', 'd'), (950, 'C', 'c'), (951, 'POSIX', 'c')) AS c (oid, collname, collprovider);
+FROM (VALUES (100, 'default', 'd'), (950, 'C', 'c'), (951, 'POSIX', 'c'), (811, 'C.utf8', 'c')) AS c (oid, collname, collprovider);
 
 CREATE VIEW pg_catalog.pg_auth_members AS
 SELECT g.oid AS roleid, r.oid AS member, 10::oid AS grantor, false AS admin_option
@@ -61,22 +61,25 @@ FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamesp
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name, a.attname AS column_name,
   a.attnum::integer AS ordinal_position, a.attdefault::varchar AS column_default,
-  CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
-  CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE t.typsqlname END::varchar AS data_type,
-  CASE WHEN t.typcategory = 'S' AND a.atttypmod >= 0 THEN a.atttypmod - 4 END AS character_maximum_length,
+  CASE WHEN a.attnotnull OR d.typnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
+  CASE WHEN t.typcategory = 'A' THEN 'ARRAY' WHEN t.typtype IN ('e', 'd') THEN 'USER-DEFINED' ELSE t.typsqlname END::varchar AS data_type,
+  CASE WHEN t.typcategory = 'S' THEN nullif(greatest(a.atttypmod, d.typtypmod), -1) - 4 END AS character_maximum_length,
   CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
-    WHEN 'numeric' THEN (nullif(a.atttypmod, -1) - 4) / 65536 END AS numeric_precision,
+    WHEN 'numeric' THEN (nullif(greatest(a.atttypmod, d.typtypmod), -1) - 4) / 65536 END AS numeric_precision,
   CASE WHEN t.typname = 'numeric' THEN 10 WHEN t.typname ~ '^(int|float)[248]$' THEN 2 END AS numeric_precision_radix,
-  CASE WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) % 65536
+  CASE WHEN t.typname = 'numeric' THEN (nullif(greatest(a.atttypmod, d.typtypmod), -1) - 4) % 65536
     WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
   CASE WHEN t.typname = 'date' THEN 0 WHEN t.typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
-  CASE a.attcollation WHEN 950 THEN 'C'::name END AS collation_name, NULL::name AS domain_name,
-  current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema,
+  CASE a.attcollation WHEN 950 THEN 'C' WHEN 811 THEN 'C.utf8' END::name AS collation_name,
+  CASE d.typtype WHEN 'd' THEN d.typname END AS domain_name,
+  current_database() AS udt_catalog, tn.nspname AS udt_schema,
   t.typname AS udt_name, CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar AS is_identity,
   CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar AS identity_generation, 'NEVER'::varchar AS is_generated,
   NULL::varchar AS generation_expression, CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
-  JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
+  JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type d ON d.oid = a.atttypid
+  JOIN pg_catalog.pg_type t ON t.oid = CASE d.typtype WHEN 'd' THEN d.typbasetype ELSE d.oid END
+  JOIN pg_catalog.pg_namespace tn ON tn.oid = t.typnamespace
 WHERE c.relkind IN ('r', 'v') AND c.relisaccessible;
 
 CREATE VIEW information_schema.table_privileges AS
@@ -103,9 +106,10 @@ CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
   coalesce(k.conname, (n.oid || '_' || t.oid || '_' || k.attnum || '_not_null')::name) AS constraint_name,
   current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name,
-  k.constraint_type, 'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced
+  k.constraint_type, 'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred,
+  CASE k.constraint_type WHEN 'FOREIGN KEY' THEN 'NO' ELSE 'YES' END::varchar AS enforced
 FROM (SELECT conrelid, conname, NULL::int2 AS attnum,
-      CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK' END::varchar AS constraint_type FROM pg_catalog.pg_constraint
+      CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar AS constraint_type FROM pg_catalog.pg_constraint
     UNION ALL SELECT attrelid, NULL, attnum, 'CHECK' FROM pg_catalog.pg_attribute WHERE attnotnull) k
   JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
 WHERE t.relisaccessible;
@@ -113,17 +117,20 @@ WHERE t.relisaccessible;
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema, k.conname AS constraint_name,
   current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name, a.attname AS column_name,
-  a.attnum::integer AS ordinal_position, NULL::integer AS position_in_unique_constraint
+  array_position(k.conkey, a.attnum) AS ordinal_position,
+  (SELECT max(i.attnum)::integer FROM pg_catalog.pg_attribute i JOIN pg_catalog.pg_attribute r USING (attname)
+    WHERE i.attrelid = k.conindid AND r.attrelid = k.confrelid AND r.attnum = k.confkey[array_position(k.conkey, a.attnum)]) AS position_in_unique_constraint
 FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class t ON t.oid = k.conrelid
-  JOIN pg_catalog.pg_attribute a ON a.attrelid = k.conindid AND a.attnum <= cardinality(k.conkey)
+  JOIN pg_catalog.pg_attribute a ON a.attrelid = t.oid AND a.attnum = ANY (k.conkey) AND k.contype <> 'c'
   JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
 WHERE t.relisaccessible;
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name, a.attname AS column_name,
-  current_database() AS constraint_catalog, n.nspname AS constraint_schema, k.conname AS constraint_name
-FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
-  JOIN pg_catalog.pg_attribute a ON a.attrelid = t.oid AND a.attnum = ANY (k.conkey)
+  current_database() AS constraint_catalog, kn.nspname AS constraint_schema, k.conname AS constraint_name
+FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class t ON t.oid = CASE k.contype WHEN 'f' THEN k.confrelid ELSE k.conrelid END
+  JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace JOIN pg_catalog.pg_namespace kn ON kn.oid = k.connamespace
+  JOIN pg_catalog.pg_attribute a ON a.attrelid = t.oid AND a.attnum = ANY (coalesce(k.confkey, k.conkey))
 WHERE t.relisaccessible;
 
 CREATE VIEW information_schema.check_constraints AS
@@ -134,15 +141,19 @@ FROM (SELECT conrelid, conname, NULL::int2 AS attnum, '(' || conbin || ')' AS cl
   JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace
 WHERE t.relisaccessible;
 
-CREATE TABLE information_schema.referential_constraints (constraint_catalog name, constraint_schema name,
-  constraint_name name, unique_constraint_catalog name, unique_constraint_schema name, unique_constraint_name name,
-  match_option varchar, update_rule varchar, delete_rule varchar);
+CREATE VIEW information_schema.referential_constraints AS
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema, k.conname AS constraint_name,
+  current_database() AS unique_constraint_catalog, un.nspname AS unique_constraint_schema, u.relname AS unique_constraint_name,
+  'NONE'::varchar AS match_option, 'NO ACTION'::varchar AS update_rule, 'NO ACTION'::varchar AS delete_rule
+FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class t ON t.oid = k.conrelid JOIN pg_catalog.pg_namespace n ON n.oid = k.connamespace
+  JOIN pg_catalog.pg_class u ON u.oid = k.conindid JOIN pg_catalog.pg_namespace un ON un.oid = u.relnamespace
+WHERE k.contype = 'f' AND t.relisaccessible;
 
 CREATE VIEW information_schema.routines AS
-SELECT current_database() AS routine_catalog, 'pg_catalog'::name AS routine_schema, p.proname AS routine_name,
+SELECT current_database() AS routine_catalog, n.nspname AS routine_schema, p.proname AS routine_name,
   CASE p.prokind WHEN 'f' THEN 'FUNCTION'::varchar END AS routine_type, (p.proname || '_' || p.oid)::name AS specific_name,
   CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE t.typsqlname END::varchar AS data_type
-FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_type t ON t.oid = p.prorettype;
+FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_type t ON t.oid = p.prorettype JOIN pg_catalog.pg_namespace n ON n.oid = p.pronamespace;
 
 CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, description text);
 
@@ -173,7 +184,10 @@ CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid 
 CREATE TABLE pg_catalog.pg_trigger (oid oid, tgrelid oid, tgparentid oid, tgname name, tgenabled "char",
   tgisinternal boolean, tgconstraint oid);
 
-CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
+CREATE VIEW pg_catalog.pg_language AS
+SELECT oid::oid, lanname::name, 10::oid AS lanowner, false AS lanispl, lanname = 'sql' AS lanpltrusted,
+  0::oid AS lanplcallfoid, 0::oid AS laninline, 0::oid AS lanvalidator, NULL::text[] AS lanacl
+FROM (VALUES (12, 'internal'), (13, 'c'), (14, 'sql')) AS l (oid, lanname);
 
 CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
 

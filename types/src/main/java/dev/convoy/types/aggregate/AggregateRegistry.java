@@ -142,7 +142,9 @@ public final class AggregateRegistry {
         && name.equals("string_agg")
         && types.stream()
             .allMatch(type -> TypeCoercion.canCoerce(type, stringType, CoercionContext.IMPLICIT))) {
-      return new AggregateSignature(name, List.of(stringType, stringType), orderTypes, stringType);
+      SqlType collated =
+          stringType.inheritCollation(types.getFirst()).inheritCollation(types.getLast());
+      return new AggregateSignature(name, List.of(collated, collated), orderTypes, collated);
     }
     if (types.size() != 1) {
       return null;
@@ -185,7 +187,7 @@ public final class AggregateRegistry {
       case "avg" -> isInterval ? type : averageType;
       case "min", "max" ->
           switch (type.kind()) {
-            case VARCHAR, NAME, BYTE_CHAR -> SqlType.TEXT;
+            case VARCHAR, NAME, BYTE_CHAR -> SqlType.TEXT.inheritCollation(type);
             case VECTOR -> {
               // PostgreSQL's aggregates compare an oidvector as an array, unlike its sort.
               BoxedValues.checkOrder(type, name);
@@ -247,7 +249,7 @@ public final class AggregateRegistry {
   }
 
   private static SqlType removeModifiers(SqlType type) {
-    return type.elementType() == null ? SqlType.of(type.kind()) : type;
+    return type.elementType() == null ? TypeCoercion.removeModifiers(type) : type;
   }
 
   /** Creates the accumulator of a call without DISTINCT, ORDER BY and WITHIN GROUP. */

@@ -8,6 +8,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
@@ -81,6 +82,7 @@ public final class BinaryFormat {
           (vector, row, output) -> writeShort((int) TextFormat.getLong(vector, row), output);
       case INTEGER, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           (vector, row, output) -> writeInt((int) TextFormat.getLong(vector, row), output);
+      case ENUM -> TextFormat.createWriter(type, EvaluationContext.DEFAULT);
       case BIGINT, TIME ->
           (vector, row, output) -> writeLong(TextFormat.getLong(vector, row), output);
       case NUMERIC ->
@@ -164,6 +166,7 @@ public final class BinaryFormat {
         yield time;
       }
       case NAME -> readValue(SqlType.TEXT, input);
+      case ENUM -> type.getEnumType().getSortKey((String) readValue(SqlType.TEXT, input));
       case TEXT, VARCHAR, CHAR, UNKNOWN ->
           Strings.constrain(
               Strings.decode(readBytes(input, input.remaining()), 0, input.limit()), type, false);

@@ -2,6 +2,7 @@ package dev.convoy.types.format;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
@@ -54,6 +55,8 @@ public final class PostgresTypes {
           new Entry(TypeKind.UNKNOWN, "unknown", 705, 1009, -2));
 
   private static final int MODIFIER_OFFSET = 4;
+  private static final long BLOCKS_PER_ERA = 4_000_037;
+  private static final long USER_BLOCK_COUNT = 134_000_000;
 
   private static final Map<TypeKind, Entry> ENTRIES_BY_KIND =
       ENTRIES.stream()
@@ -62,7 +65,21 @@ public final class PostgresTypes {
 
   private PostgresTypes() {}
 
+  /**
+   * Returns the OID of a user's type or function. That of an array type is the next one. Relations
+   * use other remainders modulo 8.
+   */
+  public static int getUserOid(long objectId) {
+    long number =
+        (objectId >>> Integer.SIZE) * BLOCKS_PER_ERA + Integer.toUnsignedLong((int) objectId);
+    return (int) (ObjectDirectory.FIRST_USER_OID + 8 * (number % USER_BLOCK_COUNT) + 6);
+  }
+
   public static int getOid(SqlType type) {
+    EnumType enumType = type.getScalarType().enumType();
+    if (enumType != null) {
+      return getUserOid(enumType.typeId()) + (isArray(type) ? 1 : 0);
+    }
     if (type.kind() == TypeKind.RECORD && type.precision() > 0) {
       return type.precision();
     }
@@ -105,7 +122,7 @@ public final class PostgresTypes {
             .orElseThrow(() -> SqlException.createUnsupported("the type with OID " + oid));
   }
 
-  static Optional<SqlType> findType(int oid) {
+  public static Optional<SqlType> findType(int oid) {
     for (Entry entry : ENTRIES) {
       if (entry.oid() == oid) {
         return Optional.of(entry.type());
@@ -122,6 +139,9 @@ public final class PostgresTypes {
   }
 
   private static Entry getEntry(SqlType type) {
+    if (type.kind() == TypeKind.ENUM) {
+      return new Entry(type, type.getEnumType().name(), getOid(type), getOid(type) + 1, 4);
+    }
     return type.kind() == TypeKind.VECTOR
         ? ENTRIES.stream().filter(entry -> entry.type().equals(type)).findFirst().orElseThrow()
         : requireNonNull(ENTRIES_BY_KIND.get(type.kind()));

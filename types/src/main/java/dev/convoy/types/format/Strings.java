@@ -80,7 +80,7 @@ public final class Strings {
       return result;
     }
     String stripped = stripPadding(result);
-    return type.equals(SqlType.BPCHAR)
+    return type.withCollation(null).equals(SqlType.BPCHAR)
         ? new PaddedText(stripped, result.length() - stripped.length())
         : stripped;
   }

@@ -54,6 +54,7 @@ public final class TextFormat {
       case JSONB -> JsonText.parse(text);
       case TIME -> DateTimeParser.parseTimeOfDay(text, context);
       case BYTEA -> ByteaText.parse(text);
+      case ENUM -> type.getEnumType().getSortKey(text);
       case RECORD -> throw RecordFormat.createInputError();
       case VECTOR -> ArrayText.parseVector(type.getScalarType(), text, context);
       case ARRAY, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
@@ -106,7 +107,7 @@ public final class TextFormat {
                       ? (bytes[offset] == 't' ? 1 : 0)
                       : NumberText.NOT_PARSED,
               general);
-      case REAL, INTERVAL, UUID, NAME, JSON, JSONB, TIME, BYTEA, BYTE_CHAR, RECORD -> general;
+      case REAL, INTERVAL, UUID, NAME, JSON, JSONB, TIME, BYTEA, ENUM, BYTE_CHAR, RECORD -> general;
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> general;
       case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE -> general;
     };
@@ -139,6 +140,9 @@ public final class TextFormat {
       }
       case INTERVAL ->
           (vector, row, output) -> IntervalText.write((Interval) getObject(vector, row), output);
+      case ENUM ->
+          (vector, row, output) ->
+              Strings.write(type.getEnumType().getLabel(getLong(vector, row)), output);
       case UUID, JSONB, BYTEA ->
           (vector, row, output) -> Strings.write(getObject(vector, row).toString(), output);
       case RECORD ->

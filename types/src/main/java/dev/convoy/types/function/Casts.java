@@ -157,7 +157,7 @@ public final class Casts {
     }
     if (TypeCoercion.isString(target)) {
       String text =
-          source.kind() == TypeKind.CHAR && target.equals(SqlType.BPCHAR)
+          source.kind() == TypeKind.CHAR && target.withCollation(null).equals(SqlType.BPCHAR)
               ? Strings.pad(value.toString(), source)
               : convertToText(value, source, call.getContext());
       return Strings.constrain(text, target, mode == CastMode.EXPLICIT);
@@ -201,7 +201,8 @@ public final class Casts {
                                   mode,
                                   call))
                   .toList();
-      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN, UUID, RECORD, JSON, JSONB, BYTEA -> value;
+      case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN, UUID, RECORD, JSON, JSONB, BYTEA, ENUM ->
+          value;
       case INTERVAL -> value instanceof Long time ? new Interval(0, 0, time) : value;
       case TIME ->
           Timestamps.getTime(

@@ -31,6 +31,8 @@ public final class FunctionRegistry {
     JsonbUpdates.register(TABLE);
     TimeOfDayFunctions.register(TABLE);
     ByteaFunctions.register(TABLE);
+    UnicodeFunctions.register(TABLE);
+    UserTypeFunctions.register(TABLE);
   }
 
   private FunctionRegistry() {}
@@ -62,5 +64,23 @@ public final class FunctionRegistry {
     return TABLE
         .findOverload(signature.name(), signature.argumentTypes())
         .createKernel(signature, constants, context);
+  }
+
+  /**
+   * Returns the index of the best of {@code candidates}, which are parameter lists, or -1 if a
+   * built-in overload is better. Raises 42883 or 42725.
+   */
+  public static int chooseOverload(
+      String name,
+      List<List<SqlType>> candidates,
+      List<SqlType> argumentTypes,
+      boolean includesBuiltIn) {
+    List<Overload> overloads =
+        candidates.stream().map(types -> new Overload(SqlType.UNKNOWN, types, _ -> null)).toList();
+    return overloads.indexOf(
+        FunctionTable.chooseOverload(
+            name,
+            includesBuiltIn ? TABLE.mergeOverloads(name, overloads, argumentTypes) : overloads,
+            argumentTypes));
   }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.types.function;
 
 import dev.convoy.types.ErrorDetail;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -100,11 +101,41 @@ final class FunctionTable {
           name,
           types.stream().map(type -> type.equals(SqlType.OID) ? SqlType.BIGINT : type).toList());
     }
-    List<Overload> candidates =
-        filter(overloads.getOrDefault(name, List.of()), overload -> overload.accepts(types));
+
     if (!containsFunction(name) && UNSUPPORTED_NAMES.contains(name)) {
       throw SqlException.createUnsupported("function " + name);
     }
+    return chooseOverload(name, overloads.getOrDefault(name, List.of()), types);
+  }
+
+  /**
+   * Returns the overloads of this table and {@code others} that accept {@code types}. A fixed one
+   * here hides another with the same parameters. A template yields to the others.
+   */
+  List<Overload> mergeOverloads(String name, List<Overload> others, List<SqlType> types) {
+    List<Overload> own =
+        filter(overloads.getOrDefault(name, List.of()), overload -> overload.accepts(types));
+    List<Overload> visible =
+        filter(
+            others,
+            other ->
+                other.accepts(types)
+                    && own.stream()
+                        .noneMatch(
+                            overload ->
+                                IntStream.range(0, types.size())
+                                    .allMatch(
+                                        index ->
+                                            overload
+                                                .getParameterType(index)
+                                                .equals(other.getParameterType(index)))));
+    return visible.isEmpty()
+        ? List.of(findOverload(name, types))
+        : ImmutableLists.concatenate(own, visible);
+  }
+
+  static Overload chooseOverload(String name, List<Overload> overloads, List<SqlType> types) {
+    List<Overload> candidates = filter(overloads, overload -> overload.accepts(types));
     if (candidates.isEmpty()) {
       throw createError(SqlState.UNDEFINED_FUNCTION, name, types, "does not exist");
     }

@@ -24,6 +24,7 @@ public final class TypeCoercion {
     JSONB,
     TIME,
     BYTEA,
+    ENUM,
     ARRAY,
     OID,
     RECORD,
@@ -42,7 +43,7 @@ public final class TypeCoercion {
           : canCoerce(source.elementType(), target.elementType(), context);
     }
     if (source.kind() == target.kind()) {
-      return true;
+      return source.hasSameEnum(target);
     }
     if (source.isOid() || target.isOid() || isCatalogText(source) || isCatalogText(target)) {
       CoercionContext required = findCatalogCast(source, target);
@@ -216,9 +217,9 @@ public final class TypeCoercion {
   /** Returns {@code type} without precision, scale and length. */
   public static SqlType removeModifiers(SqlType type) {
     SqlType scalarType = type.getScalarType();
-    return scalarType.kind() == TypeKind.RECORD
+    return scalarType.kind() == TypeKind.RECORD || scalarType.kind() == TypeKind.ENUM
         ? type
-        : type.withScalarType(SqlType.of(scalarType.kind()));
+        : type.withScalarType(SqlType.of(scalarType.kind()).withCollation(scalarType.collation()));
   }
 
   /** Returns the narrowest numeric type that holds every value of {@code type} with its scale. */
@@ -287,9 +288,13 @@ public final class TypeCoercion {
           : SqlType.createArray(removeModifiers(elementType))
               .withArrayKind(mergeArrayKinds(left.kind(), right.kind()));
     }
+    if (left.kind() == TypeKind.ENUM) {
+      return left.hasSameEnum(right) ? left : null;
+    }
     if (isString(left)) {
       return SqlType.of(
-          canCoerce(right, left, CoercionContext.IMPLICIT) ? left.kind() : right.kind());
+              canCoerce(right, left, CoercionContext.IMPLICIT) ? left.kind() : right.kind())
+          .withCollation(left.collation() == null ? right.collation() : left.collation());
     }
     TypeKind kind = left.kind().compareTo(right.kind()) < 0 ? right.kind() : left.kind();
     if (kind == TypeKind.NUMERIC && left.scale() == right.scale()) {
@@ -332,6 +337,7 @@ public final class TypeCoercion {
       case JSONB -> Category.JSONB;
       case TIME -> Category.TIME;
       case BYTEA -> Category.BYTEA;
+      case ENUM -> Category.ENUM;
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY -> Category.ARRAY;
       case UNKNOWN -> Category.UNKNOWN;
     };

@@ -1,6 +1,10 @@
 package dev.convoy.types.regex;
 
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -8,6 +12,11 @@ import java.util.stream.IntStream;
 final class CodePointSet {
   static final CodePointSet EMPTY = new CodePointSet(new int[0]);
   static final CodePointSet ALL = EMPTY.complement();
+
+  private static final Map<String, CodePointSet> UNICODE_CLASSES = new ConcurrentHashMap<>();
+
+  /** No later code point has another case. */
+  private static final int LAST_CASED_CODE_POINT = 0x1E943;
 
   /** Ascending code points at which membership changes; the first is a member. */
   private final int[] boundaries;
@@ -21,7 +30,35 @@ final class CodePointSet {
   }
 
   /** Returns the POSIX class {@code name}. Raises 2201B. */
-  static CodePointSet createClass(String name) {
+  static CodePointSet createClass(String name, boolean isUnicode) {
+    CodePointSet ascii = createAsciiClass(name);
+    return !isUnicode
+        ? ascii
+        : UNICODE_CLASSES.computeIfAbsent(
+            name,
+            _ ->
+                ascii.create(
+                    IntStream.rangeClosed(0x80, Character.MAX_CODE_POINT),
+                    codePoint ->
+                        ascii.contains(codePoint)
+                            || (codePoint >= 0x80 && isInUnicodeClass(name, codePoint))));
+  }
+
+  private static boolean isInUnicodeClass(String name, int codePoint) {
+    return switch (name) {
+      case "alnum", "alpha", "word" ->
+          Character.isAlphabetic(codePoint) || Character.isDigit(codePoint);
+      case "lower" -> Character.isLowerCase(codePoint);
+      case "upper" -> Character.isUpperCase(codePoint);
+      case "space" -> Character.isWhitespace(codePoint);
+      case "print" -> Character.isDefined(codePoint) && !Character.isISOControl(codePoint);
+      case "graph" -> isInUnicodeClass("print", codePoint) && !isInUnicodeClass("space", codePoint);
+      case "punct" -> isInUnicodeClass("graph", codePoint) && !isInUnicodeClass("alnum", codePoint);
+      default -> false;
+    };
+  }
+
+  private static CodePointSet createAsciiClass(String name) {
     String ranges =
         switch (name) {
           case "alnum" -> "09AZaz";
@@ -65,8 +102,26 @@ final class CodePointSet {
         other.getBoundaries(), codePoint -> contains(codePoint) || other.contains(codePoint));
   }
 
-  /** Adds the other case of each ASCII letter. */
-  CodePointSet addOtherCases() {
+  /** Adds the other case of each letter of ASCII or Unicode. */
+  CodePointSet addOtherCases(boolean isUnicode) {
+    if (isUnicode) {
+      Set<Integer> added = new HashSet<>();
+      for (int index = 0; index < boundaries.length; index += 2) {
+        int last =
+            Math.min(
+                LAST_CASED_CODE_POINT,
+                index + 1 < boundaries.length ? boundaries[index + 1] - 1 : Integer.MAX_VALUE);
+        IntStream.rangeClosed(boundaries[index], last)
+            .flatMap(
+                member ->
+                    IntStream.of(Character.toLowerCase(member), Character.toUpperCase(member)))
+            .filter(other -> !contains(other))
+            .forEach(added::add);
+      }
+      return create(
+          added.stream().flatMapToInt(other -> IntStream.of(other, other + 1)),
+          codePoint -> contains(codePoint) || added.contains(codePoint));
+    }
     return create(
         IntStream.rangeClosed('A', 'z' + 1),
         codePoint -> contains(codePoint) || (isLetter(codePoint) && contains(codePoint ^ 0x20)));

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled regular expression. Used by one thread at a time. */
 public final class Regex {
+  /** A noncharacter before a pattern, which selects the cases and classes of Unicode. */
+  public static final String UNICODE_PREFIX = Character.toString(0xFFFF);
+
   private final Subexpression root;
   private final int groupCount;
   private final boolean ignoresCase;

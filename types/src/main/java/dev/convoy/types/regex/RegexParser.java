@@ -17,11 +17,24 @@ import dev.convoy.types.regex.RegexTerm.Repetition;
 import dev.convoy.types.regex.RegexTerm.Sequence;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one pattern. Raises 2201B. */
 final class RegexParser {
   private static final int MAX_REPETITION_COUNT = 255;
+
+  /** The automaton's own word anchors know only ASCII. */
+  private static final Map<Anchor, String> WORD_ANCHORS =
+      Map.of(
+          Anchor.WORD_START,
+          "(?<!\\w)(?=\\w)",
+          Anchor.WORD_END,
+          "(?<=\\w)(?!\\w)",
+          Anchor.WORD_BOUNDARY,
+          "\\m|\\M",
+          Anchor.NO_WORD_BOUNDARY,
+          "(?<=\\w)(?=\\w)|(?<!\\w)(?!\\w)");
 
   private final RegexScanner scanner;
 
@@ -62,6 +75,14 @@ final class RegexParser {
           scanner.skipComments()) {
         Cancellation.checkCancellation();
         Assertion assertion = tryParseAssertion();
+        if (scanner.isUnicode
+            && assertion instanceof Anchor anchor
+            && WORD_ANCHORS.containsKey(anchor)) {
+          terms.add(
+              new RegexParser(new RegexScanner(Regex.UNICODE_PREFIX + WORD_ANCHORS.get(anchor), ""))
+                  .parsePattern());
+          continue;
+        }
         terms.add(assertion != null ? assertion : parseQuantifier(parseAtom()));
       }
       branches.add(new Sequence(terms));
@@ -138,6 +159,10 @@ final class RegexParser {
             number <= groups.size() && lookaroundDepth == 0 ? groups.get(number - 1) : null;
         if (group == null) {
           throw createError("invalid backreference number " + number);
+        }
+        if (scanner.isUnicode && scanner.ignoresCase) {
+          throw SqlException.createUnsupported(
+              "a case-insensitive back reference under the collation C.utf8");
         }
         return new BackReference(group);
       }
@@ -234,7 +259,7 @@ final class RegexParser {
 
   private @Nullable CodePointSet tryParseBracketClass() {
     if (scanner.trySkip("[:")) {
-      return CodePointSet.createClass(scanner.readName(":]"));
+      return CodePointSet.createClass(scanner.readName(":]"), scanner.isUnicode);
     }
     if (scanner.trySkip("[=")) {
       int codePoint = parseCollatingElement("=]");
@@ -280,6 +305,6 @@ final class RegexParser {
   }
 
   private CodePointSet applyCaseOption(CodePointSet members) {
-    return scanner.ignoresCase ? members.addOtherCases() : members;
+    return scanner.ignoresCase ? members.addOtherCases(scanner.isUnicode) : members;
   }
 }

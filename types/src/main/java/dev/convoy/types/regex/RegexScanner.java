@@ -11,6 +11,7 @@ final class RegexScanner {
 
   private final String pattern;
   private int index;
+  final boolean isUnicode;
   boolean ignoresCase;
   boolean isLiteral;
 
@@ -27,6 +28,7 @@ final class RegexScanner {
    */
   RegexScanner(String pattern, String flags) {
     this.pattern = pattern;
+    isUnicode = trySkip(Regex.UNICODE_PREFIX);
     for (int flag : flags.codePoints().toArray()) {
       if (flag != 'g' && !tryApplyOption(flag)) {
         throw new SqlException(
@@ -160,7 +162,7 @@ final class RegexScanner {
     if (name == null) {
       return null;
     }
-    CodePointSet members = CodePointSet.createClass(name);
+    CodePointSet members = CodePointSet.createClass(name, isUnicode);
     return Character.isUpperCase(read()) ? members.complement() : members;
   }
 

@@ -60,7 +60,42 @@ final class DefinitionRestorer {
   DefinitionRestorer(List<BackupManifest.Definition> definitions, List<String> tableNames) {
     this.definitions = definitions;
     this.tableNames =
-        ImmutableLists.concatenate(tableNames, listUsedSequences(definitions, tableNames));
+        ImmutableLists.concatenate(
+            tableNames,
+            ImmutableLists.concatenate(
+                listUsedSequences(definitions, tableNames),
+                listUsedObjects(definitions, tableNames)));
+  }
+
+  /** Returns the types and functions that the tables need, at any depth. */
+  private static List<String> listUsedObjects(
+      List<BackupManifest.Definition> definitions, List<String> tableNames) {
+    List<BackupManifest.Definition> users =
+        new ArrayList<>(
+            definitions.stream()
+                .filter(definition -> tableNames.contains(definition.table()))
+                .toList());
+    // An object precedes those that use it.
+    definitions.reversed().stream()
+        .filter(
+            object ->
+                object.isTypeOrFunction()
+                    && users.stream().anyMatch(user -> user.namesObject(object)))
+        .forEachOrdered(users::add);
+    return users.stream()
+        .filter(BackupManifest.Definition::isTypeOrFunction)
+        .map(BackupManifest.Definition::table)
+        .toList();
+  }
+
+  /** Returns whether the cluster has the object of {@code definition}, unchanged. */
+  private static boolean containsDefinition(Client client, BackupManifest.Definition definition)
+      throws SQLException {
+    return !client
+        .queryRows(
+            "SELECT 1 FROM convoy.definitions WHERE definition = "
+                + SchemaFormatter.quoteLiteral(definition.sql()))
+        .isEmpty();
   }
 
   private static List<String> listUsedSequences(
@@ -126,6 +161,11 @@ final class DefinitionRestorer {
       return;
     }
 
+    if (!tableNames.isEmpty()
+        && definition.isTypeOrFunction()
+        && containsDefinition(client, definition)) {
+      return;
+    }
     Matcher relation = CREATE_RELATION.matcher(definition.sql());
     if (definition.isPrivileges() && tableNames.isEmpty()) {
       var _ = tryStatement(client, String.join("; ", listStatements(definition)), OMITTED_VIEW);
@@ -183,6 +223,11 @@ final class DefinitionRestorer {
   List<String> addChecks(Client client) throws SQLException {
     omissions.clear();
     for (BackupManifest.Definition definition : listSelected(CHECK_KIND)) {
+      if (!tableNames.isEmpty()
+          && definition.sql().startsWith("ALTER DOMAIN")
+          && containsDefinition(client, definition)) {
+        continue;
+      }
       var _ = tryStatement(client, definition.sql(), FAILED_CHECK);
     }
     return List.copyOf(omissions);

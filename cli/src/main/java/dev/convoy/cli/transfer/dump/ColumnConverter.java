@@ -31,12 +31,14 @@ record ColumnConverter(
     String label = table + "." + column.name();
     Optional<String> storedType = findStoredType(label, column.type());
     String collation = column.collation();
+    boolean isUnicode = TypeMapping.isUnicodeCollation(collation);
     if (storedType.isEmpty()) {
       convertToText(table, column, "the type " + column.type());
-    } else if (!TypeMapping.isSupportedCollation(collation)) {
+    } else if (!isUnicode && !TypeMapping.isSupportedCollation(collation)) {
       convertToText(table, column, "COLLATE " + collation);
     }
-    String constraints = column.isNullable() ? "" : " NOT NULL";
+    String constraints =
+        (isUnicode ? " COLLATE " + collation : "") + (column.isNullable() ? "" : " NOT NULL");
     String defaultSql = column.defaultSql();
     if (defaultSql != null) {
       Matcher literal = CAST_LITERAL.matcher(defaultSql);
@@ -56,7 +58,8 @@ record ColumnConverter(
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */
   private Optional<String> findStoredType(String label, String type) throws SQLException {
-    Optional<String> stored = TypeMapping.findStoredType(type, isValid("NULL::" + type));
+    Optional<String> stored =
+        TypeMapping.findStoredType(type, isValid("NULL::" + type + " WHERE false"));
     if (!stored.orElse(type).equals(type)) {
       report.addWriteDifference(label + ": the precision of " + type);
     }

@@ -56,6 +56,13 @@ public final class DumpImporter {
               + "\\s+ADD (CONSTRAINT "
               + NAME
               + " (?:CHECK|UNIQUE) .*)");
+
+  /** Captures the statement up to the options of the key. */
+  private static final Pattern FOREIGN_KEY =
+      compilePattern(
+          "(ALTER TABLE .*?\\sADD CONSTRAINT %1$s FOREIGN KEY %2$s REFERENCES %3$s%2$s).*"
+              .formatted(NAME, "\\((?:\"[^\"]*+\"|[^\")]++)*+\\)", QUALIFIED_NAME));
+
   private static final Pattern CREATE_UNIQUE_INDEX =
       compilePattern("CREATE UNIQUE INDEX " + NAME + " ON (?:ONLY )?" + QUALIFIED_NAME + " .*");
   private static final Pattern ATTACH_PARTITION =
@@ -72,7 +79,7 @@ public final class DumpImporter {
   /** The statements that run as they are, after the rows are loaded. */
   private static final Pattern FINAL_STATEMENT =
       compilePattern(
-          "(?:REFRESH|COMMENT ON (?:TABLE|COLUMN|VIEW|MATERIALIZED|SCHEMA|CONSTRAINT)) .*");
+          "(?:REFRESH|ALTER DOMAIN(?=.* ADD CONSTRAINT )|COMMENT ON (?:TYPE|DOMAIN|FUNCTION|TABLE|COLUMN|VIEW|MATERIALIZED|SCHEMA|CONSTRAINT)) .*");
 
   private static final Pattern ALTER_OWNER = compilePattern("ALTER .* OWNER TO .*");
 
@@ -121,11 +128,13 @@ public final class DumpImporter {
   private final List<String> finalStatements = new ArrayList<>();
   private final DumpReport report = new DumpReport();
   private final DumpOptions options;
+  private final DumpedObjects objects;
   private final ColumnConverter converter;
   private boolean hasOwners;
 
   public DumpImporter(Path path, Client client, DumpOptions options, List<String> textColumnNames) {
     this.options = options;
+    objects = new DumpedObjects(client);
     converter = new ColumnConverter(client, textColumnNames, views, sequences, report);
     this.path = path;
     this.client = client;
@@ -153,13 +162,19 @@ public final class DumpImporter {
     if (hasOwners) {
       printOmission("the owners of all objects");
     }
-    for (DumpedTable table : definitions.values()) {
-      convertTable(table);
+    try {
+      objects.createObjects(domains, report);
+      for (DumpedTable table : definitions.values()) {
+        convertTable(table);
+      }
+      checkForeignPartitions();
+      policies.checkTables(tables.keySet(), report);
+      report.checkRefusals();
+      keys.checkTableNames(tables.keySet());
+    } catch (IllegalArgumentException refusal) {
+      objects.dropObjects();
+      throw refusal;
     }
-    checkForeignPartitions();
-    policies.checkTables(tables.keySet(), report);
-    report.checkRefusals();
-    keys.checkTableNames(tables.keySet());
     Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
     for (String schema : schemas) {
       client.createMissingSchema(schema);
@@ -169,6 +184,7 @@ public final class DumpImporter {
     policies.enableRowSecurity(client);
     parentByPartition.values().forEach(views::addPartitionedTable);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
+    objects.reportChangedFunctions(views, tables.keySet());
     loader.runLoads(
         sections.stream()
             .filter(section -> hasColumns(section.dumpedTable()))
@@ -349,6 +365,13 @@ public final class DumpImporter {
           getLabel(matcher.group(2), unquoteName(matcher.group(3))),
           matcher.group(1),
           domains.expandCasts(matcher.group(4)));
+    } else if (matcher.usePattern(FOREIGN_KEY).matches()) {
+      finalStatements.addFirst(matcher.group(1) + " NOT ENFORCED");
+      if (WRITE_DEFINITION.matcher(sql).matches()) {
+        report.addWriteDifference(sql);
+      } else if (!sql.endsWith(" NOT ENFORCED")) {
+        printOmission("the enforcement of " + sql);
+      }
     } else if (matcher.usePattern(CREATE_SCHEMA).matches()) {
       schemas.add(unquoteName(matcher.group(1)));
     } else if (matcher.usePattern(FINAL_STATEMENT).matches()) {
@@ -358,7 +381,7 @@ public final class DumpImporter {
       hasOwners = true;
     } else if (!sequences.collectStatement(sql)
         && !session.applyStatement(sql)
-        && !domains.collectStatement(sql)) {
+        && !objects.collectStatement(sql, session)) {
       omitStatement(sql);
     }
   }

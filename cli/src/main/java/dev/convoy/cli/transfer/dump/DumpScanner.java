@@ -56,6 +56,7 @@ final class DumpScanner implements Closeable {
   @Nullable DumpStatement readStatement() throws IOException {
     StringBuilder sql = new StringBuilder();
     long startOffset = offset;
+    boolean isInFunctionBody = false;
     while (readLine()) {
       String text =
           UTF_8
@@ -72,8 +73,12 @@ final class DumpScanner implements Closeable {
         continue;
       }
       sql.append(text);
+      if (closingQuote == null) {
+        isInFunctionBody =
+            text.strip().equals("BEGIN ATOMIC") || (isInFunctionBody && !text.startsWith("END;"));
+      }
       trackQuotes(text);
-      if (closingQuote == null && text.stripTrailing().endsWith(";")) {
+      if (closingQuote == null && text.stripTrailing().endsWith(";") && !isInFunctionBody) {
         String statement = sql.substring(0, sql.lastIndexOf(";"));
         long endOffset = offset;
         return statement.startsWith("COPY ")

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Replaces the domains of a dump by their base types. */
+/** Replaces the domains of a dump that the cluster refuses by their base types. */
 final class DumpedDomains {
   private static final Pattern CREATE_DOMAIN =
       compilePattern(

@@ -1,5 +1,7 @@
 package dev.convoy.cli.transfer.manifest;
 
+import dev.convoy.cli.transfer.client.TableLabel;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.Writer;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** The list of a backup's contents. */
@@ -38,6 +41,20 @@ public record BackupManifest(
      * A populated materialized view. Its rows are loaded from parts, and {@code sql} is not run.
      */
     public static final String REFRESH_KIND = "refresh";
+
+    public boolean isTypeOrFunction() {
+      return Set.of("type", "domain", "function").contains(kind);
+    }
+
+    /** Returns whether the SQL may refer to {@code object}, a type or function. */
+    public boolean namesObject(Definition object) {
+      TableLabel label = TableLabel.parse(object.table);
+      String name =
+          object.kind.equals("function")
+              ? label.name().substring(0, label.name().lastIndexOf('('))
+              : label.name();
+      return sql.contains(new ObjectReferences.Name(false, label.schema(), name).toSql());
+    }
 
     public boolean isPrivileges() {
       return kind.equals("privileges");

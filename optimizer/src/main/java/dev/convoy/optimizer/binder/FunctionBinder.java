@@ -1,0 +1,209 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.NameLists;
+import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Binds CREATE FUNCTION, and resolves the function that a DDL statement names. */
+record FunctionBinder(BindingContext context) {
+  BoundStatement bindCreation(Statement.CreateFunction create) {
+    List<ColumnDescriptor> parameters =
+        create.parameters().stream().map(this::bindParameter).toList();
+    if (parameters.stream()
+        .dropWhile(parameter -> parameter.defaultSql() == null)
+        .anyMatch(parameter -> parameter.defaultSql() == null)) {
+      throw createInvalidDefinition(
+          "input parameters after one with a default value must also have defaults");
+    }
+    checkStatement(create.querySql(), parameters.size());
+    List<String> schemas =
+        create.searchPath() == null
+            ? context.searchPath.schemas()
+            : NameLists.parseNames(create.searchPath());
+    FunctionDescriptor function =
+        new FunctionDescriptor(
+            0,
+            new ObjectBinder(context).getPermanentSchema(create.name()),
+            create.name().name(),
+            requireDistinctNames(parameters),
+            requireDistinctNames(bindResults(create)),
+            create.returnsSet(),
+            new FunctionDescriptor.Body(
+                create.querySql(),
+                create.isStrict(),
+                create.volatility(),
+                schemas,
+                create.hasStandardBody() || create.searchPath() != null));
+    if (!(context.catalog.findRelation(function.schema(), function.name()).orElse(null)
+        instanceof FunctionDescriptor previous)) {
+      return new BoundStatement.CreateObject(function);
+    }
+    if (!create.orReplace()) {
+      throw createDuplicateFailure(function);
+    }
+    checkReplacement(previous, function);
+    return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
+  }
+
+  private static void checkStatement(String sql, int parameterCount) {
+    List<ParsedStatement> statements = SqlParser.parseStatements(sql);
+    if (statements.size() != 1
+        || !(statements.getFirst().statement() instanceof Statement.Select)) {
+      throw SqlException.createUnsupported("a function body other than one query");
+    }
+    if (statements.getFirst().getParameterCount() > parameterCount) {
+      throw new SqlException(
+          SqlState.UNDEFINED_PARAMETER,
+          "there is no parameter $" + statements.getFirst().getParameterCount());
+    }
+  }
+
+  private static void checkReplacement(FunctionDescriptor previous, FunctionDescriptor function) {
+    if (!previous.results().equals(function.results())
+        || previous.returnsSet() != function.returnsSet()) {
+      throw createInvalidDefinition("cannot change return type of existing function");
+    }
+    for (int index = 0; index < previous.parameters().size(); index++) {
+      ColumnDescriptor oldParameter = previous.parameters().get(index);
+      ColumnDescriptor parameter = function.parameters().get(index);
+      if (!oldParameter.name().isEmpty() && !oldParameter.name().equals(parameter.name())) {
+        throw createInvalidDefinition(
+            "cannot change name of input parameter \"" + oldParameter.name() + "\"");
+      }
+      if (oldParameter.defaultSql() != null && parameter.defaultSql() == null) {
+        throw createInvalidDefinition("cannot remove parameter defaults from existing function");
+      }
+    }
+  }
+
+  private static List<ColumnDescriptor> requireDistinctNames(List<ColumnDescriptor> parameters) {
+    Set<String> names = new HashSet<>();
+    for (ColumnDescriptor parameter : parameters) {
+      if (!parameter.name().isEmpty() && !names.add(parameter.name())) {
+        throw createInvalidDefinition(
+            "parameter name \"" + parameter.name() + "\" used more than once");
+      }
+    }
+    return parameters;
+  }
+
+  private List<ColumnDescriptor> bindResults(Statement.CreateFunction create) {
+    TypeName type = create.resultType();
+    List<ColumnDescriptor> outputs = new ArrayList<>();
+    for (ColumnDefinition output : create.outputs()) {
+      outputs.add(
+          resolveType(output.type())
+              .withName(
+                  output.name().isEmpty() && create.outputs().size() > 1
+                      ? "column" + (outputs.size() + 1)
+                      : output.name()));
+    }
+    if (!outputs.isEmpty()) {
+      if (type != null
+          && !(outputs.size() > 1
+              ? type.name().equals("record")
+              : resolveType(type).equals(outputs.getFirst().withName("")))) {
+        throw createInvalidDefinition(
+            "function result type " + type.name() + " does not match the OUT parameters");
+      }
+      return outputs;
+    }
+    if (type == null) {
+      throw createInvalidDefinition("function result type must be specified");
+    }
+    return context
+        .findTable(new QualifiedName(type.schema(), type.name()))
+        .filter(_ -> !type.isArray() && (type.schema() != null || !TypeResolver.isBuiltIn(type)))
+        .map(
+            table ->
+                table.columns().stream()
+                    .map(column -> removeModifiers(column.withDefault(null).withNullable(true)))
+                    .toList())
+        .orElseGet(() -> List.of(resolveType(type)));
+  }
+
+  private ColumnDescriptor bindParameter(ColumnDefinition parameter) {
+    return new DefinitionBinder(context)
+        .bindIndependentDefault(
+            resolveType(parameter.type())
+                .withName(parameter.name())
+                .withDefault(parameter.defaultSql()));
+  }
+
+  private ColumnDescriptor resolveType(TypeName name) {
+    return removeModifiers(new UserTypes(context).resolveType(name));
+  }
+
+  private static ColumnDescriptor removeModifiers(ColumnDescriptor column) {
+    return column.domainId() == null
+        ? column.withType(TypeCoercion.removeModifiers(column.type()).withCollation(null))
+        : column;
+  }
+
+  /** Raises 42725 if {@code name} has no parameter types and is overloaded. */
+  Optional<FunctionDescriptor> findFunction(QualifiedName name) {
+    List<ColumnDescriptor> types =
+        name.parameterTypes() == null
+            ? null
+            : name.parameterTypes().stream().map(this::resolveType).toList();
+    List<FunctionDescriptor> matches =
+        FunctionInvocation.listVisible(context, name).stream()
+            .filter(
+                function ->
+                    types == null
+                        || types.equals(
+                            function.parameters().stream()
+                                .map(parameter -> parameter.withName("").withDefault(null))
+                                .toList()))
+            .toList();
+    if (matches.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION,
+          "function name \"" + name + "\" is not unique; specify its parameter types");
+    }
+    return matches.stream().findFirst();
+  }
+
+  void checkRename(FunctionDescriptor function, FunctionDescriptor renamed) {
+    if (context.catalog.findRelation(renamed.schema(), renamed.name()).isPresent()) {
+      throw createDuplicateFailure(renamed);
+    }
+    List<? extends RelationDescriptor> overloads =
+        ObjectReferences.Name.of(function).listObjects(context.catalog);
+    if (overloads.size() > 1
+        && overloads.stream()
+            .anyMatch(
+                overload -> !context.catalog.listDependentIds(overload.relationId()).isEmpty())) {
+      throw SqlException.createUnsupported(
+          "renaming one overload of function "
+              + function.functionName()
+              + " while definitions call it");
+    }
+  }
+
+  private static SqlException createDuplicateFailure(FunctionDescriptor function) {
+    return new SqlException(
+        SqlState.DUPLICATE_FUNCTION,
+        "function \"" + function.functionName() + "\" already exists with same argument types");
+  }
+
+  private static SqlException createInvalidDefinition(String message) {
+    return new SqlException(SqlState.INVALID_FUNCTION_DEFINITION, message);
+  }
+}

@@ -1,0 +1,294 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.aggregate.AggregateRegistry;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.SetFunctions;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the call of a user's function by its body. A query in the body becomes a subquery that
+ * is correlated through the arguments.
+ */
+record FunctionInliner(Scope scope) {
+  /** Returns the argument that a name in a body denotes, or null. A column takes precedence. */
+  static @Nullable Expression findArgument(Scope scope, List<String> parts) {
+    List<Expression> arguments = scope.arguments();
+    if (arguments == null || scope.context().enclosingFunctions.isEmpty()) {
+      return null;
+    }
+    FunctionDescriptor function = scope.context().enclosingFunctions.getLast();
+    int index =
+        function.parameters().stream()
+            .map(ColumnDescriptor::name)
+            .toList()
+            .indexOf(parts.getLast());
+    boolean isArgument =
+        index >= 0
+            && (parts.size() == 1
+                ? scope.findColumn(parts.getFirst()) == null
+                : parts.size() == 2
+                    && parts.getFirst().equals(function.functionName())
+                    && Namespace.findColumn(
+                            Objects.requireNonNullElse(
+                                scope.findTable(parts.getFirst()), List.of()),
+                            parts.getLast())
+                        == null);
+    return isArgument ? arguments.get(index) : null;
+  }
+
+  /** Returns the result of a function with one column: an array if it returns a set. */
+  Expression bindValue(FunctionInvocation call) {
+    BindingContext context = scope.context();
+    FunctionDescriptor function = call.function();
+    if (function.results().size() > 1) {
+      throw SqlException.createUnsupported(
+          "calling " + function.functionName() + ", which returns several columns, outside FROM");
+    }
+    Query query = SqlParser.parseQuery(function.body().querySql());
+    Term term = function.returnsSet() ? null : findPlainTerm(query);
+    Expression value =
+        bindBody(
+            call,
+            body -> {
+              if (term != null) {
+                return convertResult(function, body.enterClause(Clause.VALUES).bindTerm(term), 0);
+              }
+              Relation rows = bindRows(call, body, query);
+              return function.returnsSet()
+                  ? body.enterClause(Clause.VALUES).collectArray(rows)
+                  : context
+                      .deferredValues
+                      .addSingleRowSubquery(rows.createUnorderedPlan(context))
+                      .getFirst();
+            });
+    Expression guard = context.factory.foldConstants(call.createGuard());
+    return guard.equals(Constant.TRUE) ? value : PlanBuilder.createGuarded(guard, value);
+  }
+
+  /**
+   * Returns null unless {@code item} may call a user's function that returns a set or several
+   * columns.
+   */
+  @Nullable Relation tryBindTable(FromItem.TableFunction item) {
+    BindingContext context = scope.context();
+    if (FunctionInvocation.listCandidates(context, item.call()).stream()
+        .noneMatch(function -> function.returnsSet() || function.hasOutputColumns())) {
+      return null;
+    }
+    FunctionInvocation call =
+        FunctionInvocation.tryResolve(
+            context,
+            item.call(),
+            scope.enterClause(Clause.VALUES).bindTerms(item.call().arguments()));
+    if (call == null) {
+      return null;
+    }
+    if (!item.columnTypes().isEmpty()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "a column definition list is redundant for function " + item.call().name());
+    }
+    FunctionDescriptor function = call.function();
+    List<String> names =
+        function.results().stream()
+            .map(
+                result ->
+                    !result.name().isEmpty()
+                        ? result.name()
+                        : item.alias() == null ? function.functionName() : item.alias().name())
+            .toList();
+    PlanBuilder builder = PlanBuilder.createSingleRow(context);
+    if (item.withOrdinality()) {
+      if (!function.returnsSet() || names.size() > 1) {
+        throw SqlException.createUnsupported(
+            "WITH ORDINALITY for the rows of function " + function.functionName());
+      }
+      Expression array = bindValue(call);
+      Expression element =
+          scope.block().setCalls.addCall("unnest", List.of(array), array.type().getScalarType());
+      Column ordinality = context.ids.createColumn("ordinality", SqlType.BIGINT);
+      scope.block().setCalls.addToPlan(builder, ordinality);
+      return new Relation(
+          builder.getPlan(),
+          List.of(names.getFirst(), ordinality.name()),
+          List.of(element, ordinality),
+          List.of());
+    }
+    FunctionInvocation prepared =
+        new FunctionInvocation(
+            function, call.arguments().stream().map(builder::prepareExpression).toList());
+    Relation rows = bindTable(prepared);
+    boolean needsJoin =
+        !function.returnsSet()
+            || call.arguments().stream().anyMatch(context.deferredValues::containsDeferredValue);
+    return new Relation(
+        needsJoin
+            ? new LogicalJoinBuilder(context, builder.getPlan(), rows.plan())
+                .createJoin(
+                    function.returnsSet() ? FromItem.JoinType.INNER : FromItem.JoinType.LEFT,
+                    Constant.TRUE)
+            : rows.plan(),
+        names,
+        rows.values(),
+        rows.order());
+  }
+
+  void checkBody(FunctionInvocation call) {
+    Object _ =
+        call.function().returnsSet() || call.function().results().size() > 1
+            ? bindTable(call)
+            : bindValue(call);
+  }
+
+  private Relation bindTable(FunctionInvocation call) {
+    return bindBody(
+        call,
+        body -> bindRows(call, body, SqlParser.parseQuery(call.function().body().querySql())));
+  }
+
+  private Relation bindRows(FunctionInvocation call, Scope body, Query query) {
+    BindingContext context = scope.context();
+    FunctionDescriptor function = call.function();
+    Relation rows = QueryBinder.bindQuery(body, query);
+    if (rows.values().size() != function.results().size()) {
+      throw createMismatch(
+          function, rows.values().size() + " columns instead of " + function.results().size());
+    }
+    if (context.properties.isVolatile(rows.plan())) {
+      // Calls with equal arguments would share one result.
+      throw SqlException.createUnsupported(
+          "a volatile call in the query of function " + function.functionName());
+    }
+    boolean needsLimit =
+        !function.returnsSet() && !context.properties.isUnique(rows.plan(), Set.of());
+    PlanBuilder builder =
+        new PlanBuilder(
+            context,
+            needsLimit
+                ? new Limit(
+                    rows.plan(),
+                    rows.order(),
+                    new Constant(SqlType.BIGINT, 1L),
+                    new Constant(SqlType.BIGINT, 0L),
+                    false)
+                : rows.plan());
+    builder.addFilter(call.createGuard());
+    List<Expression> values =
+        IntStream.range(0, rows.values().size())
+            .mapToObj(
+                index ->
+                    builder.prepareExpression(
+                        convertResult(function, rows.values().get(index), index)))
+            .toList();
+    return rows.withPlan(builder.getPlan()).withValues(values).projectValues(context);
+  }
+
+  private Expression convertResult(FunctionDescriptor function, Expression value, int index) {
+    ColumnDescriptor result = function.results().get(index);
+    if (!TypeCoercion.canCoerce(value.type(), result.type(), CoercionContext.ASSIGNMENT)) {
+      throw createMismatch(function, value.type() + " instead of " + result.type());
+    }
+    return new UserTypes(scope.context())
+        .addChecks(
+            scope
+                .context()
+                .coerce(
+                    value,
+                    result.type().inheritCollation(value.type()),
+                    CoercionContext.ASSIGNMENT),
+            result);
+  }
+
+  private static SqlException createMismatch(FunctionDescriptor function, String description) {
+    return new SqlException(
+        SqlState.INVALID_FUNCTION_DEFINITION,
+        "return type mismatch in function %s: its query returns %s"
+            .formatted(function.functionName(), description));
+  }
+
+  /** Returns the only item of a SELECT that has no other clause and always one row, or null. */
+  private @Nullable Term findPlainTerm(Query query) {
+    if (!(query.body() instanceof Query.Select select)
+        || select.items().size() != 1
+        || !query.equals(Query.createSelect(select.items()))) {
+      return null;
+    }
+    return SyntaxTrees.streamNodes(query, Term.FunctionCall.class)
+            .anyMatch(
+                call ->
+                    call.over() != null
+                        || AggregateRegistry.isAggregate(call.name())
+                        || SetFunctions.containsFunction(call.name())
+                        || scope.context().catalog.listFunctions(call.name()).stream()
+                            .anyMatch(FunctionDescriptor::returnsSet))
+        ? null
+        : select.items().getFirst().term();
+  }
+
+  /** A body has the privileges and policies of the session's role, also when a view calls it. */
+  private <T> T bindBody(FunctionInvocation call, Function<Scope, T> binding) {
+    BindingContext context = scope.context();
+    FunctionDescriptor function = call.function();
+    if (context.enclosingFunctions.stream()
+        .anyMatch(caller -> caller.relationId() == function.relationId())) {
+      throw SqlException.createUnsupported(
+          "the recursive call of function " + function.functionName());
+    }
+    SearchPath outerPath = context.searchPath;
+    ViewDescriptor outerView = context.enclosingView;
+    ViewDescriptor refreshedView = context.refreshedView;
+    List<String> schemas =
+        Stream.concat(
+                function.body().hasFixedPath() ? Stream.of() : outerPath.schemas().stream(),
+                function.body().searchedSchemas().stream())
+            .distinct()
+            .toList();
+    context.searchPath = new SearchPath(schemas);
+    context.enclosingView =
+        refreshedView == null
+            ? null
+            : new ViewDescriptor(
+                refreshedView.schema(),
+                refreshedView.name(),
+                List.of(),
+                "",
+                schemas,
+                List.of(),
+                false);
+    context.enclosingFunctions.add(function);
+    T result =
+        context.bindNested(
+            () ->
+                context.deferredValues.bindIsolated(
+                    () ->
+                        context.textNormalizer.bindFunctionBody(
+                            () ->
+                                binding.apply(
+                                    Scope.createFunctionBody(context, call.arguments())))));
+    context.enclosingFunctions.removeLast();
+    context.enclosingView = outerView;
+    context.searchPath = outerPath;
+    return result;
+  }
+}

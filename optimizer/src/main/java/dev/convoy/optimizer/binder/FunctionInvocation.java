@@ -1,0 +1,166 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.DomainDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.FunctionRegistry;
+import dev.convoy.types.function.SetFunctions;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A resolved call of a user's function, with one argument for each parameter. */
+record FunctionInvocation(FunctionDescriptor function, List<Expression> arguments) {
+  /** Returns the overloads that {@code call} may denote, in the order of the search path. */
+  static List<FunctionDescriptor> listCandidates(BindingContext context, Term.FunctionCall call) {
+    return call.schema() == null && context.textNormalizer.isStoredText()
+        ? List.of()
+        : listVisible(context, new QualifiedName(call.schema(), call.name()));
+  }
+
+  static List<FunctionDescriptor> listVisible(BindingContext context, QualifiedName name) {
+    List<FunctionDescriptor> functions = context.catalog.listFunctions(name.name());
+    if (functions.isEmpty()) {
+      return functions;
+    }
+    Map<String, FunctionDescriptor> functionsBySignature = new LinkedHashMap<>();
+    for (String schema :
+        name.schema() == null ? context.searchPath.schemas() : List.of(name.schema())) {
+      functions.stream()
+          .filter(function -> function.schema().equals(schema))
+          .forEach(function -> functionsBySignature.putIfAbsent(function.name(), function));
+    }
+    return List.copyOf(functionsBySignature.values());
+  }
+
+  /** Returns null if {@code call} denotes a built-in function. Raises 42883 or 42725. */
+  static @Nullable FunctionInvocation tryResolve(
+      BindingContext context, Term.FunctionCall call, List<Expression> arguments) {
+    List<FunctionDescriptor> candidates = listCandidates(context, call);
+    boolean mayBeBuiltIn =
+        call.argumentNames().isEmpty()
+            && (call.schema() == null
+                || (candidates.isEmpty() && context.textNormalizer.isStoredText()));
+    if (candidates.isEmpty() && mayBeBuiltIn) {
+      return null;
+    }
+    if (Set.copyOf(call.argumentNames()).size() < call.argumentNames().size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "an argument name is used more than once in the call of " + call.name());
+    }
+    if (candidates.isEmpty()
+        && call.schema() == null
+        && FunctionRegistry.containsFunction(call.name())) {
+      throw SqlException.createUnsupported("a named argument of a built-in function");
+    }
+    candidates = candidates.stream().filter(function -> acceptsArguments(function, call)).toList();
+    List<Integer> argumentOids =
+        arguments.stream().map(new UserTypes(context)::getDeclaredOid).toList();
+    List<FunctionDescriptor> exactMatches =
+        candidates.stream()
+            .filter(
+                function ->
+                    argumentOids.equals(
+                        mapArguments(function, call).stream()
+                            .map(
+                                index ->
+                                    DomainDescriptor.getDeclaredOid(
+                                        context.catalog, function.parameters().get(index)))
+                            .toList()))
+            .toList();
+    candidates = exactMatches.isEmpty() ? candidates : exactMatches;
+    List<List<SqlType>> signatures =
+        candidates.stream()
+            .map(
+                function ->
+                    mapArguments(function, call).stream()
+                        .map(index -> function.parameters().get(index).type())
+                        .toList())
+            .toList();
+    List<SqlType> types = CallBinder.getTypes(arguments);
+    if (mayBeBuiltIn
+        && (SetFunctions.containsFunction(call.name())
+            || context.functions.findFunction(call.name(), types.size()).isPresent())) {
+      return null;
+    }
+    int index =
+        FunctionRegistry.chooseOverload(
+            new QualifiedName(call.schema(), call.name()).toString(),
+            signatures,
+            types,
+            mayBeBuiltIn);
+    if (index < 0) {
+      return null;
+    }
+    FunctionDescriptor function = candidates.get(index);
+    context.textNormalizer.recordCall(call, function);
+    context.recordUse(function);
+    List<Integer> parameterIndexes = mapArguments(function, call);
+    List<Expression> values = new ArrayList<>();
+    for (ColumnDescriptor parameter : function.parameters()) {
+      int position = parameterIndexes.indexOf(values.size());
+      Expression value =
+          position >= 0
+              ? arguments.get(position)
+              : context.textNormalizer.bindOtherText(
+                  () -> TargetTable.bindDefault(context, parameter));
+      // A value that keeps its modifiers can still match a key.
+      SqlType type =
+          parameter.domainId() == null
+                  && TypeCoercion.removeModifiers(value.type()).equals(parameter.type())
+              ? value.type()
+              : parameter.type().inheritCollation(value.type());
+      values.add(
+          context.deferredValues.shareValue(
+              new UserTypes(context).addChecks(context.coerce(value, type), parameter)));
+    }
+    return new FunctionInvocation(function, values);
+  }
+
+  /** Returns the index of the parameter of each argument; -1 for an unknown name. */
+  private static List<Integer> mapArguments(FunctionDescriptor function, Term.FunctionCall call) {
+    List<String> names = function.parameters().stream().map(ColumnDescriptor::name).toList();
+    return Stream.concat(
+            IntStream.range(0, call.arguments().size() - call.argumentNames().size()).boxed(),
+            call.argumentNames().stream().map(names::indexOf))
+        .toList();
+  }
+
+  static boolean acceptsArguments(FunctionDescriptor function, Term.FunctionCall call) {
+    List<Integer> indexes = mapArguments(function, call);
+    List<ColumnDescriptor> parameters = function.parameters();
+    return indexes.stream()
+                .filter(index -> index >= 0 && index < parameters.size())
+                .distinct()
+                .count()
+            == indexes.size()
+        && IntStream.range(0, parameters.size())
+            .allMatch(
+                index -> indexes.contains(index) || parameters.get(index).defaultSql() != null);
+  }
+
+  /** Returns the condition under which the body runs. */
+  Expression createGuard() {
+    return function.body().isStrict()
+        ? Expressions.createConjunction(
+            arguments.stream().<Expression>map(argument -> new Not(new IsNull(argument))).toList())
+        : Constant.TRUE;
+  }
+}

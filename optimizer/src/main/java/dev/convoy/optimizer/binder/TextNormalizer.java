@@ -1,0 +1,194 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.NameQualifier;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Fixes the date and time literals of SQL that is stored as text: a view or a column default. A
+ * literal such as {@code 'today'}, or a timestamptz without an offset, has the value that it had in
+ * the defining statement, whoever reads it later. The user's types, enum values and functions get
+ * the spelling of {@link ObjectReferences}.
+ */
+final class TextNormalizer {
+  /**
+   * A literal whose value is the same in both of these depends on neither the zone nor the clock.
+   */
+  private static final List<EvaluationContext> PROBE_CONTEXTS =
+      List.of(
+          EvaluationContext.DEFAULT,
+          new EvaluationContext(
+              "Asia/Kathmandu", Interval.MICROSECONDS_PER_DAY, Interval.MICROSECONDS_PER_DAY));
+
+  private record Repetition(Term.StringLiteral original, Term.StringLiteral copy) {}
+
+  private final EvaluationContext evaluation;
+  private final List<Repetition> repetitions = new ArrayList<>();
+  private final IdentityHashMap<Constant, Term.StringLiteral> sources = new IdentityHashMap<>();
+  private final NavigableMap<Term.StringLiteral, Constant> replacements =
+      new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
+  private boolean isRecording;
+  private boolean isStoredText;
+  private NameQualifier names = new NameQualifier();
+
+  TextNormalizer(EvaluationContext evaluation) {
+    this.evaluation = evaluation;
+  }
+
+  /**
+   * Returns {@code sql} with absolute literals. {@code binding} must parse and bind {@code sql}.
+   */
+  String makeAbsolute(String sql, Runnable binding) {
+    isRecording = true;
+    names = new NameQualifier();
+    binding.run();
+    isRecording = false;
+    for (Repetition repetition : repetitions) {
+      Constant value = replacements.get(repetition.original());
+      if (value != null && repetition.copy().start() < repetition.copy().end()) {
+        replacements.putIfAbsent(repetition.copy(), value);
+      }
+    }
+    List<NameQualifier.Edit> edits = new ArrayList<>(names.listEdits(sql));
+    replacements.forEach(
+        (literal, value) ->
+            edits.add(
+                new NameQualifier.Edit(
+                    literal.start(), literal.end(), formatLiteral(literal, value, edits))));
+    StringBuilder text = new StringBuilder(sql);
+    edits.stream()
+        .sorted(
+            Comparator.comparingInt(NameQualifier.Edit::start)
+                .thenComparingInt(NameQualifier.Edit::end)
+                .reversed())
+        .forEachOrdered(
+            edit ->
+                text.replace(
+                    sql.offsetByCodePoints(0, edit.start()),
+                    sql.offsetByCodePoints(0, edit.end()),
+                    edit.text()));
+    replacements.clear();
+    repetitions.clear();
+    return text.toString();
+  }
+
+  /**
+   * Records that {@code copy} is not bound, because it has the syntax of {@code original}, as in
+   * GROUP BY. Their literals must get equal values, so that the two still match.
+   */
+  void recordRepetition(Term original, Term copy) {
+    if (isRecording) {
+      Iterator<Term.StringLiteral> copies =
+          SyntaxTrees.streamNodes(copy, Term.StringLiteral.class).iterator();
+      SyntaxTrees.streamNodes(original, Term.StringLiteral.class)
+          .forEachOrdered(literal -> repetitions.add(new Repetition(literal, copies.next())));
+    }
+  }
+
+  /**
+   * Runs the binding of text that is not part of the statement, such as that of a view which it
+   * reads.
+   */
+  <T> T bindOtherText(Supplier<T> binding) {
+    return bindText(true, binding);
+  }
+
+  /** As {@link #bindOtherText}, but the text is not normalized. */
+  <T> T bindFunctionBody(Supplier<T> binding) {
+    return bindText(false, binding);
+  }
+
+  private <T> T bindText(boolean isNormalized, Supplier<T> binding) {
+    boolean wasRecording = isRecording;
+    isRecording = false;
+    boolean wasStoredText = isStoredText;
+    isStoredText = isNormalized;
+    T result = binding.get();
+    isStoredText = wasStoredText;
+    isRecording = wasRecording;
+    return result;
+  }
+
+  Constant bindLiteral(Term.StringLiteral literal) {
+    Constant constant = new Constant(SqlType.UNKNOWN, literal.value());
+    if (isRecording && literal.start() < literal.end()) {
+      sources.put(constant, literal);
+    }
+    return constant;
+  }
+
+  /** Records that the untyped {@code literal} was converted to {@code value}. */
+  void recordValue(Constant literal, Constant value) {
+    Term.StringLiteral source = isRecording ? sources.get(literal) : null;
+    if (source != null
+        && (value.type().getScalarType().enumType() != null
+            || PROBE_CONTEXTS.stream()
+                    .map(
+                        probe ->
+                            ConstantEvaluator.evaluate(
+                                new Cast(literal, value.type(), true), probe))
+                    .distinct()
+                    .count()
+                > 1)) {
+      replacements.put(source, value);
+    }
+  }
+
+  private String formatLiteral(
+      Term.StringLiteral literal, Constant value, List<NameQualifier.Edit> edits) {
+    String text =
+        SequenceReferences.formatLiteral(
+            String.valueOf(
+                ConstantEvaluator.evaluate(new Cast(value, SqlType.TEXT, true), evaluation)));
+    String cast = "::" + ObjectReferences.formatType(value.type());
+    return value.type().getScalarType().enumType() == null
+            || edits.stream()
+                .anyMatch(edit -> edit.start() == literal.end() && edit.text().equals(cast))
+        ? text
+        : text + cast;
+  }
+
+  /**
+   * In a stored text, a name without a schema is built in. So is one whose schema has no such
+   * object.
+   */
+  boolean isStoredText() {
+    return isStoredText;
+  }
+
+  /** As {@link #bindOtherText}, unless {@link #makeAbsolute} is binding that very text. */
+  <T> T bindDefinition(Supplier<T> binding) {
+    return isRecording ? binding.get() : bindOtherText(binding);
+  }
+
+  void recordType(TypeName written, RelationDescriptor type) {
+    if (isRecording) {
+      names.addType(
+          written, ObjectReferences.Name.of(type).toSql() + (written.isArray() ? "[]" : ""));
+    }
+  }
+
+  void recordCall(Term.FunctionCall written, FunctionDescriptor function) {
+    if (isRecording) {
+      names.addCall(written, ObjectReferences.Name.of(function).toSql());
+    }
+  }
+}

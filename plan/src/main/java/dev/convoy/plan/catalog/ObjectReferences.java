@@ -1,0 +1,207 @@
+package dev.convoy.plan.catalog;
+
+import com.google.common.collect.Sets;
+import dev.convoy.types.EnumType;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.function.StringFunctions;
+import dev.convoy.types.time.EvaluationContext;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The user's types and functions that a definition uses. A column has a copy of its enum, and the
+ * id of its domain. A stored text spells a type as {@code ::schema.name} or {@code AS schema.name},
+ * an enum value as {@code 'label'::schema.name}, and a call as {@code schema.name(}.
+ */
+public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set<Name> names) {
+  private static final String IDENTIFIER =
+      "(?:(?:\"[^\"]*+\")++|[\\w[^\\x00-\\x7f]][\\w$[^\\x00-\\x7f]]*+)";
+  private static final String LITERAL = "(?:'[^']*+')++";
+
+  /** Matches a reference, or else a token in which none can start. */
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          ("(?<cast>(?<literal>%2$s)?::|[Aa][Ss] )?(?<schema>%1$s)\\.(?<name>%1$s)(?<suffix>\\(|\\[\\])?"
+                  + "|[Ee]'(?:[^'\\\\]++|\\\\.|'')*+'|%2$s|%1$s|(?<tag>\\$(?!\\d)\\w*+\\$).*?\\k<tag>|--[^\\r\\n]*+|/\\*.*?\\*/")
+              .formatted(IDENTIFIER, LITERAL),
+          Pattern.DOTALL);
+
+  /** A name in a text. That of a function stands for all its overloads. */
+  public record Name(boolean isFunction, String schema, String name) {
+    public static Name of(RelationDescriptor object) {
+      return object instanceof FunctionDescriptor function
+          ? new Name(true, object.schema(), function.functionName())
+          : new Name(false, object.schema(), object.name());
+    }
+
+    public String toSql() {
+      return StringFunctions.quoteIdentifier(schema) + "." + StringFunctions.quoteIdentifier(name);
+    }
+
+    public List<? extends RelationDescriptor> listObjects(Catalog catalog) {
+      return isFunction
+          ? catalog.listFunctions(name).stream()
+              .filter(function -> function.schema().equals(schema))
+              .toList()
+          : catalog
+              .findRelation(schema, name)
+              .filter(RelationDescriptor.TypeOrFunction.class::isInstance)
+              .stream()
+              .toList();
+    }
+  }
+
+  public static ObjectReferences of(RelationDescriptor object) {
+    return collectReferences(rewriter -> rewriter.rewriteObject(object));
+  }
+
+  public static ObjectReferences of(IndexDescriptor index) {
+    return collectReferences(rewriter -> rewriter.rewriteIndex(index));
+  }
+
+  private static ObjectReferences collectReferences(Consumer<DefinitionRewriter> traversal) {
+    ObjectReferences references =
+        new ObjectReferences(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+    traversal.accept(
+        new DefinitionRewriter(
+            column -> {
+              Optional.ofNullable(column.type().getScalarType().enumType())
+                  .ifPresent(references.enumTypes::add);
+              Optional.ofNullable(column.domainId()).ifPresent(references.domainIds::add);
+              return column;
+            },
+            sql -> {
+              references.names.addAll(listNames(sql));
+              return sql;
+            }));
+    return references;
+  }
+
+  public static List<Name> listNames(String sql) {
+    return TOKEN.matcher(sql).results().flatMap(token -> findName(token).stream()).toList();
+  }
+
+  private static Optional<Name> findName(MatchResult token) {
+    boolean isCall = "(".equals(token.group("suffix"));
+    return isCall || token.group("cast") != null
+        ? Optional.of(
+            new Name(isCall, unquoteName(token.group("schema")), unquoteName(token.group("name"))))
+        : Optional.empty();
+  }
+
+  private static String unquoteName(String text) {
+    return text.startsWith("\"")
+        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+        : text;
+  }
+
+  public boolean containsObject(RelationDescriptor object) {
+    return domainIds.contains(object.relationId())
+        || names.contains(Name.of(object))
+        || enumTypes.stream().anyMatch(type -> type.typeId() == object.relationId());
+  }
+
+  public List<RelationDescriptor> listObjects(Catalog catalog) {
+    return Stream.<RelationDescriptor>concat(
+            Stream.concat(enumTypes.stream().map(EnumType::typeId), domainIds.stream())
+                .flatMap(id -> catalog.findRelation(id).stream()),
+            names.stream().flatMap(name -> name.listObjects(catalog).stream()))
+        .toList();
+  }
+
+  /** Returns whether {@code catalog} has each object, and the same definition of each enum. */
+  public boolean areValid(Catalog catalog) {
+    return enumTypes.stream()
+            .allMatch(
+                type ->
+                    catalog
+                        .findRelation(type.typeId())
+                        .equals(Optional.of(new EnumDescriptor(type))))
+        && domainIds.stream().allMatch(id -> catalog.findRelation(id).isPresent())
+        && names.stream()
+            .allMatch(
+                name ->
+                    SchemaNames.isSystemSchema(name.schema())
+                        || !name.listObjects(catalog).isEmpty());
+  }
+
+  public ObjectReferences subtractReferences(ObjectReferences other) {
+    return new ObjectReferences(
+        Sets.difference(enumTypes, other.enumTypes),
+        Sets.difference(domainIds, other.domainIds),
+        Sets.difference(names, other.names));
+  }
+
+  /**
+   * Returns what makes the references to {@code previous} match its new definition {@code object}.
+   */
+  public static DefinitionRewriter createRewriter(
+      RelationDescriptor previous, RelationDescriptor object) {
+    return new DefinitionRewriter(
+        column ->
+            object instanceof EnumDescriptor(EnumType type)
+                    && column.type().getScalarType().hasSameEnum(SqlType.createEnum(type))
+                ? column.withType(column.type().withScalarType(SqlType.createEnum(type)))
+                : column,
+        sql ->
+            TOKEN
+                .matcher(sql)
+                .replaceAll(
+                    token ->
+                        Matcher.quoteReplacement(
+                            findName(token).equals(Optional.of(Name.of(previous)))
+                                ? formatReference(token, previous, object)
+                                : token.group())));
+  }
+
+  private static String formatReference(
+      MatchResult token, RelationDescriptor previous, RelationDescriptor object) {
+    String prefix = Objects.requireNonNullElse(token.group("cast"), "");
+    String suffix = Objects.requireNonNullElse(token.group("suffix"), "");
+    String literal = token.group("literal");
+    if (literal != null
+        && previous instanceof EnumDescriptor(EnumType oldType)
+        && object instanceof EnumDescriptor(EnumType newType)) {
+      Function<EnumType, SqlType> typeFactory =
+          type ->
+              suffix.isEmpty()
+                  ? SqlType.createEnum(type)
+                  : SqlType.createArray(SqlType.createEnum(type));
+      Object value =
+          TextFormat.parse(
+              typeFactory.apply(oldType),
+              literal.substring(1, literal.length() - 1).replace("''", "'"),
+              EvaluationContext.DEFAULT);
+      prefix =
+          SequenceReferences.formatLiteral(
+                  TextFormat.format(typeFactory.apply(newType), value, EvaluationContext.DEFAULT))
+              + "::";
+    }
+    return prefix + Name.of(object).toSql() + suffix;
+  }
+
+  /** Returns the spelling of {@code type} that is valid under every search path. */
+  public static String formatType(SqlType type) {
+    EnumType enumType = type.getScalarType().enumType();
+    return enumType == null
+        ? type.toString()
+        : Name.of(new EnumDescriptor(enumType)).toSql() + (type.elementType() == null ? "" : "[]");
+  }
+
+  /** As {@link #formatType}, with the domain of {@code column} if it has one. */
+  public static String formatDeclaredType(Catalog catalog, ColumnDescriptor column) {
+    return DomainDescriptor.findDomain(catalog, column)
+        .map(domain -> Name.of(domain).toSql() + (domain.isElementOf(column) ? "[]" : ""))
+        .orElseGet(() -> formatType(column.type()));
+  }
+}

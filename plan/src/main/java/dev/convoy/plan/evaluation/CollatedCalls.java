@@ -1,0 +1,76 @@
+package dev.convoy.plan.evaluation;
+
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.Collation;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.function.UnicodeFunctions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Builds the calls that have an argument with the collation C.utf8. Their results inherit it. */
+public record CollatedCalls(ExpressionFactory factory) {
+  private static final Pattern REGEX_FUNCTION = Pattern.compile("!?~\\*?|regexp_\\w+|substring");
+
+  public static boolean hasCollation(List<Expression> arguments) {
+    for (Expression argument : arguments) {
+      if (argument.type().getScalarType().collation() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Expression createCall(String name, List<Expression> arguments) {
+    Expression result =
+        switch (name) {
+          case "lower", "upper", "initcap" -> createUnicodeCall(name, arguments);
+          case "~~*", "!~~*" ->
+              factory.createPlainCall(
+                  name.replace("*", ""), arguments.stream().map(this::foldCase).toList());
+          case "ilike_any", "ilike_all" ->
+              factory.createPlainCall(
+                  name.substring(1),
+                  List.of(
+                      foldCase(arguments.getFirst()),
+                      foldCase(
+                          factory.coerce(
+                              arguments.getLast(),
+                              SqlType.createArray(SqlType.TEXT),
+                              CoercionContext.IMPLICIT))));
+          default -> factory.createPlainCall(name, markPattern(name, arguments));
+        };
+    return factory.coerce(
+        result, result.type().withCollation(Collation.C_UTF8), CoercionContext.IMPLICIT);
+  }
+
+  /** Makes the regular expression among {@code arguments} use Unicode's cases and classes. */
+  public List<Expression> markPattern(String name, List<Expression> arguments) {
+    if (!hasCollation(arguments)
+        || arguments.size() < 2
+        || !REGEX_FUNCTION.matcher(name).matches()
+        || !TypeCoercion.canCoerce(arguments.get(1).type(), SqlType.TEXT, CoercionContext.IMPLICIT)
+        || (name.equals("substring") && arguments.size() > 2)) {
+      return arguments;
+    }
+    List<Expression> marked = new ArrayList<>(arguments);
+    marked.set(1, createUnicodeCall("regex", List.of(arguments.get(1))));
+    return marked;
+  }
+
+  /** Unlike {@code lower}, keeps the padding of a char. */
+  private Expression foldCase(Expression value) {
+    return createUnicodeCall(
+        value.type().kind() == TypeKind.CHAR || value.type().elementType() != null
+            ? "fold"
+            : "lower",
+        List.of(value));
+  }
+
+  private Expression createUnicodeCall(String name, List<Expression> arguments) {
+    return factory.createPlainCall(UnicodeFunctions.NAME_PREFIX + name, arguments);
+  }
+}

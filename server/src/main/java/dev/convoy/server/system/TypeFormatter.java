@@ -1,0 +1,142 @@
+package dev.convoy.server.system;
+
+import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.DomainDescriptor;
+import dev.convoy.plan.catalog.EnumDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.types.Collation;
+import dev.convoy.types.EnumType;
+import dev.convoy.types.function.StringFunctions;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Formats the user's types and functions as SQL. */
+record TypeFormatter(Catalog catalog) {
+  /** Returns what follows DROP or COMMENT ON. */
+  String formatIdentity(RelationDescriptor object) {
+    return object.getKind().getKeywords()
+        + " "
+        + (object instanceof FunctionDescriptor function
+            ? ObjectReferences.Name.of(function).toSql()
+                + "("
+                + formatParameters(function.parameters(), "", false)
+                + ")"
+            : SchemaFormatter.qualifyName(object.schema(), object.name()));
+  }
+
+  String formatCreation(RelationDescriptor.TypeOrFunction object) {
+    return switch (object) {
+      case EnumDescriptor(EnumType type) ->
+          "CREATE "
+              + formatIdentity(object)
+              + type.labels().stream()
+                  .map(SchemaFormatter::quoteLiteral)
+                  .collect(Collectors.joining(", ", " AS ENUM (", ")"))
+              + (type.sortKeys().equals(EnumType.listInitialKeys(type.labels().size()))
+                  ? ""
+                  : type.sortKeys().stream()
+                      .map(String::valueOf)
+                      .collect(Collectors.joining(", ", " WITH (sort_keys = (", "))")));
+      case DomainDescriptor domain -> formatDomain(domain);
+      // The body may read relations that are created later.
+      case FunctionDescriptor function ->
+          "SET check_function_bodies = off; " + formatFunction(function, "CREATE");
+    };
+  }
+
+  private String formatDomain(DomainDescriptor domain) {
+    ColumnDescriptor value = domain.value();
+    String alteration = "; ALTER " + formatIdentity(domain);
+    return "CREATE "
+        + formatIdentity(domain)
+        + " AS "
+        + formatColumnType(value)
+        + (value.isNullable() ? "" : " NOT NULL")
+        + (value.defaultSql() == null ? "" : alteration + " SET DEFAULT " + value.defaultSql())
+        + domain.checks().stream()
+            .filter(TableConstraint.Check::isValidated)
+            .map(
+                check ->
+                    alteration
+                        + " ADD CONSTRAINT "
+                        + SchemaFormatter.quoteName(check.name())
+                        + " "
+                        + SchemaFormatter.formatCheck(check))
+            .collect(Collectors.joining());
+  }
+
+  String formatFunction(FunctionDescriptor function, String command) {
+    FunctionDescriptor.Body body = function.body();
+    return "%s FUNCTION %s(%s) RETURNS %s LANGUAGE sql %s%s%s AS %s"
+        .formatted(
+            command,
+            ObjectReferences.Name.of(function).toSql(),
+            formatArguments(function, true),
+            formatResult(function),
+            body.volatility(),
+            body.isStrict() ? " STRICT" : "",
+            // The path of the definition must also apply where the function is restored.
+            !body.hasFixedPath() && SearchPath.DEFAULT.schemas().containsAll(body.searchedSchemas())
+                ? ""
+                : " SET search_path = "
+                    + (body.searchedSchemas().isEmpty()
+                        ? "''"
+                        : body.searchedSchemas().stream()
+                            .map(SchemaFormatter::quoteLiteral)
+                            .collect(Collectors.joining(", "))),
+            SchemaFormatter.quoteLiteral(body.querySql()));
+  }
+
+  String formatArguments(FunctionDescriptor function, boolean includesDefaults) {
+    String inputs = formatParameters(function.parameters(), "", includesDefaults);
+    return function.returnsSet() || !function.hasOutputColumns()
+        ? inputs
+        : inputs
+            + (inputs.isEmpty() ? "" : ", ")
+            + formatParameters(function.results(), "OUT ", false);
+  }
+
+  String formatResult(FunctionDescriptor function) {
+    if (function.returnsSet() && function.hasOutputColumns()) {
+      return "TABLE(" + formatParameters(function.results(), "", false) + ")";
+    }
+    return function.results().size() > 1
+        ? "record"
+        : (function.returnsSet() ? "SETOF " : "")
+            + ObjectReferences.formatDeclaredType(catalog, function.results().getFirst());
+  }
+
+  private String formatParameters(
+      List<ColumnDescriptor> parameters, String mode, boolean includesDefaults) {
+    return parameters.stream()
+        .map(
+            parameter ->
+                mode
+                    + (parameter.name().isEmpty()
+                        ? ""
+                        : StringFunctions.quoteIdentifier(parameter.name()) + " ")
+                    + ObjectReferences.formatDeclaredType(catalog, parameter)
+                    + (includesDefaults && parameter.defaultSql() != null
+                        ? " DEFAULT " + parameter.defaultSql()
+                        : ""))
+        .collect(Collectors.joining(", "));
+  }
+
+  String formatColumnType(ColumnDescriptor column) {
+    Collation collation = column.type().getScalarType().collation();
+    Collation inherited =
+        DomainDescriptor.findDomain(catalog, column)
+            .map(domain -> domain.value().type().getScalarType().collation())
+            .orElse(null);
+    return ObjectReferences.formatDeclaredType(catalog, column)
+        + (collation == inherited
+            ? ""
+            : " COLLATE "
+                + SchemaFormatter.quoteName(collation == null ? "C" : collation.getSqlName()));
+  }
+}
