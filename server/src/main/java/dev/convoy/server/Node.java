@@ -76,7 +76,7 @@ public final class Node implements AutoCloseable {
     services = NodeServices.start(configuration.cluster(), transport, resources, registry);
     Cluster cluster = services.cluster();
     warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), services);
-    cluster.trackWarmUp(warmUp::getPhase);
+    cluster.trackWarmUp(warmUp::getEffectivePhase);
     registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     registry.register(new SubscriptionReport(services));
     subscriptions =

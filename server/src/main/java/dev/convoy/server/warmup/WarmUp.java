@@ -61,7 +61,8 @@ public final class WarmUp implements AutoCloseable {
   private final NodeServices node;
   private final RecentQueries recentQueries;
   private final SplittableRandom random = new SplittableRandom(1);
-  private final int roundCount;
+  private final ProcessLoad processLoad = new ProcessLoad();
+private final int roundCount;
   private final AtomicInteger remainingRoundCount;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private volatile @Nullable Long workloadStartNanos;
@@ -108,7 +109,13 @@ public final class WarmUp implements AutoCloseable {
         : WarmUpPhase.COLD;
   }
 
-  private boolean hasRunFor(Duration duration) {
+  /** A node that has no spare CPU while it compiles counts as cold. */
+public WarmUpPhase getEffectivePhase() {
+WarmUpPhase phase = getPhase();
+return phase != WarmUpPhase.WARM && processLoad.isSaturated() ? WarmUpPhase.COLD : phase;
+}
+
+private boolean hasRunFor(Duration duration) {
     Long startNanos = workloadStartNanos;
     return startNanos != null && System.nanoTime() - startNanos > duration.toNanos();
   }
