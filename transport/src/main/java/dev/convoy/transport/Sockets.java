@@ -2,6 +2,7 @@ package dev.convoy.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -151,6 +152,10 @@ final class Sockets implements AutoCloseable {
   }
 
   private void initializeChannel(Channel channel, @Nullable SslContext tls, Connection connection) {
+    // The default shrinks to 64 bytes, and would split a burst of frames into many reads.
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10));
     if (Epoll.isAvailable()) {
       channel.pipeline().addLast(delayedAcks);
     }

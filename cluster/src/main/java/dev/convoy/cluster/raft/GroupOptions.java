@@ -7,14 +7,13 @@ import java.util.concurrent.TimeUnit;
 
 /** The JRaft settings of one replica. They also carry our transport to the RPC client. */
 final class GroupOptions extends NodeOptions {
-  private static final int FILE_CHUNK_BYTES = 1 << 20;
 
   static {
     // JRaft reads these once, and by default sizes each of its pools by the core count.
     Map.of(
-            // Each append request allocates this much, and a file chunk grows in such steps.
+            // The buffer of a file chunk grows in such steps.
             "jraft.byte_buf.size",
-            64 << 10,
+            RaftProtocol.FileChunk.MAX_BYTES,
             "jraft.available_processors",
             2,
             // Any other value leaves unbounded the buffers that other threads return to a pool.
@@ -23,8 +22,6 @@ final class GroupOptions extends NodeOptions {
             "jraft.append.entries.threads.send",
             1,
             "jraft.internal.closure.threadpool.size.max",
-            1024,
-            "jraft.rpc.closure.threadpool.size.max",
             1024)
         .forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
   }
@@ -53,7 +50,7 @@ final class GroupOptions extends NodeOptions {
     raft.setSyncMeta(true);
     raft.setMaxElectionDelayMs(electionTimeoutMillis);
     raft.setElectionHeartbeatFactor(4);
-    raft.setMaxByteCountPerRpc(FILE_CHUNK_BYTES);
+
     raft.setMaxAppendBufferSize(4 << 20);
     // This limit would also refuse a new leader's first entry. See JRaftNode.hasLogCapacity.
     raft.setMaxLogsInMemoryBytes(-1);

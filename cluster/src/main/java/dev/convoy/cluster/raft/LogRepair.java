@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,18 +24,16 @@ final class LogRepair {
   private final RaftHost host;
   private final int groupId;
   private final ReplicaDisk disk;
-  private final BooleanSupplier isCancelled;
 
   /** The peers that have not failed in this attempt. */
   private final List<Integer> peerIds = new ArrayList<>();
 
   private final Map<Integer, LogPosition> snapshotsByPeerId = new HashMap<>();
 
-  LogRepair(RaftHost host, int groupId, ReplicaDisk disk, BooleanSupplier isCancelled) {
+  LogRepair(RaftHost host, int groupId, ReplicaDisk disk) {
     this.host = host;
     this.groupId = groupId;
     this.disk = disk;
-    this.isCancelled = isCancelled;
   }
 
   /**
@@ -103,7 +100,7 @@ final class LogRepair {
       if (callPeer(
               peerId, RaftProtocol.FETCH, new RaftProtocol.Fetch(groupId, disk.getLastPosition()))
           instanceof RaftProtocol.SnapshotOffer(String uri)) {
-        disk.copySnapshot(uri, isCancelled);
+        disk.copySnapshot(uri);
         var _ =
             callPeer(
                 peerId, RaftProtocol.RELEASE_SNAPSHOT, new RaftProtocol.ReleaseSnapshot(groupId));

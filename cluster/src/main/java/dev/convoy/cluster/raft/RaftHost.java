@@ -120,7 +120,10 @@ public final class RaftHost implements AutoCloseable {
                 }));
     transport.registerHandler(
         RaftProtocol.READ_FILE,
-        (_, request) -> runAsync(() -> getReplica(request.groupId()).readFile(request)));
+        (senderId, request) -> {
+          recordCatchUpRequest(senderId);
+          return runAsync(() -> readFile(request));
+        });
     transport.registerHandler(
         RaftProtocol.READ_ENTRY,
         (_, request) -> runAsync(() -> getReplica(request.groupId()).readEntry(request)));
@@ -362,6 +365,12 @@ public final class RaftHost implements AutoCloseable {
   /** Keeps all snapshots offered to the peer, whose other requests may wait in its queue. */
   private void recordCatchUpRequest(int peerId) {
     replicas.values().forEach(replica -> replica.recordCatchUpRequest(peerId));
+  }
+
+  private RaftProtocol.FileChunk readFile(RaftProtocol.ReadFile request) {
+    RaftProtocol.FileChunk chunk = getReplica(request.groupId()).readFile(request);
+    copyLimiter.acquire(chunk.bytes() == null ? 1 : Math.max(1, chunk.bytes().length));
+    return chunk;
   }
 
   private RaftProtocol.Reply readFile(Replica<?> replica, RaftProtocol.Call call) {

@@ -1,8 +1,10 @@
 package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.SqlException;
@@ -121,7 +123,8 @@ final class RaftProtocol {
   /** {@code bytes} is null if the source has no such intact file. Only the last chunk is short. */
   @Tag("FileChunk")
   record FileChunk(byte @Nullable [] bytes) {
-    static final int MAX_BYTES = 1 << 20;
+    /** A larger array would take a whole region of the heap. */
+    static final int MAX_BYTES = 448 << 10;
   }
 
   /** Asks for the entry at {@code index} of a log that has {@code anchor}. */
@@ -152,7 +155,9 @@ final class RaftProtocol {
 
   private static Message parse(Message prototype, byte[] body) {
     try {
-      return prototype.getParserForType().parseFrom(body);
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(body).newCodedInput();
+      input.enableAliasing(true);
+      return prototype.getParserForType().parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION, "malformed " + prototype.getClass().getSimpleName(), e);

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 
 /**
  * Carries out a {@link RecoveryDecision.Start} before the replica votes or answers: it raises the
@@ -22,16 +21,10 @@ final class RecoveryGate {
   private final int groupId;
   private final ReplicaDisk disk;
   private final SnapshotRepair repair;
-  private final BooleanSupplier isCancelled;
 
-  RecoveryGate(
-      RaftHost host,
-      int groupId,
-      ReplicaDisk disk,
-      SnapshotRepair repair,
-      BooleanSupplier isCancelled) {
+  RecoveryGate(RaftHost host, int groupId, ReplicaDisk disk, SnapshotRepair repair) {
     this.repair = repair;
-    this.isCancelled = isCancelled;
+
     this.host = host;
     this.groupId = groupId;
     this.disk = disk;
@@ -152,7 +145,7 @@ final class RecoveryGate {
                   new RaftProtocol.Fetch(groupId, previous)));
       switch (reply) {
         case RaftProtocol.SnapshotOffer(String uri) -> {
-          disk.copySnapshot(uri, isCancelled);
+          disk.copySnapshot(uri);
           // Not a further fetch: under load, the source would offer a later snapshot each time.
           Futures.await(
               host.callSource(

@@ -440,7 +440,7 @@ public final class Replica<S extends ReplicatedState> {
     session = new Session<>(disk, recovery, null);
     SnapshotRepair repair = new SnapshotRepair(host, groupId, factory, directory.resolve("repair"));
     RecoveryDecision.Start start =
-        passGate(recovery, recorder, new RecoveryGate(host, groupId, disk, repair, this::isClosed));
+        passGate(recovery, recorder, new RecoveryGate(host, groupId, disk, repair));
     if (start != null) {
       disk.deleteCleanShutdown();
       DiskOrigin.markOriginal(directory);
@@ -461,7 +461,7 @@ public final class Replica<S extends ReplicatedState> {
       RecoveryProtocol recovery, @Nullable SyncRecorder recorder, RecoveryGate gate) {
     long startNanos = System.nanoTime();
     String lastFailure = "none";
-    LogRepair logRepair = new LogRepair(host, groupId, getSession().disk(), this::isClosed);
+    LogRepair logRepair = new LogRepair(host, groupId, getSession().disk());
     for (long delayMillis = MIN_RETRY_MILLIS;
         !isClosed();
         delayMillis = Math.min(delayMillis + MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)) {

@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -219,8 +218,8 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     Files.deleteIfExists(shutdownFile);
   }
 
-  void copySnapshot(String uri, BooleanSupplier isCancelled) throws IOException {
-    snapshots.copySnapshot(uri, isCancelled);
+  void copySnapshot(String uri) throws IOException {
+    snapshots.copySnapshot(uri);
     alignLogWith(readSnapshot());
   }
 

@@ -1,8 +1,6 @@
 package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
@@ -11,20 +9,21 @@ import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.collect.Iterables;
 import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotDirectory extends LocalSnapshotStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDirectory.class);
 
-  /** JRaft reuses the files that it finds in this subdirectory when it copies a snapshot. */
+  /** A copy reuses the files that it finds in this subdirectory. */
   private static final String STAGING_DIRECTORY = "temp";
 
   private final Path directory;
@@ -97,7 +96,8 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
       return super.create(true);
     }
     Path staging = directory.resolve(STAGING_DIRECTORY);
-    SnapshotWriter writer = new StagingWriter(staging, this, options.getRaftOptions());
+    SnapshotWriter writer =
+        new LocalSnapshotWriter(staging.toString(), this, options.getRaftOptions());
     try {
       var _ = SnapshotIdentity.parseManifest(staging);
       return writer.init(null) ? writer : super.create(true);
@@ -108,17 +108,20 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
   }
 
   @Override
-  public @Nullable LocalSnapshotCopier startToCopyFrom(
-      String uri, SnapshotCopierOptions copierOptions) {
-    LocalSnapshotCopier copier = new JoiningSnapshotCopier();
-    DurableFileCopier fileCopier = new DurableFileCopier();
-    copier.setStorage(this);
-    if (!copier.init(uri, copierOptions) || !fileCopier.init(uri, null, copierOptions)) {
-      return null;
-    }
-    fileCopier.installIn(copier);
-    copier.start();
-    return copier;
+  public SnapshotCopy startToCopyFrom(String uri, SnapshotCopierOptions unused) {
+    return startCopy(URI.create(uri));
+  }
+
+  private SnapshotCopy startCopy(URI uri) {
+    SnapshotSources sources = new SnapshotSources(options.getHost(), options.getGroupId());
+    SnapshotCopy copy =
+        new SnapshotCopy(
+            this,
+            sources.openOffer(uri),
+            sources.openCurrentExcept(uri.getPort()),
+            options.getHost().getExecutor());
+    copy.start();
+    return copy;
   }
 
   /** Adds {@code checksumsByName} and the identity file to a snapshot that is being saved. */
@@ -269,21 +272,16 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
   }
 
   /** Replaces the snapshot with the one that a peer offers at {@code uri}. */
-  void copySnapshot(String uri, BooleanSupplier isCancelled) throws IOException {
-    SnapshotCopyClient client = new SnapshotCopyClient(isCancelled);
-    client.init(options);
-    Scheduler scheduler = NodeImpl.TIMER_FACTORY.getRaftScheduler(true, 1, "snapshot-copy");
-    SnapshotCopierOptions copierOptions =
-        new SnapshotCopierOptions(
-            options.getGroupName(), client, scheduler, options.getRaftOptions(), options);
-    try (SnapshotReader reader = copyFrom(uri, copierOptions)) {
-      if (reader == null) {
-        throw new IOException("cannot copy the snapshot at " + uri);
+  void copySnapshot(String uri) throws IOException {
+    try (SnapshotCopy copy = startCopy(URI.create(uri))) {
+      copy.join();
+      Utils.closeQuietly(copy.getReader());
+      if (!copy.isOk()) {
+        throw new IOException("cannot copy the snapshot at " + uri + ": " + copy.getErrorMsg());
       }
-    } catch (IllegalStateException e) {
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
       throw new IOException("the copy of the snapshot at " + uri + " was interrupted", e);
-    } finally {
-      client.shutdown();
     }
   }
 

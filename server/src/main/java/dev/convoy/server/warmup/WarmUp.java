@@ -62,7 +62,7 @@ public final class WarmUp implements AutoCloseable {
   private final RecentQueries recentQueries;
   private final SplittableRandom random = new SplittableRandom(1);
   private final ProcessLoad processLoad = new ProcessLoad();
-private final int roundCount;
+  private final int roundCount;
   private final AtomicInteger remainingRoundCount;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private volatile @Nullable Long workloadStartNanos;
@@ -110,12 +110,12 @@ private final int roundCount;
   }
 
   /** A node that has no spare CPU while it compiles counts as cold. */
-public WarmUpPhase getEffectivePhase() {
-WarmUpPhase phase = getPhase();
-return phase != WarmUpPhase.WARM && processLoad.isSaturated() ? WarmUpPhase.COLD : phase;
-}
+  public WarmUpPhase getEffectivePhase() {
+    WarmUpPhase phase = getPhase();
+    return phase != WarmUpPhase.WARM && processLoad.isSaturated() ? WarmUpPhase.COLD : phase;
+  }
 
-private boolean hasRunFor(Duration duration) {
+  private boolean hasRunFor(Duration duration) {
     Long startNanos = workloadStartNanos;
     return startNanos != null && System.nanoTime() - startNanos > duration.toNanos();
   }
