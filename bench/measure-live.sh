@@ -2,7 +2,7 @@
 # Runs the live load on a new local cluster of three nodes. The nodes and the driver each get a quarter of the cores.
 # The arguments go to "convoy bench freight run"; "--" starts another run on the same data. Needs Linux.
 #   SHIPMENTS_PER_DAY (1000000), SHARDS (12), MEMORY (24g per node), PORT (5544), SCRATCH (a new temporary directory),
-#   SERVER (the launcher of the nodes; this checkout's)
+#   SERVER (the launcher of the nodes; this checkout's), RESHARD (a shard count to change to after each warm-up)
 set -euo pipefail
 
 convoy=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")/bin/convoy
@@ -25,6 +25,12 @@ list_cores_of_quarter() { (IFS=, && echo "${cores[*]:$1 * core_count:core_count}
 
 get_node_cpu_ticks() { for pid in "${node_pids[@]}"; do cat "/proc/$pid/stat" || true; done | awk '{ ticks += $14 + $15 } END { print ticks }'; }
 
+measure_resharding() {
+  SECONDS=0
+  "$server" admin reshard --shards "$RESHARD" --hosts "127.0.0.1:$port" >/dev/null
+  echo "resharded to $RESHARD shards in $SECONDS s"
+}
+
 # Copies the driver's output, and adds the cores that the nodes used during each measured period. It divides all of that
 # time by the portal queries, and again by the changed rows, so each quotient is exact only in a run without other load.
 add_node_cpu() {
@@ -35,6 +41,7 @@ add_node_cpu() {
       duration=${BASH_REMATCH[2]}
       sleep "${BASH_REMATCH[1]}"
       start_ticks=$(get_node_cpu_ticks)
+      if [[ -n ${RESHARD:-} ]]; then measure_resharding & fi
       sleep "$duration"
       used_cores=$(awk "BEGIN { print ($(get_node_cpu_ticks) - $start_ticks) / $(getconf CLK_TCK) / $duration }")
       awk "BEGIN { printf \"the nodes used %.2f cores\n\", $used_cores }"

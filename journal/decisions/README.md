@@ -85,6 +85,7 @@
 - [Fitting the memory budgets into the heap](cluster/heap_shares.md)
 - [The metadata leader at 200 nodes](cluster/metadata_leader.md)
 - [Operating a cluster under the dashboard load](cluster/operation_under_load.md)
+- [Resharding copies the differences between row versions](cluster/resharding_from_row_versions.md)
 - [Rolling restarts and upgrades](cluster/rolling_upgrades.md)
 - [Paused and slow nodes](cluster/stalled_nodes.md)
 - [A versioned shard map](cluster/versioned_shard_map.md)
