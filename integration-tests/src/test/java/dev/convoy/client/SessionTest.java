@@ -275,7 +275,7 @@ class SessionTest {
             "SELECT B'10'",
             "SELECT U&'a'",
             "DECLARE c BINARY CURSOR FOR SELECT 1",
-            "GRANT SELECT (id) ON session_accounts TO PUBLIC")) {
+            "GRANT SELECT ON session_accounts TO convoy WITH GRANT OPTION")) {
       first.assertFails("0A000", sql);
     }
     first.assertFails("42703", "SELECT relfrozenxid FROM session_accounts");

@@ -8,6 +8,7 @@ import dev.convoy.testing.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -69,6 +70,9 @@ final class UserTypeTest {
     List<String> expected = client.queryRows("TABLE crates ORDER BY 1");
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     copy.copyOut("COPY crates TO STDOUT (FORMAT binary)", bytes);
+    ByteArrayOutputStream recordBytes = new ByteArrayOutputStream();
+    copy.copyOut("COPY (SELECT ROW(stage, 1) FROM crates) TO STDOUT (FORMAT binary)", recordBytes);
+    assertThat(recordBytes.toString(StandardCharsets.ISO_8859_1)).contains("held", "done");
     client.execute("TRUNCATE crates");
     copy.copyIn(
         "COPY crates FROM STDIN (FORMAT binary)", new ByteArrayInputStream(bytes.toByteArray()));

@@ -11,6 +11,7 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.function.TypeCoercion;
@@ -36,6 +37,10 @@ record FunctionBinder(BindingContext context) {
         create.searchPath() == null
             ? context.searchPath.schemas()
             : NameLists.parseNames(create.searchPath());
+    if (create.hasStandardBody() && !schemas.contains(QualifiedName.TEMPORARY_SCHEMA)) {
+      // A caller's temporary table must not hide a table of the body.
+      schemas = ImmutableLists.concatenate(schemas, List.of(QualifiedName.TEMPORARY_SCHEMA));
+    }
     FunctionDescriptor function =
         new FunctionDescriptor(
             0,

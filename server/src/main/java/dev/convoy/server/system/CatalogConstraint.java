@@ -8,6 +8,7 @@ import static dev.convoy.types.SqlType.TEXT;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.types.SqlType;
@@ -21,19 +22,55 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row of {@code pg_constraint}. The column condefinition is Convoy's own.
  *
+ * @param ownTable null for the check of a domain
  * @param index that of a key, or the one that a foreign key references
  * @param constraint null for a primary or unique key
  */
 record CatalogConstraint(
     long oid,
-    CatalogRelation.Table table,
+    CatalogSchema schema,
+    long domainOid,
+    CatalogRelation.@Nullable Table ownTable,
     CatalogRelation.@Nullable Index index,
     @Nullable TableConstraint constraint) {
+  CatalogConstraint(
+      long oid,
+      CatalogRelation.Table table,
+      CatalogRelation.@Nullable Index index,
+      @Nullable TableConstraint constraint) {
+    this(oid, table.schema(), 0, table, index, constraint);
+  }
+
+  CatalogRelation.Table table() {
+    return Objects.requireNonNull(ownTable);
+  }
+
+  private static List<CatalogConstraint> listWithDomainChecks(SystemContext context) {
+    List<CatalogConstraint> rows = new ArrayList<>(listAll(context));
+    UserTypeRows types = new UserTypeRows(context.snapshot());
+    OidAllocator oids = new OidAllocator();
+    for (DomainDescriptor domain :
+        UserTypeRows.listObjects(context.getCatalog(), DomainDescriptor.class)) {
+      for (TableConstraint check : domain.checks()) {
+        rows.add(
+            new CatalogConstraint(
+                oids.allocateHashed(CommentKeys.getConstraintKey(check)),
+                types.getSchema(domain),
+                UserTypeRows.getOid(domain),
+                null,
+                null,
+                check));
+      }
+    }
+    return rows;
+  }
+
   static VirtualTable<?> createTable() {
-    return new VirtualTable<>("pg_catalog", "pg_constraint", CatalogConstraint::listAll)
+    return new VirtualTable<>(
+            "pg_catalog", "pg_constraint", CatalogConstraint::listWithDomainChecks)
         .addColumn("oid", OID, CatalogConstraint::oid)
         .addColumn("conname", SqlType.NAME, CatalogConstraint::getName)
-        .addColumn("connamespace", OID, row -> row.table.schema().oid())
+        .addColumn("connamespace", OID, row -> row.schema.oid())
         .addColumn(
             "contype",
             BYTE_CHAR,
@@ -49,8 +86,8 @@ record CatalogConstraint(
                 row.constraint == null
                     || (row.constraint instanceof TableConstraint.Check check
                         && check.isValidated()))
-        .addColumn("conrelid", OID, row -> row.table.oid())
-        .addConstants("contypid", OID, 0)
+        .addColumn("conrelid", OID, row -> row.ownTable == null ? 0 : row.ownTable.oid())
+        .addColumn("contypid", OID, CatalogConstraint::domainOid)
         .addColumn("conindid", OID, row -> row.index == null ? 0 : row.index.oid())
         .addConstants("conparentid", OID, 0)
         .addColumn(
@@ -66,7 +103,7 @@ record CatalogConstraint(
         .addColumn(
             "conkey",
             SqlType.createArray(SqlType.SMALLINT),
-            row -> row.getColumnIds().isEmpty() ? null : row.getColumnIds())
+            row -> row.ownTable == null || row.getColumnIds().isEmpty() ? null : row.getColumnIds())
         .addColumn(
             "confkey",
             SqlType.createArray(SqlType.SMALLINT),
@@ -133,12 +170,12 @@ record CatalogConstraint(
       return CommentKeys.getConstraintKey(index.descriptor());
     }
     return constraint == null
-        ? CommentKeys.getPrimaryConstraintKey(table.relation())
+        ? CommentKeys.getPrimaryConstraintKey(table().relation())
         : CommentKeys.getConstraintKey(constraint);
   }
 
   List<Integer> getColumnIds() {
-    return table.getColumnIds(getOrdinals());
+    return table().getColumnIds(getOrdinals());
   }
 
   private List<Integer> getOrdinals() {
@@ -147,7 +184,7 @@ record CatalogConstraint(
         : (constraint instanceof TableConstraint.ForeignKey key
                 ? key.columnNames()
                 : SqlParser.listColumnNames(((TableConstraint.Check) constraint).conditionSql()))
-            .stream().map(table.relation().columnNames()::indexOf).toList();
+            .stream().map(table().relation().columnNames()::indexOf).toList();
   }
 
   private boolean isForeignKey() {
@@ -189,6 +226,6 @@ record CatalogConstraint(
     }
     return (index.descriptor() == null ? "PRIMARY KEY " : "UNIQUE ")
         + SchemaFormatter.formatIndexColumns(
-            table.getDescriptor(), index.descriptor(), StringFunctions::quoteIdentifier);
+            table().getDescriptor(), index.descriptor(), StringFunctions::quoteIdentifier);
   }
 }

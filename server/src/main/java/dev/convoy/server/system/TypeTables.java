@@ -86,6 +86,7 @@ final class TypeTables {
             .addColumn("proidentity", TEXT, Row.createGetter("proidentity", null))
             .addColumn("prodefinition", TEXT, Row.createGetter("prodefinition", null))
             .addConstants("prosecdef", BOOLEAN, false)
+            .addConstants("proparallel", BYTE_CHAR, "s")
             .addConstants("proconfig proacl", TEXT_ARRAY, null),
         UserTypeRows.createEnumTable(),
         OPERATOR_CLASSES

@@ -321,7 +321,17 @@ public final class BinaryFormat {
     List<RecordFormat.Field> fields = RecordFormat.getFields(value);
     writeInt(fields.size(), output);
     for (RecordFormat.Field field : fields) {
-      writeInt(PostgresTypes.getOid(field.type()), output);
+      int oid = PostgresTypes.getOid(field.type());
+      writeInt(oid, output);
+      if (field.value() != null && PostgresTypes.isUserOid(oid & ~1)) {
+        if ((oid & 1) == 1) {
+          throw SqlException.createUnsupported(
+              "the binary format of a record with an array of an enum");
+        }
+        // The binary format of an enum is its text.
+        writeWithLengths(FlatVector.of(SqlType.TEXT, List.of(field.text())), output);
+        continue;
+      }
       writeWithLengths(
           FlatVector.of(field.type(), Collections.singletonList(field.value())), output);
     }

@@ -55,6 +55,7 @@ public final class PostgresTypes {
           new Entry(TypeKind.UNKNOWN, "unknown", 705, 1009, -2));
 
   private static final int MODIFIER_OFFSET = 4;
+  private static final int USER_OID_OFFSET = 6;
   private static final long BLOCKS_PER_ERA = 4_000_037;
   private static final long USER_BLOCK_COUNT = 134_000_000;
 
@@ -72,7 +73,12 @@ public final class PostgresTypes {
   public static int getUserOid(long objectId) {
     long number =
         (objectId >>> Integer.SIZE) * BLOCKS_PER_ERA + Integer.toUnsignedLong((int) objectId);
-    return (int) (ObjectDirectory.FIRST_USER_OID + 8 * (number % USER_BLOCK_COUNT) + 6);
+    return (int)
+        (ObjectDirectory.FIRST_USER_OID + 8 * (number % USER_BLOCK_COUNT) + USER_OID_OFFSET);
+  }
+
+  static boolean isUserOid(int oid) {
+    return oid >= ObjectDirectory.FIRST_USER_OID && oid % 8 == USER_OID_OFFSET;
   }
 
   public static int getOid(SqlType type) {
