@@ -53,7 +53,7 @@ Now only the successor of a row that the same prepare deletes is exempt.
 
 ## Next
 
-- [Patches to single columns](column_patches.md) remove most of these costs.
+- [Patches to single columns](column_patches.md) gained little. [A later entry](cached_blocks_and_dense_keys.md) follows up the other points.
 - With a retained snapshot, each checkpoint writes all marks since: 1.4, 2.6 and 3.6 µs per changed row after 120, 240 and 360 rounds. Apply and compaction stay level.
 - A lookup still visits the header of every segment whose key range overlaps. Random `integer` keys use no bank.
 - `COPY` took 10% more CPU than at 8e48acdc in one pair of runs. The trees are 3.4% of its profile, and the key check 5%.
