@@ -43,6 +43,7 @@
 ## Storage
 
 - [Audit of apply, flush, merge and checkpoint](storage/apply_audit.md)
+- [Cached blocks, delete marks and dense keys](storage/cached_blocks_and_dense_keys.md)
 - [Patches to single columns, against deletes and inserts](storage/column_patches.md)
 - [Delete marks and compaction under a stream of updates](storage/compaction_under_updates.md)
 - [Summaries under a stream of deletes](storage/corrected_summaries.md)

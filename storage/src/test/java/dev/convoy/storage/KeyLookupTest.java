@@ -108,7 +108,7 @@ class KeyLookupTest {
 
   @ParameterizedTest
   @EnumSource
-  void findsRowsInCachedBlocks(KeyKind kind, @TempDir Path directory) {
+  void findsSingleRows(KeyKind kind, @TempDir Path directory) {
     TableDescriptor table =
         createTable(
             List.of(0), List.of(1), kind.getType(), SqlType.DATE, SqlType.INTEGER, SqlType.BIGINT);

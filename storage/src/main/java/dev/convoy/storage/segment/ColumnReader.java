@@ -18,7 +18,6 @@ import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
-import java.util.Arrays;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +26,6 @@ public final class ColumnReader {
   private static final byte[] NO_BYTES = new byte[0];
   // Reading one packed row costs about as much as unpacking this many in sequence.
   private static final int RANDOM_READ_COST = 6;
-
-  // A read of up to this many rows adds their block to the BlockCache.
-  private static final int MAX_LOOKUP_ROW_COUNT = 4;
 
   private static final int BOXED_BYTES_PER_STORED_BYTE = 10;
 
@@ -44,14 +40,10 @@ public final class ColumnReader {
   private final FlatVector blockValues;
   private int[] dictionaryIndexes = new int[0];
   private boolean[] nullScratch = new boolean[0];
-  private byte[] directoryBuffer = NO_BYTES;
-  private byte[] chunkBuffer = NO_BYTES;
-  // These two are the buffers, or arrays of the BlockCache.
   private byte[] directory = NO_BYTES;
   private byte[] chunk = NO_BYTES;
 
   private @Nullable Segment segment;
-  private BlockCache.@Nullable SegmentBlocks cachedBlocks;
   private @Nullable ColumnHeader header;
   private ColumnFormat format = ColumnFormat.LONG;
   private boolean isAbsent;
@@ -89,7 +81,6 @@ public final class ColumnReader {
 
   public void open(Segment newSegment) {
     segment = newSegment;
-    cachedBlocks = newSegment.findCachedBlocks();
     header = newSegment.getColumn(storedOrdinal);
     isAbsent = storedOrdinal >= newSegment.getColumnCount();
     format = isAbsent && values instanceof LongVector ? ColumnFormat.LONG : header.format();
@@ -193,31 +184,14 @@ public final class ColumnReader {
 
   private byte[] getDirectory() {
     if (!isDirectoryLoaded) {
-      directory = isAbsent ? createAbsentDirectory() : readDirectory();
+      Chunk location = getHeader().directory();
+      directory =
+          isAbsent
+              ? createAbsentDirectory()
+              : getSegment().readChunk(location.offset(), location.length(), directory);
       isDirectoryLoaded = true;
     }
     return directory;
-  }
-
-  private byte[] readDirectory() {
-    byte[] cached = findCachedBlock(BlockCache.DIRECTORY);
-    if (cached != null) {
-      return cached;
-    }
-    Chunk location = getHeader().directory();
-    directoryBuffer = getSegment().readChunk(location.offset(), location.length(), directoryBuffer);
-    offerToCache(BlockCache.DIRECTORY, directoryBuffer, location.length());
-    return directoryBuffer;
-  }
-
-  private byte @Nullable [] findCachedBlock(int block) {
-    return cachedBlocks == null ? null : cachedBlocks.findBlock(storedOrdinal, block);
-  }
-
-  private void offerToCache(int block, byte[] buffer, int length) {
-    if (cachedBlocks != null && BlockCache.PROCESS.admitBlock(length)) {
-      cachedBlocks.putBlock(storedOrdinal, block, Arrays.copyOf(buffer, length + Integer.BYTES));
-    }
   }
 
   private byte[] createAbsentDirectory() {
@@ -368,7 +342,7 @@ public final class ColumnReader {
       selectedCodes.appendSelected(blockCodes, rows, start, count);
       return;
     }
-    ByteReader input = loadBlock(block, count);
+    ByteReader input = loadBlock(block);
     if (count * RANDOM_READ_COST < getSegment().getBlockRowCount(block)
         && LongBlockCodec.canReadSelected(input, count)) {
       selectedCodes.extend(count);
@@ -397,22 +371,11 @@ public final class ColumnReader {
     selectedCodes.appendSelected(blockCodes, rows, start, count);
   }
 
-  /** Points {@code chunk} to a block, and returns a reader after its NULL rows. */
+  /** Copies a block to {@code chunk}, and returns a reader after its NULL rows. */
   private ByteReader loadBlock(int block) {
-    return loadBlock(block, Batch.MAX_ROW_COUNT);
-  }
-
-  private ByteReader loadBlock(int block, int selectedRowCount) {
     int length = getDirectoryInt(block, 20);
     if (loadedBlock != block) {
-      byte[] cached = findCachedBlock(block);
-      if (cached == null) {
-        chunkBuffer = getSegment().readChunk(getDirectoryInt(block, 16), length, chunkBuffer);
-        if (selectedRowCount <= MAX_LOOKUP_ROW_COUNT) {
-          offerToCache(block, chunkBuffer, length);
-        }
-      }
-      chunk = cached == null ? chunkBuffer : cached;
+      chunk = getSegment().readChunk(getDirectoryInt(block, 16), length, chunk);
       loadedBlock = block;
     }
     int nullBytes =
@@ -497,16 +460,10 @@ public final class ColumnReader {
         blockCodes.reset(blockRowCount);
         decodedBlock = -1;
         UncodedBlocks.appendTexts(
-            codec, loadBlock(block, count), blockCodes, selection.getRows(), start, count, text);
+            codec, loadBlock(block), blockCodes, selection.getRows(), start, count, text);
       } else if (readsSingleRows && format == ColumnFormat.UUID) {
         UncodedBlocks.appendUuids(
-            codec,
-            loadBlock(block, count),
-            blockRowCount,
-            selection.getRows(),
-            start,
-            count,
-            values);
+            codec, loadBlock(block), blockRowCount, selection.getRows(), start, count, values);
       } else {
         values.appendSelected(decodeValues(block), selection.getRows(), start, count);
       }

@@ -39,8 +39,6 @@ public final class Segment implements AutoCloseable {
   // The header's length, the format version and the magic number.
   private static final int TRAILER_BYTES = 3 * Integer.BYTES;
 
-  private static final int MIN_CACHED_SCAN_COUNT = 32;
-
   private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
 
   private final long instanceId = INSTANCE_COUNT.incrementAndGet();
@@ -62,7 +60,6 @@ public final class Segment implements AutoCloseable {
   private final boolean hasConsecutiveRowIds;
   private volatile @Nullable SegmentHeader header;
   private volatile @Nullable SegmentMapping mapping;
-  private volatile BlockCache.@Nullable SegmentBlocks cachedBlocks;
   private boolean isClosed;
   // A race only loses a count.
   private int scanCount;
@@ -402,18 +399,6 @@ public final class Segment implements AutoCloseable {
     return Arrays.copyOf(readChunk(chunk.offset(), chunk.length(), new byte[0]), chunk.length());
   }
 
-  /** Returns null for a segment that has rarely been scanned. */
-  BlockCache.@Nullable SegmentBlocks findCachedBlocks() {
-    if (cachedBlocks == null && scanCount >= MIN_CACHED_SCAN_COUNT) {
-      synchronized (this) {
-        if (cachedBlocks == null) {
-          cachedBlocks = BlockCache.PROCESS.new SegmentBlocks(columnCount, blockCount);
-        }
-      }
-    }
-    return cachedBlocks;
-  }
-
   /**
    * Copies a chunk to the start of {@code buffer}, or of a larger array, verifies it and returns
    * that array.
@@ -475,10 +460,6 @@ public final class Segment implements AutoCloseable {
 
   @Override
   public void close() {
-    BlockCache.SegmentBlocks cached = cachedBlocks;
-    if (cached != null) {
-      cached.removeBlocks();
-    }
     synchronized (this) {
       isClosed = true;
     }
