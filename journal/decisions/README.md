@@ -130,6 +130,7 @@
 
 ## Transfer
 
+- [Backup repositories](transfer/backup_repositories.md)
 - [CSV import: delimiters and types](transfer/csv_import.md)
 - [An import keeps PostgreSQL's answers, or is refused](transfer/import_keeps_answers.md)
 - [Parallel backup](transfer/parallel_backup.md)
