@@ -297,11 +297,18 @@ final class ExpressionBinder {
     if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {
       List<Expression> values =
           bindTerms(elements).stream()
-              .map(element -> context.coerce(element, elementType, CoercionContext.EXPLICIT))
+              .map(
+                  element ->
+                      context.coerce(
+                          element,
+                          elementType.inheritCollation(element.type()),
+                          CoercionContext.EXPLICIT))
               .toList();
-      return values.isEmpty()
-          ? new Constant(type, List.of())
-          : context.coerce(context.factory.createCall("array", values), type);
+      if (values.isEmpty()) {
+        return new Constant(type, List.of());
+      }
+      Expression array = context.factory.createCall("array", values);
+      return context.coerce(array, type.inheritCollation(array.type()));
     }
     Expression value =
         TypeCoercion.isString(type)
