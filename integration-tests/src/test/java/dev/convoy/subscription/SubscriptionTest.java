@@ -223,6 +223,43 @@ class SubscriptionTest {
   }
 
   @Test
+  void followsNotNull() throws SQLException {
+    source.execute("CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL, b int NOT NULL)");
+    String nullability =
+        "SELECT column_name, is_nullable FROM information_schema.columns WHERE table_schema = '"
+            + name
+            + "'";
+    createSubscription(nullability);
+    assertChangeArrives(
+        "INSERT INTO t VALUES (0, 0, 0); ALTER TABLE t ALTER a DROP NOT NULL; INSERT INTO t VALUES (1, NULL, 1)",
+        "TABLE t",
+        nullability);
+    assertChangeArrives(
+        "ALTER TABLE t ALTER b DROP NOT NULL; INSERT INTO t SELECT generate_series(2, 300000); UPDATE t SET b = 2; ALTER TABLE t ALTER b SET NOT NULL",
+        "SELECT sum(b) FROM t");
+  }
+
+  @Test
+  void followsEnumsAndCollations() throws SQLException {
+    source.execute(
+        """
+        CREATE TYPE stage AS ENUM ('open', 'closed');
+        CREATE TABLE t (stage stage PRIMARY KEY, history stage[], city text COLLATE "C.utf8");
+        INSERT INTO t VALUES ('open', '{closed}', 'łódź')
+        """);
+    String query = "SELECT *, upper(city), rank() OVER (ORDER BY stage) FROM t";
+    createSubscription(query);
+    assertChangeArrives("INSERT INTO t VALUES ('closed')", query);
+    source.execute(
+        "ALTER TYPE stage ADD VALUE 'new' BEFORE 'open'; ALTER TYPE stage ADD VALUE 'late' AFTER 'open'");
+    assertChangeArrives(
+        "INSERT INTO t VALUES ('new'), ('late'); UPDATE t SET history = '{late}'", query);
+    assertChangeArrives(
+        "ALTER TYPE stage RENAME VALUE 'late' TO 'overdue'; DELETE FROM t WHERE stage = 'new'",
+        query);
+  }
+
+  @Test
   void appliesLargeTransaction() throws SQLException {
     source.execute("CREATE TABLE t (id int PRIMARY KEY, note text)");
     createSubscription();

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,24 @@ public record PublishedTable(
       int typeModifier,
       String typeName,
       @Nullable String collation,
+      @Nullable EnumDefinition enumDefinition,
+      boolean isNullable,
       long xmin) {}
+
+  /** The enum of a column, or of its elements. Both lists are in sort order. */
+  @Tag("PublishedEnum")
+  public record EnumDefinition(
+      String schema, String name, List<String> labels, List<Long> labelOids) {
+    public boolean hasRenamedLabel(EnumDefinition previous) {
+      return IntStream.range(0, labels.size())
+          .anyMatch(
+              index -> {
+                int previousIndex = previous.labelOids.indexOf(labelOids.get(index));
+                return previousIndex >= 0
+                    && !previous.labels.get(previousIndex).equals(labels.get(index));
+              });
+    }
+  }
 
   /**
    * A relation that stores rows.
@@ -77,6 +95,8 @@ public record PublishedTable(
                         old.typeModifier,
                         old.typeName,
                         old.collation,
+                        old.enumDefinition,
+                        old.isNullable,
                         old.xmin))
             .toList(),
         listKeyNames().stream().map(numbers::get).toList(),

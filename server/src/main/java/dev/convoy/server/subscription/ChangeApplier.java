@@ -9,6 +9,7 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.HeapShare;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,8 @@ final class ChangeApplier {
   private long bufferedBytes;
 
   /** {@code fieldIndexes} has the index in a source tuple of each local column, or -1. */
-  private record Layout(Long relationId, int[] fieldIndexes, List<Integer> keyOrdinals) {}
+  private record Layout(
+      Long relationId, int[] fieldIndexes, List<Integer> keyOrdinals, BitSet notNullOrdinals) {}
 
   ChangeApplier(
       TableDefinitions definitions, SourceCatalog catalog, Map<Long, SubscribedTable> tables) {
@@ -77,6 +79,9 @@ final class ChangeApplier {
     }
     Tuple newRow =
         change.newRow() == null ? null : change.newRow().selectValues(layout.fieldIndexes());
+    if (newRow != null) {
+      allowNulls(layout, newRow);
+    }
     changesByRelationId
         .computeIfAbsent(layout.relationId(), _ -> new PendingChanges(layout.keyOrdinals()))
         .addChange(
@@ -86,6 +91,21 @@ final class ChangeApplier {
         byteCount + ROW_OVERHEAD_BYTES + (long) VALUE_OVERHEAD_BYTES * layout.fieldIndexes().length;
     if (bufferedBytes > MAX_BUFFERED_BYTES) {
       writeChanges();
+    }
+  }
+
+  /** The source may have dropped NOT NULL, and set it again before its catalog was read. */
+  private void allowNulls(Layout layout, Tuple row) {
+    BitSet ordinals = layout.notNullOrdinals();
+    for (int ordinal = ordinals.nextSetBit(0);
+        ordinal >= 0;
+        ordinal = ordinals.nextSetBit(ordinal + 1)) {
+      if (row.isNull(ordinal)) {
+        definitions.dropNotNull(
+            layout.relationId(),
+            definitions.getTable(layout.relationId()).columns().get(ordinal).name());
+        ordinals.clear(ordinal);
+      }
     }
   }
 
@@ -111,6 +131,7 @@ final class ChangeApplier {
     if (changesByRelationId.isEmpty()) {
       return;
     }
+    schema.addEnumLabels();
     StatementContext context = session.startWrite(changesByRelationId.keySet());
     try (Snapshot snapshot = context.snapshot()) {
       ChangeWriter.writeTables(
@@ -152,11 +173,20 @@ final class ChangeApplier {
           relation.identityNames().isEmpty() ? fieldNames : List.copyOf(relation.identityNames());
     }
     Set<Integer> keyOrdinals = new TreeSet<>(Lists.transform(keyNames, columnNames::indexOf));
+    BitSet notNullOrdinals = new BitSet();
+    schema
+        .getSource(relationId)
+        .attributes()
+        .forEach(
+            attribute ->
+                notNullOrdinals.set(
+                    columnNames.indexOf(attribute.name()), !attribute.isNullable()));
     return new Layout(
         relationId,
         columnNames.stream().mapToInt(fieldNames::indexOf).toArray(),
         keyOrdinals.equals(Set.copyOf(table.primaryKey()))
             ? table.primaryKey()
-            : List.copyOf(keyOrdinals));
+            : List.copyOf(keyOrdinals),
+        notNullOrdinals);
   }
 }

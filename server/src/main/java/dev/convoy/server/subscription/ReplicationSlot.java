@@ -56,7 +56,19 @@ record ReplicationSlot(SourceConnection connection, Subscription.Source source) 
     var _ = connection.queryTexts("SELECT pg_drop_replication_slot(?)", temporaryName);
   }
 
+  /** A subscriber that has not yet seen its end can acquire the slot once more. */
   void dropSlot() {
+    try {
+      terminateAndDrop();
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.OBJECT_IN_USE) {
+        throw failure;
+      }
+      terminateAndDrop();
+    }
+  }
+
+  private void terminateAndDrop() {
     terminateReader();
     var _ =
         connection.queryTexts(

@@ -144,6 +144,22 @@ final class SchemaTracker {
         .findFirst();
   }
 
+  /** The stream announces no new label of an enum, so call this before values are parsed. */
+  void addEnumLabels() {
+    if (tables.values().stream()
+        .flatMap(table -> table.source().attributes().stream())
+        .allMatch(attribute -> attribute.enumDefinition() == null)) {
+      return;
+    }
+    refreshObservation();
+    tables
+        .keySet()
+        .forEach(
+            relationId ->
+                definitions.updateEnums(
+                    relationId, getSource(relationId), getCompatibleDefinition(relationId)));
+  }
+
   /** Returns the published tables that are not followed. */
   List<String> listIgnoredTables() {
     Set<Long> followedOids =
@@ -186,7 +202,7 @@ final class SchemaTracker {
     if (current.equals(previous)) {
       return;
     }
-    if (!getFields(current).equals(getFields(previous))) {
+    if (!current.attributes().equals(previous.attributes())) {
       Map<String, String> initialValues = new HashMap<>();
       for (PublishedTable.Attribute attribute : current.attributes()) {
         if (previous.findAttribute(attribute.number()).isEmpty()) {
@@ -268,7 +284,13 @@ final class SchemaTracker {
     }
     for (PublishedTable.Attribute attribute : current.attributes()) {
       PublishedTable.Attribute old = previous.findAttribute(attribute.number()).orElse(null);
-      if ((isRewritten && !attribute.equals(old))
+      if (old != null
+          && old.enumDefinition() != null
+          && attribute.enumDefinition() != null
+          && attribute.enumDefinition().hasRenamedLabel(old.enumDefinition())) {
+        return Optional.of("a label of its column " + attribute.name() + " was renamed");
+      }
+      if ((isRewritten && (old == null || old.xmin() != attribute.xmin()))
           || (old != null
               && old.typeOid() != attribute.typeOid()
               && !attribute.typeName().equals("text"))

@@ -45,14 +45,20 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   /** A column list can name a generated column from version 18 on. */
   private static final String ATTRIBUTES =
       """
-      SELECT root, attnum, attname, atttypid, atttypmod, base.name, collname, a.xmin::text
+      SELECT root, attnum, attname, atttypid, atttypmod, base.name, collname, NOT attnotnull, a.xmin::text, labels.*
       FROM (SELECT DISTINCT root, unnest(attnames) AS name FROM published) p
       JOIN pg_attribute a ON attrelid = root AND attname = p.name
       LEFT JOIN pg_collation l ON l.oid = attcollation, LATERAL (
         WITH RECURSIVE chain (oid, modifier, depth) AS (
           SELECT atttypid, atttypmod, 0 UNION ALL
           SELECT typbasetype, typtypmod, depth + 1 FROM chain JOIN pg_type USING (oid) WHERE typtype = 'd')
-        SELECT format_type(oid, modifier) AS name FROM chain ORDER BY depth DESC LIMIT 1) base
+        SELECT oid, format_type(oid, modifier) AS name FROM chain ORDER BY depth DESC LIMIT 1) base
+      LEFT JOIN LATERAL (
+        SELECT nspname, typname, array_agg(enumlabel::text ORDER BY enumsortorder),
+          array_agg(e.oid::int8 ORDER BY enumsortorder)
+        FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid JOIN pg_namespace n ON n.oid = typnamespace
+        WHERE enumtypid = (SELECT coalesce(nullif(typelem, 0), oid) FROM pg_type WHERE oid = base.oid)
+        GROUP BY 1, 2) labels ON true
       WHERE attgenerated = '' OR current_setting('server_version_num')::int >= 180000
       ORDER BY attnum
       """;
@@ -112,7 +118,15 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
                     row.getInt(5),
                     row.getString(6),
                     row.getString(7),
-                    row.getLong(8)));
+                    row.getString(10) == null
+                        ? null
+                        : new PublishedTable.EnumDefinition(
+                            row.getString(10),
+                            row.getString(11),
+                            List.of((String[]) row.getArray(12).getArray()),
+                            List.of((Long[]) row.getArray(13).getArray())),
+                    row.getBoolean(8),
+                    row.getLong(9)));
     ListMultimap<Long, PublishedTable.Heap> heaps =
         queryByTable(
             HEAPS,
@@ -208,6 +222,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
           UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root))
           UNION ALL SELECT xmin::text FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE root))
           UNION ALL SELECT xmin::text FROM pg_publication
+          UNION ALL SELECT xmin::text FROM pg_enum
           UNION ALL SELECT xmin::text FROM pg_publication_rel
           UNION ALL SELECT xmin::text FROM pg_publication_namespace) versions (version)
         """,

@@ -8,6 +8,8 @@ import java.time.Duration;
  * Passes whole transactions from a stream to an applier, and tracks the position after the last.
  */
 final class StreamCursor {
+  private static final int CHANGES_PER_CHECK = 4096;
+
   private final ChangeStream stream;
   private final ChangeApplier applier;
   private long lsn;
@@ -45,7 +47,7 @@ final class StreamCursor {
    * that committed at or above {@code endLsn} moves the position to {@code endLsn}, and ends this
    * cursor.
    *
-   * @param waitCheck runs at each timeout inside a transaction, and ends the wait by throwing
+   * @param waitCheck runs periodically inside a transaction, and ends the wait by throwing
    */
   void applyTransaction(long endLsn, Duration timeout, Runnable waitCheck)
       throws InterruptedException {
@@ -75,7 +77,9 @@ final class StreamCursor {
         case SourceMessage.Relation relation -> applier.describeRelation(relation, commitLsn);
         case SourceMessage.RowChange change -> {
           applier.addChange(change, next.byteCount(), commitLsn);
-          changeCount++;
+          if (++changeCount % CHANGES_PER_CHECK == 0) {
+            waitCheck.run();
+          }
         }
         case SourceMessage.Truncate truncate -> applier.truncateTables(truncate.oids(), commitLsn);
         case SourceMessage.Commit commit -> {

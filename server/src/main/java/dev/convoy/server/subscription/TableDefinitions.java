@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -38,7 +39,13 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
     String sqlName = formatName(published.schema(), published.name());
     if (!session.readCatalog().containsRelation(name)) {
       List<String> elements = new ArrayList<>();
-      published.attributes().forEach(attribute -> elements.add(formatColumn(published, attribute)));
+      published
+          .attributes()
+          .forEach(
+              attribute ->
+                  elements.add(
+                      formatColumn(published, attribute)
+                          + (attribute.isNullable() ? "" : " NOT NULL")));
       if (!published.keyNumbers().isEmpty()) {
         elements.add(formatKey(published));
       }
@@ -136,6 +143,29 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
     }
   }
 
+  /** The table must have the columns of {@code previous}. */
+  void updateEnums(long relationId, PublishedTable previous, PublishedTable current) {
+    for (PublishedTable.Attribute old : previous.attributes()) {
+      current
+          .findAttribute(old.number())
+          .map(PublishedTable.Attribute::enumDefinition)
+          .filter(
+              definition ->
+                  !definition.equals(old.enumDefinition())
+                      && !findType(getTable(relationId), old).equals(Optional.of(SqlType.TEXT)))
+          .ifPresent(
+              definition -> new EnumWriter(session, definition).writeEnum(old.enumDefinition()));
+    }
+  }
+
+  void dropNotNull(long relationId, String columnName) {
+    TableDescriptor table = getTable(relationId);
+    session.executeSql(
+        "ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL"
+            .formatted(
+                formatName(table.schema(), table.name()), SourceConnection.quoteName(columnName)));
+  }
+
   void truncateTable(long relationId) {
     TableDescriptor table = getTable(relationId);
     session.executeSql("TRUNCATE " + formatName(table.schema(), table.name()));
@@ -152,6 +182,7 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
         action ->
             session.executeSql(
                 "ALTER TABLE " + formatName(table.schema(), table.name()) + " " + action);
+    updateEnums(relationId, previous, current);
     boolean replacesKey =
         !previous.keyNumbers().equals(current.keyNumbers())
             && previous
@@ -183,6 +214,9 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
     for (PublishedTable.Attribute attribute : current.attributes()) {
       PublishedTable.Attribute old = previous.findAttribute(attribute.number()).orElse(null);
       String alterColumn = "ALTER COLUMN " + SourceConnection.quoteName(attribute.name());
+      if (old != null && !old.isNullable() && attribute.isNullable()) {
+        dropNotNull(relationId, attribute.name());
+      }
       if (old == null) {
         String value = initialValues.get(attribute.name());
         alter.accept(
@@ -191,7 +225,8 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
                 + " DEFAULT "
                 + (value == null ? "NULL" : SchemaFormatter.quoteLiteral(value)));
         alter.accept(alterColumn + " DROP DEFAULT");
-      } else if (!old.typeName().equals(attribute.typeName())) {
+      } else if (!old.typeName().equals(attribute.typeName())
+          || !Objects.equals(old.collation(), attribute.collation())) {
         String typeName = chooseType(current, attribute);
         if (!isAtLeast(findType(getTable(relationId), attribute).orElseThrow(), typeName)) {
           alter.accept(
@@ -224,12 +259,18 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
   }
 
   private String chooseType(PublishedTable published, PublishedTable.Attribute attribute) {
+    if (attribute.enumDefinition() != null) {
+      new EnumWriter(session, attribute.enumDefinition()).writeEnum(null);
+    }
     Optional<String> storedType =
         TypeMapping.findStoredType(
                 attribute.typeName(), session.findType(attribute.typeName()).isPresent())
             .filter(name -> session.findType(name).isPresent());
     if (storedType.isPresent() && TypeMapping.isSupportedCollation(attribute.collation())) {
       return storedType.get();
+    }
+    if (storedType.isPresent() && TypeMapping.isUnicodeCollation(attribute.collation())) {
+      return storedType.get() + " COLLATE \"C.utf8\"";
     }
     String label = published.getLabel() + "." + attribute.name();
     if (!TypeMapping.isTextEquivalent(attribute.typeName())

@@ -42,6 +42,10 @@ final class Tuple {
     return values[index] == UNCHANGED;
   }
 
+  boolean isNull(int index) {
+    return values[index] == null;
+  }
+
   boolean isComplete() {
     for (int index = 0; index < values.length; index++) {
       if (isUnchanged(index)) {

@@ -22,7 +22,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Two nodes within this process, which listen on loopback ports. */
-final class ScratchCluster implements AutoCloseable {
+public final class ScratchCluster implements AutoCloseable {
   private static final int SHARD_COUNT = 4;
   private static final long MAX_LOG_BYTES = 32 << 20;
 
@@ -31,7 +31,7 @@ final class ScratchCluster implements AutoCloseable {
   private final NodeResources nodeResources;
   private final Closer closer = Closer.create();
 
-  ScratchCluster(
+  public ScratchCluster(
       Path directory, TransportConfiguration.@Nullable TlsFiles tls, NodeResources nodeResources) {
     this.directory = directory;
     this.tls = tls;
@@ -39,7 +39,7 @@ final class ScratchCluster implements AutoCloseable {
   }
 
   /** Returns the first node once both are up. */
-  NodeServices startNodes() throws IOException, InterruptedException {
+  public NodeServices startNodes() throws IOException, InterruptedException {
     return startNodes(ShardMap.createInitial(SHARD_COUNT));
   }
 
