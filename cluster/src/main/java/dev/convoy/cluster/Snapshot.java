@@ -1,5 +1,11 @@
 package dev.convoy.cluster;
 
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.function.Supplier;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.types.io.ClusterVersion;
@@ -50,4 +56,9 @@ public interface Snapshot extends AutoCloseable {
 
   @Override
   void close();
+
+/**
+ * Starts to read the rows with the primary keys in {@code keysByShard}, by shard index, after those of its own transaction's writes that may have changed them. A query can still read the rows of a lookup that fails.
+ */
+Map<Integer, CompletableFuture<Supplier<BatchSource>>> startLookups(TableDescriptor table, List<Integer> ordinals, Map<Integer, Batch> keysByShard);
 }

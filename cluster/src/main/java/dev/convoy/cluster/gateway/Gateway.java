@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.shard.KeyLookupService;
 import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -51,6 +52,7 @@ public final class Gateway {
   private final MetadataClient metadata;
   private final ShardClient shards;
   private final RemoteScanService scans;
+private final KeyLookupService keyLookups;
   private final TopologyCache topology;
   private final Executor encodingExecutor;
   private final PredicateBinder predicateBinder;
@@ -79,7 +81,7 @@ public final class Gateway {
       Transport transport,
       MetadataClient metadata,
       ShardClient shards,
-      RemoteScanService scans,
+      RemoteScanService scans, KeyLookupService keyLookups,
       TopologyCache topology,
       Executor encodingExecutor,
       MemoryPool memoryPool,
@@ -88,6 +90,7 @@ public final class Gateway {
     this.metadata = metadata;
     this.shards = shards;
     this.scans = scans;
+this.keyLookups = keyLookups;
     this.topology = topology;
     this.encodingExecutor = encodingExecutor;
     NodeLockTable lockTable = new NodeLockTable();
@@ -160,7 +163,9 @@ public final class Gateway {
     return sequences;
   }
 
-  public RemoteScanService getScans() {
+  KeyLookupService getKeyLookups() { return keyLookups; }
+
+public RemoteScanService getScans() {
     return scans;
   }
 

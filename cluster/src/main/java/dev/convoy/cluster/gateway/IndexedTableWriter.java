@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement's writes to one table and to its indexes. Thread-safe. */
 final class IndexedTableWriter {
-  /** The next statement would probably read a shard of a larger write, and wait for it anyway. */
-  private static final int MAX_PIPELINED_ROW_COUNT = 8;
+  
 
   private final WriteContext context;
   private final TableWriter table;
@@ -142,7 +141,7 @@ final class IndexedTableWriter {
     Participants participants = context.participants();
     BitSet rejectedShards = new BitSet();
     PrepareSender.combineWrites(
-        () -> table.sendLastBuffers(usesBackgroundWrites ? MAX_PIPELINED_ROW_COUNT : 0));
+        () -> table.sendLastBuffers(usesBackgroundWrites));
     participants.getLockWaits().setRetryPartial(true);
     try {
       participants.await(participants.drain());
@@ -184,7 +183,7 @@ final class IndexedTableWriter {
     Participants participants = context.participants();
     PrepareSender.combineWrites(
         () -> {
-          table.sendLastBuffers(usesBackgroundWrites ? MAX_PIPELINED_ROW_COUNT : 0);
+          table.sendLastBuffers(usesBackgroundWrites);
           if (!usesBackgroundWrites && !hasDeletes && table.getEncodingFuture().isDone()) {
             indexes.forEach(IndexWriter::finish);
           }

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.shard.LockSet;
+import dev.convoy.transport.WriteBatch;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
@@ -58,7 +60,12 @@ final class Participants {
     /** The rollbacks of {@link #discardRejectedWrites}. Completes normally. */
     CompletableFuture<Void> rollbacks = CompletableFuture.allOf();
 
-    LogPosition position = LogPosition.START;
+    final PipelinedWrites pipelinedWrites = new PipelinedWrites();
+
+/** Whether the leader may be delaying a pipelined write. */
+boolean hasLazyWrite;
+
+LogPosition position = LogPosition.START;
 
     /** The fingerprint of the accepted writes through each statement that has some. */
     final NavigableMap<Integer, Long> fingerprints = new TreeMap<>();
@@ -130,8 +137,12 @@ final class Participants {
   CompletableFuture<EncodedWrite> enqueue(
       int shardId,
       TableDescriptor table,
-      int statementNumber,
-      CompletableFuture<EncodedWrite> write) {
+      int statementNumber, CompletableFuture<EncodedWrite> write) {
+return enqueue(shardId, table, statementNumber, write, null); }
+
+/** {@code keyHashes} are those of a pipelined write; see {@link PipelinedWrites}. */
+CompletableFuture<EncodedWrite> enqueue(int shardId, TableDescriptor table, int statementNumber, CompletableFuture<EncodedWrite> write, long @Nullable [] keyHashes) {
+LockSet keys = new LockSet(table.tableId(), keyHashes);
     long tableId = table.tableId();
     if (table.isIndexStorage()) {
       deferredWrites.sendWrites();
@@ -145,13 +156,12 @@ final class Participants {
       previous =
           Objects.requireNonNullElseGet(
               shard.lastWritesByTable.put(tableId, done), CompletableFuture::allOf);
-      background = shard.backgroundWritesByTable.getOrDefault(tableId, CompletableFuture.allOf());
-      shard.recordSend(statementNumber);
-    }
+      background = keyHashes != null && !shard.pipelinedWrites.mayIntersect(keys, 0, Integer.MAX_VALUE) ? CompletableFuture.allOf() : shard.backgroundWritesByTable.getOrDefault(tableId, CompletableFuture.allOf()); shard.recordSend(statementNumber); }
+if (!background.isDone()) { requestFinalReplies(id -> id == shardId); }
     return previous
         .thenCompose(_ -> watchFuture(background))
         .thenCompose(_ -> write)
-        .thenCompose(encoded -> prepare(shardId, shard, encoded))
+        .thenCompose(encoded -> prepare(shardId, shard, encoded, keys))
         .whenComplete(
             (_, cause) -> {
               if (cause != null) {
@@ -186,6 +196,8 @@ final class Participants {
     for (DeferredIndexWrites.ShardWrite entry : writes) {
       Shard shard = Objects.requireNonNull(shards.get(entry.shardId()));
       shard.recordSend(entry.write().statementNumber());
+// This entry is urgent, and takes the lazy ones along.
+shard.hasLazyWrite = false;
       PendingRequests.Request request = backgroundRequests.startRequest();
       results.add(addBackgroundWrite(shard, entry.write(), request));
       sends.add(
@@ -241,7 +253,8 @@ final class Participants {
     if (includesIndexes) {
       deferredWrites.sendWrites();
     }
-    await(watchFuture(getBackgroundFuture(isIncluded)));
+    requestFinalReplies(isIncluded);
+await(watchFuture(getBackgroundFuture(isIncluded)));
   }
 
   /** Call once no statement can be rolled back, and no earlier one reads. */
@@ -488,7 +501,8 @@ final class Participants {
   /** Discards all writes. The transaction must be unable to commit. */
   CompletableFuture<?> abort() {
     failPermanently(createRollbackFailure());
-    deferredWrites.discardWrites(0);
+    requestFinalReplies(_ -> true);
+deferredWrites.discardWrites(0);
     deferredWrites.sendWrites();
     Stream<CompletableFuture<?>> aborts =
         copyShards().entrySet().stream()
@@ -514,28 +528,57 @@ final class Participants {
     return new TreeMap<>(shards);
   }
 
-  private CompletableFuture<EncodedWrite> prepare(int shardId, Shard shard, EncodedWrite write) {
-    checkFailure();
+  private CompletableFuture<EncodedWrite> prepare(int shardId, Shard shard, EncodedWrite write, LockSet keys) { checkFailure();
     return sender
         .sendWrite(
-            shardId, write, requests.startRequest(), reply -> recordPrepare(shard, write, reply))
+            shardId, write, requests.startRequest(), reply -> recordPrepare(shard, write, keys, reply))
         .thenApply(_ -> write);
   }
 
-  private void recordPrepare(
-      Shard shard, EncodedWrite write, CompletableFuture<ShardReply.Applied> reply) {
-    synchronized (this) {
-      shard.addFingerprint(write);
-      shard.retainableWrite = write.isRetainable() ? write : null;
-    }
-    if (reply.state() == Future.State.SUCCESS) {
-      recordPosition(shard, reply.resultNow());
-      return;
-    }
-    PendingRequests.Request request = backgroundRequests.startRequest();
-    var _ = addBackgroundWrite(shard, write, request);
-    completeRequest(shard, request, reply);
+  private void recordPrepare(Shard shard, EncodedWrite write, LockSet keys, CompletableFuture<ShardReply.Applied> reply) {
+CompletableFuture<Void> completion = CompletableFuture.allOf();
+if (reply.state() == Future.State.SUCCESS) { recordPosition(shard, reply.resultNow()); } else {
+ PendingRequests.Request request = backgroundRequests.startRequest();
+ completion = addBackgroundWrite(shard, write, request);
+ completeRequest(shard, request, reply);
+}
+synchronized (this) {
+ shard.addFingerprint(write);
+ shard.retainableWrite = write.isRetainable() ? write : null;
+ if (!write.table().isIndexStorage()) {
+   shard.pipelinedWrites.addWrite(write.statementNumber(), keys, completion);
+   shard.hasLazyWrite |= !completion.isDone();
+ }
+} }
+
+private void requestFinalReplies(IntPredicate isIncluded) {
+ List<Integer> shardIds = new ArrayList<>();
+ synchronized (this) {
+  shards.forEach((shardId, shard) -> {
+   if (shard.hasLazyWrite && isIncluded.test(shardId)) {
+     shard.hasLazyWrite = false;
+     if (shard.pipelinedWrites.getFirstPendingStatement() != Integer.MAX_VALUE) { shardIds.add(shardId); }
+   }
+  });
+ }
+ if (!shardIds.isEmpty()) { new WriteBatch().flushWith(() -> shardIds.forEach(id -> gateway.getChannel(id).requestFinalReplies())); }
+}
+
+/** As {@link #createReadToken}, for a lookup of {@code keys}. Waits for the pipelined writes if they may have changed one, and else hides them. */
+ReadToken createLookupToken(MetadataSnapshot metadata, int shardId, int readingStatement, LockSet keys) {
+ synchronized (this) {
+  Shard shard = shards.get(shardId);
+  int firstPending = shard == null ? Integer.MAX_VALUE : shard.pipelinedWrites.getFirstPendingStatement();
+  if (shard == null || !shard.pipelinedWrites.mayIntersect(keys, firstPending, readingStatement)) {
+    backgroundRequests.checkFailure();
+    return createReadToken(metadata, shardId, Math.min(firstPending, readingStatement));
   }
+ }
+ // The lookups on the other shards would probably wait next.
+requestFinalReplies(_ -> true);
+awaitBackgroundWrites(id -> id == shardId, false);
+ return createReadToken(metadata, shardId, readingStatement);
+}
 
   private void completeRequest(
       Shard shard, PendingRequests.Request request, CompletableFuture<ShardReply.Applied> reply) {

@@ -69,6 +69,7 @@ final class PrepareSender {
   }
 
   private static void sendEntry(ShardChannel channel, List<Attempts> writes) {
+if (writes.size() == 1 && writes.getFirst().write.isPipelined() && writes.getFirst().backoffMillis == 0) { writes.getFirst().sendPipelined(); return; }
     CompletableFuture<ShardReply.Applied> entry =
         channel.sendCommands(
             writes.stream().map(Attempts::createPrepare).toList(),
@@ -149,9 +150,7 @@ final class PrepareSender {
         return;
       }
       lastSendNanos = System.nanoTime();
-      if (write.isPipelined() && backoffMillis == 0) {
-        sendPipelined();
-      } else if (COMBINED.isBound() && write.estimateBytes() <= MAX_COMBINED_BYTES) {
+      if (COMBINED.isBound() && write.estimateBytes() <= MAX_COMBINED_BYTES) {
         COMBINED.get().computeIfAbsent(channel, _ -> new ArrayList<>()).add(this);
       } else {
         sendEntry(channel, List.of(this));

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.shard.ShardClient;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.ShardMap;
@@ -61,7 +62,9 @@ final class TableWriter {
   /** A larger write locks its whole table in the queue of its leader, and is not deferred. */
   private static final int MAX_LOCK_COUNT = 4096;
 
-  private final Gateway gateway;
+  private static final int MAX_PIPELINED_ROW_COUNT = 2048;
+
+private final Gateway gateway;
   private final Participants participants;
   private final WriteMemory.Account memory;
   private final AtomicInteger lastWriteNumber;
@@ -82,7 +85,8 @@ final class TableWriter {
   private volatile boolean hasSentRows;
   private volatile boolean isDeleteOptional;
   private volatile boolean hasCopiedRows;
-  private final LongAdder insertedRowCount = new LongAdder();
+  private final AtomicLong hashedRowCount = new AtomicLong();
+private final LongAdder insertedRowCount = new LongAdder();
   private final LongAdder deletedRowCount = new LongAdder();
 
   /**
@@ -109,12 +113,18 @@ final class TableWriter {
     }
   }
 
-  /** Returns the shard of each row of {@code batch}: 0 in a replicated table. */
+  /** Returns the shard of each row of {@code batch}: 0 in a replicated table. Call it for all rows of a write that may be pipelined. */
   int[] computeShardIndexes(Batch batch, int shardKeyIndex) {
-    return isReplicated()
-        ? new int[batch.getRowCount()]
-        : ShardFunction.getShards(batch.getVector(shardKeyIndex), shardMap.shardCount());
-  }
+    int[] shardIndexes = new int[batch.getRowCount()];
+if (!isReplicated()) {
+ long[] hashes = new long[shardIndexes.length];
+ VectorHasher.hashVector(batch.getVector(shardKeyIndex), hashes);
+ Arrays.setAll(shardIndexes, row -> ShardFunction.getShard(hashes[row], shardMap.shardCount()));
+ if (hashedRowCount.addAndGet(hashes.length) <= MAX_PIPELINED_ROW_COUNT) {
+  for (int row = 0; row < hashes.length; row++) { buffers.computeIfAbsent(shardIndexes[row], Buffer::new).addKeyHash(hashes[row]); }
+ }
+}
+return shardIndexes; }
 
   /**
    * {@code replacedIds} has the id of the deleted row with the same keys, or NULL, for each row.
@@ -173,15 +183,9 @@ final class TableWriter {
     buffers.values().forEach(buffer -> buffer.send(false, false));
   }
 
-  /**
-   * As {@link #sendBuffers}, and pipelines the prepares of a statement with at most {@code
-   * maxRowCount} rows.
-   */
-  void sendLastBuffers(int maxRowCount) {
-    boolean isPipelined =
-        !hasSentRows
-            && !isReplicated()
-            && Math.max(insertedRowCount.sum(), deletedRowCount.sum()) <= maxRowCount;
+  /** As {@link #sendBuffers}. With {@code mayPipeline}, the prepares of a small statement are pipelined. */
+void sendLastBuffers(boolean mayPipeline) {
+boolean isPipelined = mayPipeline && hasOnlyBufferedRows() && hashedRowCount.get() <= MAX_PIPELINED_ROW_COUNT;
     buffers.values().forEach(buffer -> buffer.send(false, isPipelined));
   }
 
@@ -316,10 +320,10 @@ final class TableWriter {
     return table.distribution() == TableDistribution.REPLICATED;
   }
 
-  private CompletableFuture<?> enqueue(int shardIndex, CompletableFuture<EncodedWrite> write) {
+  private CompletableFuture<?> enqueue(int shardIndex, CompletableFuture<EncodedWrite> write, long @Nullable [] keyHashes) {
     CompletableFuture<EncodedWrite> prepared =
         participants.enqueue(
-            shardMap.getGroupId(shardIndex), table, statementNumber.getAsInt(), write);
+            shardMap.getGroupId(shardIndex), table, statementNumber.getAsInt(), write, keyHashes);
     if (!isReplicated()) {
       return prepared;
     }
@@ -344,7 +348,8 @@ final class TableWriter {
     private PackedRows rows = new PackedRows(rowTypes);
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
-    private long byteCount;
+    private final LongVector keyHashes = new LongVector(SqlType.BIGINT);
+private long byteCount;
     private @Nullable LongVector replacedIds;
     private volatile @Nullable SentWrite lastWrite;
 
@@ -392,7 +397,11 @@ final class TableWriter {
       sendIfFull();
     }
 
-    private int countRowIds() {
+    synchronized void addKeyHash(long hash) { keyHashes.appendLong(hash); }
+
+private long[] sortKeyHashes() { long[] hashes = Arrays.copyOf(keyHashes.getValues(), keyHashes.getRowCount()); Arrays.sort(hashes); return hashes; }
+
+private int countRowIds() {
       return deletedRowIds.getRowCount() + checkedRowIds.getRowCount();
     }
 
@@ -432,7 +441,8 @@ final class TableWriter {
     }
 
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
-    synchronized void send(boolean isFull, boolean isPipelined) {
+    synchronized void send(boolean isFull, boolean mayPipeline) {
+boolean isPipelined = mayPipeline && byteCount <= ShardClient.MAX_CONTROL_BYTES && checkedRowIds.getRowCount() == 0;
       if (rows.getRowCount() == 0 && countRowIds() == 0) {
         return;
       }
@@ -460,7 +470,7 @@ final class TableWriter {
               executor);
       var _ = encodings.updateAndGet(earlier -> CompletableFuture.allOf(earlier, write));
       CompletableFuture<?> result =
-          CompletableFuture.allOf(write, enqueue(shardIndex, write))
+          CompletableFuture.allOf(write, enqueue(shardIndex, write, isPipelined ? sortKeyHashes() : null))
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
       lastWrite = isFull ? null : new SentWrite(rowCount, deletedIds, result);
     }
@@ -501,7 +511,7 @@ final class TableWriter {
             checkedIds,
             isDeleteOptional,
             computeLocks(batch, rowIds),
-            isPipelined && checkedIds.length == 0,
+            isPipelined,
             firstRowId,
             null);
       };

@@ -80,7 +80,7 @@ public record MetadataSnapshot(
       return this;
     }
     Map<Integer, ShardCommits> newShards = new HashMap<>(shards);
-    for (MetadataUpdate.ShardUpdate shard : update.shards()) {
+    for (MetadataUpdate.ShardUpdate shard : update.shards().unpackUpdates()) {
       List<Outcome> outcomes =
           new ArrayList<>(
               getResolution(shard.shardId()).removeThrough(shard.resolvedVersion()).outcomes());

@@ -1,5 +1,8 @@
 package dev.convoy.cluster.metadata;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.cluster.NodeDescriptor;
@@ -50,7 +53,8 @@ public final class MetadataState implements ReplicatedState {
       };
 
   private final EpochTable epochs = new EpochTable();
-  private final CommitLog commitLog = new CommitLog();
+  private final Cache<UpdateRange, PackedShardUpdates> packedUpdates = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(32).build();
+private final CommitLog commitLog = new CommitLog();
   private final CatalogState catalog = new CatalogState();
   private final OutcomeArchive archive = new OutcomeArchive(commitLog);
   private final LockQueues locks = new LockQueues();
@@ -317,7 +321,9 @@ public final class MetadataState implements ReplicatedState {
     return topology.findTopology();
   }
 
-  synchronized MetadataUpdate createUpdate(MetadataUpdate.Request request) {
+  private record UpdateRange(long knownIndex, long knownVersion, long index) {}
+
+synchronized MetadataUpdate createUpdate(MetadataUpdate.Request request) {
     return new MetadataUpdate(
         index,
         commitLog.getVersion(),
@@ -325,7 +331,7 @@ public final class MetadataState implements ReplicatedState {
         getShardMap(),
         findNewerTopology(request.knownTopologyVersion()),
         catalog.createUpdate(request.knownIndex(), Eras.getEra(lineage.getTerm())),
-        commitLog.listUpdates(request.knownIndex(), request.knownVersion()),
+        packedUpdates.asMap().computeIfAbsent(new UpdateRange(request.knownIndex(), request.knownVersion(), index), range -> PackedShardUpdates.packUpdates(commitLog.listUpdates(range.knownIndex(), range.knownVersion()))),
         locks.createUpdate(request.knownIndex()));
   }
 

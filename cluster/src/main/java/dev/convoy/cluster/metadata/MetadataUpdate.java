@@ -26,7 +26,7 @@ public record MetadataUpdate(
     ShardMap shardMap,
     @Nullable Topology topology,
     CatalogUpdate catalog,
-    List<ShardUpdate> shards,
+    PackedShardUpdates shards,
     LockUpdate locks) {
   /** What the gateway already has. */
   @Tag("Request")
@@ -46,7 +46,7 @@ public record MetadataUpdate(
       Map<Long, EncodedStatistics> statistics,
       List<Long> droppedTableIds) {}
 
-  @Tag("ShardUpdate")
+  
   public record ShardUpdate(
       int shardId, LogPosition position, long resolvedVersion, List<Outcome> newOutcomes) {}
 }

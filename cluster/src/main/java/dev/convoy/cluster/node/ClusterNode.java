@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.shard.KeyLookupService;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import dev.convoy.cluster.Cluster;
@@ -182,9 +183,7 @@ public final class ClusterNode implements Cluster {
             config.localNode(),
             transport,
             metadata,
-            shards,
-            scans,
-            topology,
+            shards, scans, new KeyLookupService(transport, leaders, shardService), topology,
             encodingExecutor,
             resources.getMemoryPool(),
             predicateBinder);

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.cluster.raft.Futures;
 import com.google.common.collect.Sets;
 import dev.convoy.types.io.RecordCodec;
 import java.util.ArrayList;
@@ -13,14 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries that a shard's leader has received and not yet applied. It proposes them in order.
  * Small entries that arrive during a proposal share the next one, for which a busy shard also
- * waits. Thread-safe. See journal/decisions/transactions/pipelined_prepares.md.
+ * waits. A <em>lazy</em> entry, whose sender needs only a provisional reply so far, waits for an urgent one. Thread-safe. See journal/decisions/transactions/pipelined_prepares.md.
  */
 final class ProposalQueue {
   /** A group stays on the control connections. */
   private static final int MAX_GROUP_BYTES = ShardClient.MAX_CONTROL_BYTES * 7 / 8;
 
   private static final long MAX_INTERVAL_NANOS = 4_000_000;
-  private static final double LOAD_SMOOTHING = 1.0 / 16;
+  private static final long MAX_LAZY_MILLIS = 200;
+private static final double LOAD_SMOOTHING = 1.0 / 16;
 
   /** Proposes one log entry, and returns its result. */
   interface Log {
@@ -41,6 +43,8 @@ final class ProposalQueue {
   private int proposalCount;
   private long lastProposalNanos = System.nanoTime();
   private boolean isTimerRunning;
+private boolean isLazyTimerRunning;
+private boolean hasUrgentEntry;
 
   /** The moving average of the fraction of entries that found others in the queue. */
   private double load;
@@ -49,17 +53,21 @@ final class ProposalQueue {
     this.log = log;
   }
 
-  Submission submit(byte[] bytes, List<LockSet> locks) {
+  /** An entry that is not independent is urgent whatever {@code isLazy} says. */
+Submission submit(byte[] bytes, List<LockSet> locks, boolean isLazy) {
     Entry entry = new Entry(bytes, locks, new CompletableFuture<>());
     List<Proposal> proposals = new ArrayList<>();
     boolean isIndependent;
     synchronized (this) {
       isIndependent = locks.stream().noneMatch(this::isLocked);
-      load += LOAD_SMOOTHING * ((unappliedEntries.isEmpty() ? 0 : 1) - load);
+      
       if (waitingBytes > 0 && waitingBytes + bytes.length > MAX_GROUP_BYTES) {
         proposals.add(proposeWaitingEntries());
       }
-      unappliedEntries.add(entry);
+      if (isLazy && isIndependent) { startLazyTimer(); } else {
+load += LOAD_SMOOTHING * ((proposalCount > 0 || hasUrgentEntry ? 1 : 0) - load);
+hasUrgentEntry = true; }
+unappliedEntries.add(entry);
       waitingEntries.add(entry);
       waitingBytes += bytes.length;
       proposeIfDue().ifPresent(proposals::add);
@@ -68,7 +76,23 @@ final class ProposalQueue {
     return new Submission(entry.reply(), isIndependent);
   }
 
-  private boolean isLocked(LockSet locks) {
+  /** Makes the waiting entries urgent. */
+void flushEntries() {
+  synchronized (this) { hasUrgentEntry = !waitingEntries.isEmpty(); }
+  proposeIfDue().ifPresent(this::awaitResult);
+}
+
+private void startLazyTimer() {
+  if (!isLazyTimerRunning) {
+    isLazyTimerRunning = true;
+    var _ = Futures.delay(MAX_LAZY_MILLIS).thenRun(() -> {
+      synchronized (this) { isLazyTimerRunning = false; }
+      flushEntries();
+    });
+  }
+}
+
+private boolean isLocked(LockSet locks) {
     for (Entry entry : unappliedEntries) {
       for (LockSet held : entry.locks()) {
         if (locks.intersects(held)) {
@@ -81,7 +105,7 @@ final class ProposalQueue {
 
   private synchronized Optional<Proposal> proposeIfDue() {
     if (waitingBytes < MAX_GROUP_BYTES) {
-      if (waitingEntries.isEmpty() || proposalCount > 0 || isTimerRunning) {
+      if (!hasUrgentEntry || proposalCount > 0 || isTimerRunning) {
         return Optional.empty();
       }
       long delayNanos =
@@ -108,6 +132,7 @@ final class ProposalQueue {
     List<Entry> entries = waitingEntries;
     waitingEntries = new ArrayList<>();
     waitingBytes = 0;
+hasUrgentEntry = false;
     proposalCount++;
     lastProposalNanos = System.nanoTime();
     byte[] command =

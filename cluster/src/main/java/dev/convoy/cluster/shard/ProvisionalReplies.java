@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import java.util.function.IntConsumer;
 import dev.convoy.transport.Transport;
 import java.util.Map;
 import java.util.Optional;
@@ -13,24 +14,29 @@ import java.util.function.LongFunction;
  * yet replicated. One that is lost only makes its sender wait for the final reply.
  */
 public final class ProvisionalReplies {
-  private final Map<Long, Runnable> listeners = new ConcurrentHashMap<>();
+  private final Transport transport;
+private final Map<Long, IntConsumer> listeners = new ConcurrentHashMap<>();
 
   public ProvisionalReplies(Transport transport) {
-    transport.registerReceiver(
+    this.transport = transport;
+transport.registerReceiver(
         ShardProtocol.PROVISIONAL_REPLY,
-        (_, reply) ->
-            Optional.ofNullable(listeners.remove(reply.previewId())).ifPresent(Runnable::run));
+        (leaderId, reply) ->
+            Optional.ofNullable(listeners.remove(reply.previewId())).ifPresent(listener -> listener.accept(leaderId)));
   }
 
   /**
-   * Sends {@code request} with a new preview id, and runs {@code listener} at its provisional
+   * Sends {@code request} with a new preview id, and runs {@code listener} with the leader's id at its provisional
    * reply.
    */
   public <T> CompletableFuture<T> sendRequest(
-      LongFunction<CompletableFuture<T>> request, Runnable listener) {
+      LongFunction<CompletableFuture<T>> request, IntConsumer listener) {
     // Random, because a node that relays the request gets the reply.
     long previewId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     listeners.put(previewId, listener);
     return request.apply(previewId).whenComplete((_, _) -> listeners.remove(previewId));
   }
+
+/** Asks a leader for the final replies, which it otherwise delays to share a log entry. */
+public void requestFinalReplies(int leaderId, int groupId) { transport.send(leaderId, ShardProtocol.FLUSH, new ShardProtocol.Flush(groupId)); }
 }

@@ -54,4 +54,6 @@ final class RowLockWaiters {
       waiter.reply().complete(new ShardProtocol.LockState(false));
     }
   }
+
+boolean isEmpty() { return waiters.isEmpty(); }
 }

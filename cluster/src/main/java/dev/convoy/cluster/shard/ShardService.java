@@ -38,7 +38,10 @@ public final class ShardService {
   /** The large entries that may be on their way to one leader, or not yet applied by it. */
   private static final long WINDOW_BYTES = 8 << 20;
 
-  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
+  /** The previews of a batch run in parallel. */
+private static final int MAX_INLINE_PREVIEW_BYTES = 2048;
+
+private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOSS_POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(1);
@@ -75,7 +78,8 @@ public final class ShardService {
     transport.registerHandler(
         ShardProtocol.AWAIT_LOCK,
         (_, wait) -> getLeader(wait.groupId()).getState().getRowLockWaiters().awaitRelease(wait));
-    transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
+    transport.registerReceiver(ShardProtocol.FLUSH, (_, flush) -> Optional.ofNullable(queues.get(flush.groupId())).ifPresent(ProposalQueue::flushEntries));
+transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
     transport.registerHandler(ShardProtocol.BULK_APPEND, this::appendReserved);
     transport.registerHandler(
         ShardProtocol.MEASURE,
@@ -109,7 +113,9 @@ public final class ShardService {
     replicas.put(groupId, replica);
   }
 
-  public void removeReplica(int groupId) {
+  boolean hasReplica(int groupId) { return replicas.containsKey(groupId); }
+
+public void removeReplica(int groupId) {
     replicas.remove(groupId);
   }
 
@@ -325,17 +331,19 @@ public final class ShardService {
 
   private CompletableFuture<ShardReply> submitEntry(
       int senderId, ShardProtocol.Append request, ShardState state) {
-    ProposalQueue.Submission submission =
-        queues
+    ProposalQueue queue = queues
             .computeIfAbsent(
                 request.groupId(),
                 groupId ->
                     new ProposalQueue(command -> getLeader(groupId).propose(command, Object.class)))
-            .submit(request.entry(), request.locks());
+            ;
+ProposalQueue.Submission submission = queue.submit(request.entry(), request.locks(),
+// The entry may carry the commit that a waiter needs.
+request.previewId() != 0 && state.getRowLockWaiters().isEmpty());
     if (request.previewId() != 0 && submission.isIndependent()) {
       Runnable preview =
           () -> {
-            if (state.isAcceptable(request.entry()) && !submission.reply().isDone()) {
+            if (!state.isAcceptable(request.entry())) { queue.flushEntries(); } else if (!submission.reply().isDone()) {
               transport.send(
                   senderId,
                   ShardProtocol.PROVISIONAL_REPLY,
@@ -343,7 +351,7 @@ public final class ShardService {
             }
           };
       // It may block, as a local session may and an event loop may not.
-      if (Thread.currentThread().isVirtual()) {
+      if (Thread.currentThread().isVirtual() && request.entry().length <= MAX_INLINE_PREVIEW_BYTES) {
         preview.run();
       } else {
         Thread.startVirtualThread(preview);

@@ -1,5 +1,12 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import java.util.List;
+import java.util.Map;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.types.SqlType;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,7 +91,33 @@ final class PipelinedPrepareTest {
     assertThat(accounts.read(1)).containsOnlyKeys(0L, 2L, 3L, 9L).containsEntry(9L, 5L);
   }
 
-  @ParameterizedTest
+  @Test
+void runsBatchesOfOtherKeysBeforeTheReplicationOfEarlierOnes() {
+  try (Transaction transaction = beginPipelined(1)) {
+    accounts.insert(transaction, 100, 200, _ -> 5);
+    replication = new CompletableFuture<>();
+    transaction.flush();
+    accounts.insert(transaction, 200, 300, _ -> 5);
+    assertThat(startLookup(transaction, 2)).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(1);
+    CompletableFuture<Integer> ownRowCount = startLookup(transaction, 150);
+    assertThat(Futures.awaitCompletion(ownRowCount, Duration.ofMillis(100))).isFalse();
+    replication.complete(null);
+    assertThat(ownRowCount.join()).isEqualTo(1);
+    var _ = transaction.commit();
+  }
+  assertThat(accounts.read(1)).hasSize(204);
+}
+
+private CompletableFuture<Integer> startLookup(Transaction transaction, long id) {
+  return CompletableFuture.supplyAsync(() -> {
+    Batch keys = new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(id)));
+    try (Snapshot snapshot = transaction.acquireSnapshot(); BatchSource rows = snapshot.startLookups(accounts.table(), List.of(0), Map.of(0, keys)).get(0).join().get()) {
+      return rows.readBatch().getRowCount();
+    }
+  }, Thread::startVirtualThread);
+}
+
+@ParameterizedTest
   @ValueSource(booleans = {false, true})
   void commitsAfterTheLossOfTheLeaderUnlessItsKeyWasTaken(boolean isKeyTaken) {
     int leaderId =

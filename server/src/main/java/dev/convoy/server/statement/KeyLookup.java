@@ -1,5 +1,7 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.raft.Futures;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -56,13 +58,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads rows by primary key for a local plan: from this node's replicas on the session's thread,
- * and from all other shards by one query.
- */
+/** Reads rows by primary key for a local plan. One query reads the shards whose direct lookup fails. */
 record KeyLookup(StatementContext context) implements LocalEnvironment {
-  /** A query can choose another replica than one that lags for longer. */
-  private static final Duration REPLICA_TIMEOUT = Duration.ofMillis(50);
+  private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
   private static final int MIN_BATCH_KEY_COUNT = 8;
 
@@ -115,31 +113,26 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
     RowPartitioner partitioner = new RowPartitioner(shardCount);
     partitioner.partitionRows(
         computeShardIndexes(scan.table(), keys, shardCount), keys.getRowCount());
-    Map<Integer, CompletableFuture<TableReader>> readers = new TreeMap<>();
-    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-      if (partitioner.getRowCount(shardIndex) > 0) {
-        OwnWriteBarrier.awaitWrites(context, List.of(shardIndex), false);
-        readers.put(shardIndex, openLocalReplica(shardIndex));
-      }
-    }
-    long deadlineNanos = System.nanoTime() + REPLICA_TIMEOUT.toNanos();
     List<SqlType> keyTypes = keys.getTypes();
-    BatchBuilder remoteKeys = new BatchBuilder(keyTypes);
-    readers.forEach(
-        (shardIndex, reader) -> {
-          BatchBuilder shardKeys = new BatchBuilder(keyTypes);
-          shardKeys.appendSelected(
-              keys,
-              partitioner.getRows(),
-              partitioner.getOffset(shardIndex),
-              partitioner.getRowCount(shardIndex));
-          if (!tryReadReplica(reader, deadlineNanos, scan, shardKeys.toBatch(), consumer)) {
-            remoteKeys.appendAll(shardKeys.toBatch());
-          }
-        });
-    if (remoteKeys.getRowCount() > 0) {
+Map<Integer, Batch> keysByShard = new HashMap<>();
+for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+ if (partitioner.getRowCount(shardIndex) > 0) {
+  BatchBuilder shardKeys = new BatchBuilder(keyTypes);
+  shardKeys.appendSelected(keys, partitioner.getRows(), partitioner.getOffset(shardIndex), partitioner.getRowCount(shardIndex));
+  keysByShard.put(shardIndex, shardKeys.toBatch());
+ }
+}
+Map<Integer, CompletableFuture<Supplier<BatchSource>>> lookups = new TreeMap<>();
+context.session().getCanceller().runWatchingWrites(context.transaction(), () -> lookups.putAll(context.snapshot().startLookups(scan.table(), scan.ordinals(), keysByShard)));
+CompletableFuture<?> allLookups = CompletableFuture.allOf(lookups.values().toArray(CompletableFuture<?>[]::new));
+while (!Futures.awaitCompletion(allLookups, CANCELLATION_INTERVAL)) { Cancellation.checkCancellation(); }
+BatchBuilder unreadKeys = new BatchBuilder(keyTypes);
+lookups.forEach((shardIndex, lookup) -> {
+ if (!tryReadRows(lookup, consumer)) { unreadKeys.appendAll(requireNonNull(keysByShard.get(shardIndex))); }
+});
+    if (unreadKeys.getRowCount() > 0) {
       readRows(
-          new QueryRunner(context).openQuery(createQuery(scan, remoteKeys.toBatch())), consumer);
+          new QueryRunner(context).openQuery(createQuery(scan, unreadKeys.toBatch())), consumer);
     }
   }
 
@@ -160,48 +153,18 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
     return context.snapshot().getReplicaNodeIds(shardIndex).contains(context.node().nodeId());
   }
 
-  /** The result is cancelled if this node has no running replica of the shard. */
-  private CompletableFuture<TableReader> openLocalReplica(int shardIndex) {
-    if (hasLocalReplica(shardIndex)) {
-      byte[] readToken = context.snapshot().getReadToken(shardIndex);
-      try {
-        return context.node().cluster().openShard(readToken);
-      } catch (SqlException _) {
-        // The replica is recovering, or has moved.
-      }
-    }
-    CompletableFuture<TableReader> missing = new CompletableFuture<>();
-    missing.cancel(false);
-    return missing;
-  }
+  private static boolean tryReadRows(CompletableFuture<Supplier<BatchSource>> lookup, Consumer<Batch> consumer) {
+ 
+ try {
+  readRows(Futures.await(lookup).get(), consumer);
+  return true;
+ } catch (SqlException _) {
+  Cancellation.checkCancellation();
+  return false;
+ }
+}
 
-  private static boolean tryReadReplica(
-      CompletableFuture<TableReader> replica,
-      long deadlineNanos,
-      Scan scan,
-      Batch keys,
-      Consumer<Batch> consumer) {
-    if (replica.isCompletedExceptionally()) {
-      return false;
-    }
-    try {
-      TableReader reader =
-          Uninterruptibles.getUninterruptibly(
-              replica, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-      readRows(
-          requireNonNull(reader)
-              .scan(
-                  ScanRequest.createKeyLookup(scan.table(), scan.ordinals(), keys),
-                  new YieldingTask()),
-          consumer);
-      return true;
-    } catch (ExecutionException | TimeoutException | SqlException _) {
-      Cancellation.checkCancellation();
-      return false;
-    }
-  }
-
-  private static void readRows(BatchSource source, Consumer<Batch> consumer) {
+private static void readRows(BatchSource source, Consumer<Batch> consumer) {
     try (source) {
       for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
         consumer.accept(batch);
@@ -265,20 +228,5 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
         ids);
   }
 
-  /** A segment without a position index is scanned, and virtual threads are not preempted. */
-  private static final class YieldingTask implements ScanTask {
-    private static final long SLICE_NANOS = 2_000_000;
-
-    private long sliceStartNanos = System.nanoTime();
-
-    @Override
-    @SuppressWarnings("ThreadPriorityCheck")
-    public void checkpoint() {
-      Cancellation.checkCancellation();
-      if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
-        Thread.yield();
-        sliceStartNanos = System.nanoTime();
-      }
-    }
-  }
+  
 }
