@@ -1,16 +1,16 @@
 package dev.convoy.cluster;
 
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.util.function.Supplier;
-import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One committed state of all shards. Its row versions are retained until it is closed. */
@@ -57,8 +57,11 @@ public interface Snapshot extends AutoCloseable {
   @Override
   void close();
 
-/**
- * Starts to read the rows with the primary keys in {@code keysByShard}, by shard index, after those of its own transaction's writes that may have changed them. A query can still read the rows of a lookup that fails.
- */
-Map<Integer, CompletableFuture<Supplier<BatchSource>>> startLookups(TableDescriptor table, List<Integer> ordinals, Map<Integer, Batch> keysByShard);
+  /**
+   * Starts to read the rows with the primary keys in {@code keysByShard}, by shard index, after
+   * those of its own transaction's writes that may have changed them. A query can still read the
+   * rows of a lookup that fails.
+   */
+  Map<Integer, CompletableFuture<Supplier<BatchSource>>> startLookups(
+      TableDescriptor table, List<Integer> ordinals, Map<Integer, Batch> keysByShard);
 }

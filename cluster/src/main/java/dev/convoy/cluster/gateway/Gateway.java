@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.shard.KeyLookupService;
 import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -26,6 +25,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.shard.KeyLookupService;
 import dev.convoy.cluster.shard.ProvisionalReplies;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -52,7 +52,7 @@ public final class Gateway {
   private final MetadataClient metadata;
   private final ShardClient shards;
   private final RemoteScanService scans;
-private final KeyLookupService keyLookups;
+  private final KeyLookupService keyLookups;
   private final TopologyCache topology;
   private final Executor encodingExecutor;
   private final PredicateBinder predicateBinder;
@@ -81,7 +81,8 @@ private final KeyLookupService keyLookups;
       Transport transport,
       MetadataClient metadata,
       ShardClient shards,
-      RemoteScanService scans, KeyLookupService keyLookups,
+      RemoteScanService scans,
+      KeyLookupService keyLookups,
       TopologyCache topology,
       Executor encodingExecutor,
       MemoryPool memoryPool,
@@ -90,7 +91,7 @@ private final KeyLookupService keyLookups;
     this.metadata = metadata;
     this.shards = shards;
     this.scans = scans;
-this.keyLookups = keyLookups;
+    this.keyLookups = keyLookups;
     this.topology = topology;
     this.encodingExecutor = encodingExecutor;
     NodeLockTable lockTable = new NodeLockTable();
@@ -163,9 +164,11 @@ this.keyLookups = keyLookups;
     return sequences;
   }
 
-  KeyLookupService getKeyLookups() { return keyLookups; }
+  KeyLookupService getKeyLookups() {
+    return keyLookups;
+  }
 
-public RemoteScanService getScans() {
+  public RemoteScanService getScans() {
     return scans;
   }
 

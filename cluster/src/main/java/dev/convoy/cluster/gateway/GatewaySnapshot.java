@@ -1,32 +1,32 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import dev.convoy.cluster.shard.KeyLookupService;
-import dev.convoy.cluster.shard.LockSet;
-import java.util.Map;
-import java.util.function.Supplier;
-import dev.convoy.plan.catalog.TableDescriptor;
-import java.util.TreeMap;
-import dev.convoy.types.vector.VectorHasher;
-import dev.convoy.transport.WriteBatch;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.shard.GroupReadToken;
+import dev.convoy.cluster.shard.KeyLookupService;
+import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.transport.WriteBatch;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.VectorHasher;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pinned metadata, plus what the reader's own transaction has done. */
@@ -136,29 +136,48 @@ final class GatewaySnapshot implements Snapshot {
   }
 
   @Override
-public Map<Integer, CompletableFuture<Supplier<BatchSource>>> startLookups(TableDescriptor table, List<Integer> ordinals, Map<Integer, Batch> keysByShard) {
- Map<Integer, KeyLookupService.Lookup> lookups = new HashMap<>();
- keysByShard.forEach((shardIndex, keys) -> {
-  int groupId = getShardMap().getGroupId(shardIndex);
-  lookups.put(shardIndex, new KeyLookupService.Lookup(new GroupReadToken(groupId, createLookupToken(groupId, table, keys)), table, ordinals, keys));
- });
- Map<Integer, CompletableFuture<Supplier<BatchSource>>> results = new TreeMap<>();
- new WriteBatch().flushWith(() -> lookups.forEach((shardIndex, lookup) -> results.put(shardIndex, gateway.getKeyLookups().startLookup(lookup))));
- return results;
-}
+  public Map<Integer, CompletableFuture<Supplier<BatchSource>>> startLookups(
+      TableDescriptor table, List<Integer> ordinals, Map<Integer, Batch> keysByShard) {
+    Map<Integer, KeyLookupService.Lookup> lookups = new HashMap<>();
+    keysByShard.forEach(
+        (shardIndex, keys) -> {
+          int groupId = getShardMap().getGroupId(shardIndex);
+          lookups.put(
+              shardIndex,
+              new KeyLookupService.Lookup(
+                  new GroupReadToken(groupId, createLookupToken(groupId, table, keys)),
+                  table,
+                  ordinals,
+                  keys));
+        });
+    Map<Integer, CompletableFuture<Supplier<BatchSource>>> results = new TreeMap<>();
+    new WriteBatch()
+        .flushWith(
+            () ->
+                lookups.forEach(
+                    (shardIndex, lookup) ->
+                        results.put(shardIndex, gateway.getKeyLookups().startLookup(lookup))));
+    return results;
+  }
 
-private ReadToken createLookupToken(int groupId, TableDescriptor table, Batch keys) {
- if (ownWrites == null) { return metadata.createReadToken(groupId); }
- long[] hashes = null;
- if (table.shardKey() >= 0) {
-  hashes = new long[keys.getRowCount()];
-  VectorHasher.hashVector(keys.getVector(table.primaryKey().indexOf(table.shardKey())), hashes);
-  Arrays.sort(hashes);
- }
- return ownWrites.participants().createLookupToken(metadata, groupId, ownWrites.statementNumber(), new LockSet(table.tableId(), hashes));
-}
+  private ReadToken createLookupToken(int groupId, TableDescriptor table, Batch keys) {
+    if (ownWrites == null) {
+      return metadata.createReadToken(groupId);
+    }
+    long[] hashes = null;
+    if (table.shardKey() >= 0) {
+      hashes = new long[keys.getRowCount()];
+      VectorHasher.hashVector(keys.getVector(table.primaryKey().indexOf(table.shardKey())), hashes);
+      Arrays.sort(hashes);
+    }
+    return ownWrites
+        .participants()
+        .createLookupToken(
+            metadata, groupId, ownWrites.statementNumber(), new LockSet(table.tableId(), hashes));
+  }
 
-@Override public boolean hasOwnWrites() {
+  @Override
+  public boolean hasOwnWrites() {
     return ownWrites != null && !ownWrites.tableIds().isEmpty();
   }
 

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement's writes to one table and to its indexes. Thread-safe. */
 final class IndexedTableWriter {
-  
 
   private final WriteContext context;
   private final TableWriter table;
@@ -140,8 +139,7 @@ final class IndexedTableWriter {
   BitSet prepareTableRows(boolean usesBackgroundWrites) {
     Participants participants = context.participants();
     BitSet rejectedShards = new BitSet();
-    PrepareSender.combineWrites(
-        () -> table.sendLastBuffers(usesBackgroundWrites));
+    PrepareSender.combineWrites(() -> table.sendLastBuffers(usesBackgroundWrites));
     participants.getLockWaits().setRetryPartial(true);
     try {
       participants.await(participants.drain());

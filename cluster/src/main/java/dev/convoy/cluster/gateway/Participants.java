@@ -1,18 +1,18 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.shard.LockSet;
-import dev.convoy.transport.WriteBatch;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardReply;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.transport.WriteBatch;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -62,10 +62,10 @@ final class Participants {
 
     final PipelinedWrites pipelinedWrites = new PipelinedWrites();
 
-/** Whether the leader may be delaying a pipelined write. */
-boolean hasLazyWrite;
+    /** Whether the leader may be delaying a pipelined write. */
+    boolean hasLazyWrite;
 
-LogPosition position = LogPosition.START;
+    LogPosition position = LogPosition.START;
 
     /** The fingerprint of the accepted writes through each statement that has some. */
     final NavigableMap<Integer, Long> fingerprints = new TreeMap<>();
@@ -137,12 +137,19 @@ LogPosition position = LogPosition.START;
   CompletableFuture<EncodedWrite> enqueue(
       int shardId,
       TableDescriptor table,
-      int statementNumber, CompletableFuture<EncodedWrite> write) {
-return enqueue(shardId, table, statementNumber, write, null); }
+      int statementNumber,
+      CompletableFuture<EncodedWrite> write) {
+    return enqueue(shardId, table, statementNumber, write, null);
+  }
 
-/** {@code keyHashes} are those of a pipelined write; see {@link PipelinedWrites}. */
-CompletableFuture<EncodedWrite> enqueue(int shardId, TableDescriptor table, int statementNumber, CompletableFuture<EncodedWrite> write, long @Nullable [] keyHashes) {
-LockSet keys = new LockSet(table.tableId(), keyHashes);
+  /** {@code keyHashes} are those of a pipelined write; see {@link PipelinedWrites}. */
+  CompletableFuture<EncodedWrite> enqueue(
+      int shardId,
+      TableDescriptor table,
+      int statementNumber,
+      CompletableFuture<EncodedWrite> write,
+      long @Nullable [] keyHashes) {
+    LockSet keys = new LockSet(table.tableId(), keyHashes);
     long tableId = table.tableId();
     if (table.isIndexStorage()) {
       deferredWrites.sendWrites();
@@ -156,8 +163,15 @@ LockSet keys = new LockSet(table.tableId(), keyHashes);
       previous =
           Objects.requireNonNullElseGet(
               shard.lastWritesByTable.put(tableId, done), CompletableFuture::allOf);
-      background = keyHashes != null && !shard.pipelinedWrites.mayIntersect(keys, 0, Integer.MAX_VALUE) ? CompletableFuture.allOf() : shard.backgroundWritesByTable.getOrDefault(tableId, CompletableFuture.allOf()); shard.recordSend(statementNumber); }
-if (!background.isDone()) { requestFinalReplies(id -> id == shardId); }
+      background =
+          keyHashes != null && !shard.pipelinedWrites.mayIntersect(keys, 0, Integer.MAX_VALUE)
+              ? CompletableFuture.allOf()
+              : shard.backgroundWritesByTable.getOrDefault(tableId, CompletableFuture.allOf());
+      shard.recordSend(statementNumber);
+    }
+    if (!background.isDone()) {
+      requestFinalReplies(id -> id == shardId);
+    }
     return previous
         .thenCompose(_ -> watchFuture(background))
         .thenCompose(_ -> write)
@@ -196,8 +210,8 @@ if (!background.isDone()) { requestFinalReplies(id -> id == shardId); }
     for (DeferredIndexWrites.ShardWrite entry : writes) {
       Shard shard = Objects.requireNonNull(shards.get(entry.shardId()));
       shard.recordSend(entry.write().statementNumber());
-// This entry is urgent, and takes the lazy ones along.
-shard.hasLazyWrite = false;
+      // This entry is urgent, and takes the lazy ones along.
+      shard.hasLazyWrite = false;
       PendingRequests.Request request = backgroundRequests.startRequest();
       results.add(addBackgroundWrite(shard, entry.write(), request));
       sends.add(
@@ -254,7 +268,7 @@ shard.hasLazyWrite = false;
       deferredWrites.sendWrites();
     }
     requestFinalReplies(isIncluded);
-await(watchFuture(getBackgroundFuture(isIncluded)));
+    await(watchFuture(getBackgroundFuture(isIncluded)));
   }
 
   /** Call once no statement can be rolled back, and no earlier one reads. */
@@ -502,7 +516,7 @@ await(watchFuture(getBackgroundFuture(isIncluded)));
   CompletableFuture<?> abort() {
     failPermanently(createRollbackFailure());
     requestFinalReplies(_ -> true);
-deferredWrites.discardWrites(0);
+    deferredWrites.discardWrites(0);
     deferredWrites.sendWrites();
     Stream<CompletableFuture<?>> aborts =
         copyShards().entrySet().stream()
@@ -528,57 +542,78 @@ deferredWrites.discardWrites(0);
     return new TreeMap<>(shards);
   }
 
-  private CompletableFuture<EncodedWrite> prepare(int shardId, Shard shard, EncodedWrite write, LockSet keys) { checkFailure();
+  private CompletableFuture<EncodedWrite> prepare(
+      int shardId, Shard shard, EncodedWrite write, LockSet keys) {
+    checkFailure();
     return sender
         .sendWrite(
-            shardId, write, requests.startRequest(), reply -> recordPrepare(shard, write, keys, reply))
+            shardId,
+            write,
+            requests.startRequest(),
+            reply -> recordPrepare(shard, write, keys, reply))
         .thenApply(_ -> write);
   }
 
-  private void recordPrepare(Shard shard, EncodedWrite write, LockSet keys, CompletableFuture<ShardReply.Applied> reply) {
-CompletableFuture<Void> completion = CompletableFuture.allOf();
-if (reply.state() == Future.State.SUCCESS) { recordPosition(shard, reply.resultNow()); } else {
- PendingRequests.Request request = backgroundRequests.startRequest();
- completion = addBackgroundWrite(shard, write, request);
- completeRequest(shard, request, reply);
-}
-synchronized (this) {
- shard.addFingerprint(write);
- shard.retainableWrite = write.isRetainable() ? write : null;
- if (!write.table().isIndexStorage()) {
-   shard.pipelinedWrites.addWrite(write.statementNumber(), keys, completion);
-   shard.hasLazyWrite |= !completion.isDone();
- }
-} }
-
-private void requestFinalReplies(IntPredicate isIncluded) {
- List<Integer> shardIds = new ArrayList<>();
- synchronized (this) {
-  shards.forEach((shardId, shard) -> {
-   if (shard.hasLazyWrite && isIncluded.test(shardId)) {
-     shard.hasLazyWrite = false;
-     if (shard.pipelinedWrites.getFirstPendingStatement() != Integer.MAX_VALUE) { shardIds.add(shardId); }
-   }
-  });
- }
- if (!shardIds.isEmpty()) { new WriteBatch().flushWith(() -> shardIds.forEach(id -> gateway.getChannel(id).requestFinalReplies())); }
-}
-
-/** As {@link #createReadToken}, for a lookup of {@code keys}. Waits for the pipelined writes if they may have changed one, and else hides them. */
-ReadToken createLookupToken(MetadataSnapshot metadata, int shardId, int readingStatement, LockSet keys) {
- synchronized (this) {
-  Shard shard = shards.get(shardId);
-  int firstPending = shard == null ? Integer.MAX_VALUE : shard.pipelinedWrites.getFirstPendingStatement();
-  if (shard == null || !shard.pipelinedWrites.mayIntersect(keys, firstPending, readingStatement)) {
-    backgroundRequests.checkFailure();
-    return createReadToken(metadata, shardId, Math.min(firstPending, readingStatement));
+  private void recordPrepare(
+      Shard shard, EncodedWrite write, LockSet keys, CompletableFuture<ShardReply.Applied> reply) {
+    CompletableFuture<Void> completion = CompletableFuture.allOf();
+    if (reply.state() == Future.State.SUCCESS) {
+      recordPosition(shard, reply.resultNow());
+    } else {
+      PendingRequests.Request request = backgroundRequests.startRequest();
+      completion = addBackgroundWrite(shard, write, request);
+      completeRequest(shard, request, reply);
+    }
+    synchronized (this) {
+      shard.addFingerprint(write);
+      shard.retainableWrite = write.isRetainable() ? write : null;
+      if (!write.table().isIndexStorage()) {
+        shard.pipelinedWrites.addWrite(write.statementNumber(), keys, completion);
+        shard.hasLazyWrite |= !completion.isDone();
+      }
+    }
   }
- }
- // The lookups on the other shards would probably wait next.
-requestFinalReplies(_ -> true);
-awaitBackgroundWrites(id -> id == shardId, false);
- return createReadToken(metadata, shardId, readingStatement);
-}
+
+  private void requestFinalReplies(IntPredicate isIncluded) {
+    List<Integer> shardIds = new ArrayList<>();
+    synchronized (this) {
+      shards.forEach(
+          (shardId, shard) -> {
+            if (shard.hasLazyWrite && isIncluded.test(shardId)) {
+              shard.hasLazyWrite = false;
+              if (shard.pipelinedWrites.getFirstPendingStatement() != Integer.MAX_VALUE) {
+                shardIds.add(shardId);
+              }
+            }
+          });
+    }
+    if (!shardIds.isEmpty()) {
+      new WriteBatch()
+          .flushWith(() -> shardIds.forEach(id -> gateway.getChannel(id).requestFinalReplies()));
+    }
+  }
+
+  /**
+   * As {@link #createReadToken}, for a lookup of {@code keys}. Waits for the pipelined writes if
+   * they may have changed one, and else hides them.
+   */
+  ReadToken createLookupToken(
+      MetadataSnapshot metadata, int shardId, int readingStatement, LockSet keys) {
+    synchronized (this) {
+      Shard shard = shards.get(shardId);
+      int firstPending =
+          shard == null ? Integer.MAX_VALUE : shard.pipelinedWrites.getFirstPendingStatement();
+      if (shard == null
+          || !shard.pipelinedWrites.mayIntersect(keys, firstPending, readingStatement)) {
+        backgroundRequests.checkFailure();
+        return createReadToken(metadata, shardId, Math.min(firstPending, readingStatement));
+      }
+    }
+    // The lookups on the other shards would probably wait next.
+    requestFinalReplies(_ -> true);
+    awaitBackgroundWrites(id -> id == shardId, false);
+    return createReadToken(metadata, shardId, readingStatement);
+  }
 
   private void completeRequest(
       Shard shard, PendingRequests.Request request, CompletableFuture<ShardReply.Applied> reply) {

@@ -1,12 +1,14 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.convoy.cluster.shard.LockSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
- * The table writes of one transaction on one shard, from the first statement on that has one without its final reply. A later lookup or write of other
- * keys need not wait for them. Keys are the ascending hashes of shard keys, and null stands for all. Not thread-safe.
+ * The table writes of one transaction on one shard, from the first statement on that has one
+ * without its final reply. A later lookup or write of other keys need not wait for them. Keys are
+ * the ascending hashes of shard keys, and null stands for all. Not thread-safe.
  */
 final class PipelinedWrites {
   /** Bounds the cost of each check. */
@@ -20,23 +22,35 @@ final class PipelinedWrites {
     int firstStatement = Math.min(statementNumber, getFirstPendingStatement());
     writes.removeIf(write -> write.statementNumber() < firstStatement);
     // A bulk load has many equal ones.
-    if (!completion.isDone() || writes.stream().noneMatch(write -> write.statementNumber() == statementNumber && write.keys().equals(keys))) {
+    if (!completion.isDone()
+        || writes.stream()
+            .noneMatch(
+                write -> write.statementNumber() == statementNumber && write.keys().equals(keys))) {
       writes.add(new Write(statementNumber, keys, completion));
     }
   }
 
-  /** Returns the first statement with a write that lacks its final reply, or the greatest integer. */
+  /**
+   * Returns the first statement with a write that lacks its final reply, or the greatest integer.
+   */
   int getFirstPendingStatement() {
     for (Write write : writes) {
-      if (!write.completion().isDone()) { return write.statementNumber(); }
+      if (!write.completion().isDone()) {
+        return write.statementNumber();
+      }
     }
     return Integer.MAX_VALUE;
   }
 
-  /** Returns whether the statements from {@code firstStatement} until before {@code endStatement} may have written one of {@code keys}. */
+  /**
+   * Returns whether the statements from {@code firstStatement} until before {@code endStatement}
+   * may have written one of {@code keys}.
+   */
   boolean mayIntersect(LockSet keys, int firstStatement, int endStatement) {
     for (Write write : writes) {
-      if (write.statementNumber() >= firstStatement && write.statementNumber() < endStatement && (writes.size() > MAX_WRITE_COUNT || keys.intersects(write.keys()))) {
+      if (write.statementNumber() >= firstStatement
+          && write.statementNumber() < endStatement
+          && (writes.size() > MAX_WRITE_COUNT || keys.intersects(write.keys()))) {
         return true;
       }
     }

@@ -69,7 +69,12 @@ final class PrepareSender {
   }
 
   private static void sendEntry(ShardChannel channel, List<Attempts> writes) {
-if (writes.size() == 1 && writes.getFirst().write.isPipelined() && writes.getFirst().backoffMillis == 0) { writes.getFirst().sendPipelined(); return; }
+    if (writes.size() == 1
+        && writes.getFirst().write.isPipelined()
+        && writes.getFirst().backoffMillis == 0) {
+      writes.getFirst().sendPipelined();
+      return;
+    }
     CompletableFuture<ShardReply.Applied> entry =
         channel.sendCommands(
             writes.stream().map(Attempts::createPrepare).toList(),

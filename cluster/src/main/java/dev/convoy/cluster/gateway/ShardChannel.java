@@ -28,7 +28,7 @@ final class ShardChannel {
   /** The resolved version of the shard's last reply; commits through it need not be sent again. */
   private volatile long resolvedVersion;
 
-private volatile int previewingLeaderId;
+  private volatile int previewingLeaderId;
 
   ShardChannel(
       int groupId,
@@ -56,10 +56,17 @@ private volatile int previewingLeaderId;
     return provisionalReplies.sendRequest(
         previewId ->
             append(
-                List.of(prepare), new ShardClient.Options(List.of(locks), previewId, cancellation)), leaderId -> { previewingLeaderId = leaderId; listener.run(); }); }
+                List.of(prepare), new ShardClient.Options(List.of(locks), previewId, cancellation)),
+        leaderId -> {
+          previewingLeaderId = leaderId;
+          listener.run();
+        });
+  }
 
-/** Call before a wait for the final reply to a prepare that was accepted provisionally. */
-void requestFinalReplies() { provisionalReplies.requestFinalReplies(previewingLeaderId, groupId); }
+  /** Call before a wait for the final reply to a prepare that was accepted provisionally. */
+  void requestFinalReplies() {
+    provisionalReplies.requestFinalReplies(previewingLeaderId, groupId);
+  }
 
   /** See {@link ShardClient#awaitLock}. */
   CompletableFuture<Boolean> awaitLock(CommandResult.Blocked lock, long timeoutMillis) {

@@ -1,12 +1,12 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.shard.ShardClient;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.LockSet;
+import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.ReadSnapshot;
@@ -64,7 +64,7 @@ final class TableWriter {
 
   private static final int MAX_PIPELINED_ROW_COUNT = 2048;
 
-private final Gateway gateway;
+  private final Gateway gateway;
   private final Participants participants;
   private final WriteMemory.Account memory;
   private final AtomicInteger lastWriteNumber;
@@ -86,7 +86,7 @@ private final Gateway gateway;
   private volatile boolean isDeleteOptional;
   private volatile boolean hasCopiedRows;
   private final AtomicLong hashedRowCount = new AtomicLong();
-private final LongAdder insertedRowCount = new LongAdder();
+  private final LongAdder insertedRowCount = new LongAdder();
   private final LongAdder deletedRowCount = new LongAdder();
 
   /**
@@ -113,18 +113,25 @@ private final LongAdder insertedRowCount = new LongAdder();
     }
   }
 
-  /** Returns the shard of each row of {@code batch}: 0 in a replicated table. Call it for all rows of a write that may be pipelined. */
+  /**
+   * Returns the shard of each row of {@code batch}: 0 in a replicated table. Call it for all rows
+   * of a write that may be pipelined.
+   */
   int[] computeShardIndexes(Batch batch, int shardKeyIndex) {
     int[] shardIndexes = new int[batch.getRowCount()];
-if (!isReplicated()) {
- long[] hashes = new long[shardIndexes.length];
- VectorHasher.hashVector(batch.getVector(shardKeyIndex), hashes);
- Arrays.setAll(shardIndexes, row -> ShardFunction.getShard(hashes[row], shardMap.shardCount()));
- if (hashedRowCount.addAndGet(hashes.length) <= MAX_PIPELINED_ROW_COUNT) {
-  for (int row = 0; row < hashes.length; row++) { buffers.computeIfAbsent(shardIndexes[row], Buffer::new).addKeyHash(hashes[row]); }
- }
-}
-return shardIndexes; }
+    if (!isReplicated()) {
+      long[] hashes = new long[shardIndexes.length];
+      VectorHasher.hashVector(batch.getVector(shardKeyIndex), hashes);
+      Arrays.setAll(
+          shardIndexes, row -> ShardFunction.getShard(hashes[row], shardMap.shardCount()));
+      if (hashedRowCount.addAndGet(hashes.length) <= MAX_PIPELINED_ROW_COUNT) {
+        for (int row = 0; row < hashes.length; row++) {
+          buffers.computeIfAbsent(shardIndexes[row], Buffer::new).addKeyHash(hashes[row]);
+        }
+      }
+    }
+    return shardIndexes;
+  }
 
   /**
    * {@code replacedIds} has the id of the deleted row with the same keys, or NULL, for each row.
@@ -183,9 +190,13 @@ return shardIndexes; }
     buffers.values().forEach(buffer -> buffer.send(false, false));
   }
 
-  /** As {@link #sendBuffers}. With {@code mayPipeline}, the prepares of a small statement are pipelined. */
-void sendLastBuffers(boolean mayPipeline) {
-boolean isPipelined = mayPipeline && hasOnlyBufferedRows() && hashedRowCount.get() <= MAX_PIPELINED_ROW_COUNT;
+  /**
+   * As {@link #sendBuffers}. With {@code mayPipeline}, the prepares of a small statement are
+   * pipelined.
+   */
+  void sendLastBuffers(boolean mayPipeline) {
+    boolean isPipelined =
+        mayPipeline && hasOnlyBufferedRows() && hashedRowCount.get() <= MAX_PIPELINED_ROW_COUNT;
     buffers.values().forEach(buffer -> buffer.send(false, isPipelined));
   }
 
@@ -320,7 +331,8 @@ boolean isPipelined = mayPipeline && hasOnlyBufferedRows() && hashedRowCount.get
     return table.distribution() == TableDistribution.REPLICATED;
   }
 
-  private CompletableFuture<?> enqueue(int shardIndex, CompletableFuture<EncodedWrite> write, long @Nullable [] keyHashes) {
+  private CompletableFuture<?> enqueue(
+      int shardIndex, CompletableFuture<EncodedWrite> write, long @Nullable [] keyHashes) {
     CompletableFuture<EncodedWrite> prepared =
         participants.enqueue(
             shardMap.getGroupId(shardIndex), table, statementNumber.getAsInt(), write, keyHashes);
@@ -349,7 +361,7 @@ boolean isPipelined = mayPipeline && hasOnlyBufferedRows() && hashedRowCount.get
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector keyHashes = new LongVector(SqlType.BIGINT);
-private long byteCount;
+    private long byteCount;
     private @Nullable LongVector replacedIds;
     private volatile @Nullable SentWrite lastWrite;
 
@@ -397,11 +409,17 @@ private long byteCount;
       sendIfFull();
     }
 
-    synchronized void addKeyHash(long hash) { keyHashes.appendLong(hash); }
+    synchronized void addKeyHash(long hash) {
+      keyHashes.appendLong(hash);
+    }
 
-private long[] sortKeyHashes() { long[] hashes = Arrays.copyOf(keyHashes.getValues(), keyHashes.getRowCount()); Arrays.sort(hashes); return hashes; }
+    private long[] sortKeyHashes() {
+      long[] hashes = Arrays.copyOf(keyHashes.getValues(), keyHashes.getRowCount());
+      Arrays.sort(hashes);
+      return hashes;
+    }
 
-private int countRowIds() {
+    private int countRowIds() {
       return deletedRowIds.getRowCount() + checkedRowIds.getRowCount();
     }
 
@@ -442,7 +460,10 @@ private int countRowIds() {
 
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
     synchronized void send(boolean isFull, boolean mayPipeline) {
-boolean isPipelined = mayPipeline && byteCount <= ShardClient.MAX_CONTROL_BYTES && checkedRowIds.getRowCount() == 0;
+      boolean isPipelined =
+          mayPipeline
+              && byteCount <= ShardClient.MAX_CONTROL_BYTES
+              && checkedRowIds.getRowCount() == 0;
       if (rows.getRowCount() == 0 && countRowIds() == 0) {
         return;
       }
@@ -470,7 +491,8 @@ boolean isPipelined = mayPipeline && byteCount <= ShardClient.MAX_CONTROL_BYTES 
               executor);
       var _ = encodings.updateAndGet(earlier -> CompletableFuture.allOf(earlier, write));
       CompletableFuture<?> result =
-          CompletableFuture.allOf(write, enqueue(shardIndex, write, isPipelined ? sortKeyHashes() : null))
+          CompletableFuture.allOf(
+                  write, enqueue(shardIndex, write, isPipelined ? sortKeyHashes() : null))
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
       lastWrite = isFull ? null : new SentWrite(rowCount, deletedIds, result);
     }

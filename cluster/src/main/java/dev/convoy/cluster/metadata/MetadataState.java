@@ -1,10 +1,9 @@
 package dev.convoy.cluster.metadata;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.lock.LockQueues;
@@ -53,8 +52,9 @@ public final class MetadataState implements ReplicatedState {
       };
 
   private final EpochTable epochs = new EpochTable();
-  private final Cache<UpdateRange, PackedShardUpdates> packedUpdates = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(32).build();
-private final CommitLog commitLog = new CommitLog();
+  private final Cache<UpdateRange, PackedShardUpdates> packedUpdates =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(32).build();
+  private final CommitLog commitLog = new CommitLog();
   private final CatalogState catalog = new CatalogState();
   private final OutcomeArchive archive = new OutcomeArchive(commitLog);
   private final LockQueues locks = new LockQueues();
@@ -323,7 +323,7 @@ private final CommitLog commitLog = new CommitLog();
 
   private record UpdateRange(long knownIndex, long knownVersion, long index) {}
 
-synchronized MetadataUpdate createUpdate(MetadataUpdate.Request request) {
+  synchronized MetadataUpdate createUpdate(MetadataUpdate.Request request) {
     return new MetadataUpdate(
         index,
         commitLog.getVersion(),
@@ -331,7 +331,13 @@ synchronized MetadataUpdate createUpdate(MetadataUpdate.Request request) {
         getShardMap(),
         findNewerTopology(request.knownTopologyVersion()),
         catalog.createUpdate(request.knownIndex(), Eras.getEra(lineage.getTerm())),
-        packedUpdates.asMap().computeIfAbsent(new UpdateRange(request.knownIndex(), request.knownVersion(), index), range -> PackedShardUpdates.packUpdates(commitLog.listUpdates(range.knownIndex(), range.knownVersion()))),
+        packedUpdates
+            .asMap()
+            .computeIfAbsent(
+                new UpdateRange(request.knownIndex(), request.knownVersion(), index),
+                range ->
+                    PackedShardUpdates.packUpdates(
+                        commitLog.listUpdates(range.knownIndex(), range.knownVersion()))),
         locks.createUpdate(request.knownIndex()));
   }
 

@@ -46,7 +46,6 @@ public record MetadataUpdate(
       Map<Long, EncodedStatistics> statistics,
       List<Long> droppedTableIds) {}
 
-  
   public record ShardUpdate(
       int shardId, LogPosition position, long resolvedVersion, List<Outcome> newOutcomes) {}
 }

@@ -1,16 +1,20 @@
 package dev.convoy.cluster.metadata;
 
-import java.util.ArrayList;
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.Tag;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import dev.convoy.cluster.raft.LogPosition;
 import java.util.Map;
-import dev.convoy.storage.Outcome;
-import dev.convoy.types.Tag;
-import dev.convoy.storage.TransactionId;
-/** Shard updates in a form that lists each commit once, however many shards it has. The leader sends the same bytes to all nodes that know the same state. */
+
+/**
+ * Shard updates in a form that lists each commit once, however many shards it has. The leader sends
+ * the same bytes to all nodes that know the same state.
+ */
 @Tag("PackedShardUpdates")
 public record PackedShardUpdates(byte[] bytes) {
   static PackedShardUpdates packUpdates(List<MetadataUpdate.ShardUpdate> updates) {
@@ -41,11 +45,19 @@ public record PackedShardUpdates(byte[] bytes) {
     List<Outcome> allOutcomes = new ArrayList<>();
     for (ByteReader input = new ByteReader(bytes); input.getRemaining() > 0; ) {
       List<Outcome> outcomes = new ArrayList<>();
-      updates.add(new MetadataUpdate.ShardUpdate(input.readVarInt(), new LogPosition(input.readVarLong(), input.readVarLong()), input.readVarLong(), outcomes));
+      updates.add(
+          new MetadataUpdate.ShardUpdate(
+              input.readVarInt(),
+              new LogPosition(input.readVarLong(), input.readVarLong()),
+              input.readVarLong(),
+              outcomes));
       for (int count = input.readVarInt(); count > 0; count--) {
         int index = input.readVarInt();
         if (index == allOutcomes.size()) {
-          allOutcomes.add(new Outcome(new TransactionId(input.readVarLong(), input.readVarLong()), input.readVarLong()));
+          allOutcomes.add(
+              new Outcome(
+                  new TransactionId(input.readVarLong(), input.readVarLong()),
+                  input.readVarLong()));
         }
         outcomes.add(allOutcomes.get(index));
       }

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.shard.KeyLookupService;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import dev.convoy.cluster.Cluster;
@@ -48,6 +47,7 @@ import dev.convoy.cluster.reshard.CopyWorker;
 import dev.convoy.cluster.reshard.ReshardServices;
 import dev.convoy.cluster.reshard.Resharder;
 import dev.convoy.cluster.shard.GroupReadToken;
+import dev.convoy.cluster.shard.KeyLookupService;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -183,7 +183,10 @@ public final class ClusterNode implements Cluster {
             config.localNode(),
             transport,
             metadata,
-            shards, scans, new KeyLookupService(transport, leaders, shardService), topology,
+            shards,
+            scans,
+            new KeyLookupService(transport, leaders, shardService),
+            topology,
             encodingExecutor,
             resources.getMemoryPool(),
             predicateBinder);

@@ -1,36 +1,41 @@
 package dev.convoy.cluster.shard;
 
-import java.util.ArrayList;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.io.BatchCodec;
-import dev.convoy.types.vector.BatchSizes;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.io.ByteReader;
-import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.Cancellation;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.convoy.transport.Endpoint;
-import dev.convoy.types.io.Interned;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.raft.LeaderClient;
-import java.util.List;
-import com.google.common.collect.Lists;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
+import dev.convoy.storage.scan.TableReader;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import java.util.function.Supplier;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.scan.TableReader;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.BatchCodec;
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.Interned;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
+import dev.convoy.types.vector.BatchSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import dev.convoy.transport.TrafficClass;
-import dev.convoy.transport.Transport;
-/** Reads a few rows by primary key: from a local replica if that is current, and else from the shard's leader. */
+import java.util.function.Supplier;
+
+/**
+ * Reads a few rows by primary key: from a local replica if that is current, and else from the
+ * shard's leader.
+ */
 public final class KeyLookupService {
-  private static final Endpoint<Request, Reply> LOOK_UP = new Endpoint<>("shard.lookUpKeys", TrafficClass.CONTROL, Request.class, Reply.class);
+  private static final Endpoint<Request, Reply> LOOK_UP =
+      new Endpoint<>("shard.lookUpKeys", TrafficClass.CONTROL, Request.class, Reply.class);
   private static final int MAX_REPLY_BYTES = 256 << 10;
   private static final Duration LOCAL_TIMEOUT = Duration.ofMillis(50);
   private static final Duration LEADER_TIMEOUT = Duration.ofMillis(500);
@@ -40,22 +45,30 @@ public final class KeyLookupService {
   private final ShardService shards;
 
   @Tag("KeyLookupRequest")
-  record Request(GroupReadToken token, @Interned TableDescriptor table, int[] ordinals, byte[] keys) {}
+  record Request(
+      GroupReadToken token, @Interned TableDescriptor table, int[] ordinals, byte[] keys) {}
 
   @Tag("KeyLookupReply")
   record Reply(List<byte[]> batches) {}
 
   /** {@code keys} has the columns of the primary key. */
-  public record Lookup(GroupReadToken token, TableDescriptor table, List<Integer> ordinals, Batch keys) {}
+  public record Lookup(
+      GroupReadToken token, TableDescriptor table, List<Integer> ordinals, Batch keys) {}
 
   public KeyLookupService(Transport transport, LeaderClient leaders, ShardService shards) {
     this.leaders = leaders;
     this.shards = shards;
     leaders.relayEndpoints(LOOK_UP);
-    transport.registerHandler(LOOK_UP, (_, request) -> CompletableFuture.supplyAsync(() -> serveRequest(request), Thread::startVirtualThread));
+    transport.registerHandler(
+        LOOK_UP,
+        (_, request) ->
+            CompletableFuture.supplyAsync(() -> serveRequest(request), Thread::startVirtualThread));
   }
 
-  /** Does not block. The result opens a source of at least the requested rows. It fails if they are large, or if the shard has no leader. */
+  /**
+   * Does not block. The result opens a source of at least the requested rows. It fails if they are
+   * large, or if the shard has no leader.
+   */
   public CompletableFuture<Supplier<BatchSource>> startLookup(Lookup lookup) {
     GroupReadToken token = lookup.token();
     if (!shards.hasReplica(token.groupId())) {
@@ -63,31 +76,58 @@ public final class KeyLookupService {
     }
     return CompletableFuture.completedFuture(token)
         .thenCompose(_ -> shards.openShardAsync(token.groupId(), token.token()))
-        .<Supplier<BatchSource>>thenApply(reader -> () -> scanKeys(reader, lookup, Cancellation::checkCancellation))
+        .<Supplier<BatchSource>>thenApply(
+            reader -> () -> scanKeys(reader, lookup, Cancellation::checkCancellation))
         .orTimeout(LOCAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionallyCompose(_ -> requestRows(lookup));
   }
 
   private CompletableFuture<Supplier<BatchSource>> requestRows(Lookup lookup) {
-    Request request = new Request(lookup.token(), lookup.table(), Ints.toArray(lookup.ordinals()), encodeBatch(lookup.keys()));
+    Request request =
+        new Request(
+            lookup.token(),
+            lookup.table(),
+            Ints.toArray(lookup.ordinals()),
+            encodeBatch(lookup.keys()));
     if (request.keys().length > ShardClient.MAX_CONTROL_BYTES) {
-      return CompletableFuture.failedFuture(createLimitFailure(ShardClient.MAX_CONTROL_BYTES + " bytes of keys"));
+      return CompletableFuture.failedFuture(
+          createLimitFailure(ShardClient.MAX_CONTROL_BYTES + " bytes of keys"));
     }
-    return leaders.callQueued(lookup.token().groupId(), LEADER_TIMEOUT, attempt -> attempt.send(LOOK_UP, request, REPLY_TIMEOUT))
-        .thenApply(reply -> () -> BatchSource.of(reply.batches().stream().map(bytes -> decodeBatch(bytes, lookup.table(), lookup.ordinals())).toList()));
+    return leaders
+        .callQueued(
+            lookup.token().groupId(),
+            LEADER_TIMEOUT,
+            attempt -> attempt.send(LOOK_UP, request, REPLY_TIMEOUT))
+        .thenApply(
+            reply ->
+                () ->
+                    BatchSource.of(
+                        reply.batches().stream()
+                            .map(bytes -> decodeBatch(bytes, lookup.table(), lookup.ordinals()))
+                            .toList()));
   }
 
   private Reply serveRequest(Request request) {
     TableDescriptor table = request.table();
-    Lookup lookup = new Lookup(request.token(), table, Ints.asList(request.ordinals()), decodeBatch(request.keys(), table, table.primaryKey()));
+    Lookup lookup =
+        new Lookup(
+            request.token(),
+            table,
+            Ints.asList(request.ordinals()),
+            decodeBatch(request.keys(), table, table.primaryKey()));
     long startNanos = System.nanoTime();
-    Runnable timeoutCheck = () -> {
-      if (System.nanoTime() - startNanos > REPLY_TIMEOUT.toNanos() / 2) {
-        throw createLimitFailure(REPLY_TIMEOUT.toMillis() / 2 + " ms");
-      }
-    };
+    Runnable timeoutCheck =
+        () -> {
+          if (System.nanoTime() - startNanos > REPLY_TIMEOUT.toNanos() / 2) {
+            throw createLimitFailure(REPLY_TIMEOUT.toMillis() / 2 + " ms");
+          }
+        };
     List<byte[]> batches = new ArrayList<>();
-    try (BatchSource rows = scanKeys(shards.openShard(request.token().groupId(), request.token().token()), lookup, timeoutCheck)) {
+    try (BatchSource rows =
+        scanKeys(
+            shards.openShard(request.token().groupId(), request.token().token()),
+            lookup,
+            timeoutCheck)) {
       long byteCount = 0;
       for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
         byteCount += BatchSizes.measureRows(batch, 0, batch.getRowCount());
@@ -101,11 +141,15 @@ public final class KeyLookupService {
   }
 
   private static SqlException createLimitFailure(String limit) {
-    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a lookup by primary key exceeds " + limit);
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED, "a lookup by primary key exceeds " + limit);
   }
 
-  private static BatchSource scanKeys(TableReader reader, Lookup lookup, Runnable cancellationCheck) {
-    return reader.scan(ScanRequest.createKeyLookup(lookup.table(), lookup.ordinals(), lookup.keys()), new YieldingTask(cancellationCheck));
+  private static BatchSource scanKeys(
+      TableReader reader, Lookup lookup, Runnable cancellationCheck) {
+    return reader.scan(
+        ScanRequest.createKeyLookup(lookup.table(), lookup.ordinals(), lookup.keys()),
+        new YieldingTask(cancellationCheck));
   }
 
   private static byte[] encodeBatch(Batch batch) {
@@ -115,7 +159,14 @@ public final class KeyLookupService {
   }
 
   private static Batch decodeBatch(byte[] bytes, TableDescriptor table, List<Integer> ordinals) {
-    return BatchCodec.read(new ByteReader(bytes), Lists.transform(ordinals, ordinal -> ordinal == TableDescriptor.ROW_ID_ORDINAL ? SqlType.BIGINT : table.columns().get(ordinal).type()));
+    return BatchCodec.read(
+        new ByteReader(bytes),
+        Lists.transform(
+            ordinals,
+            ordinal ->
+                ordinal == TableDescriptor.ROW_ID_ORDINAL
+                    ? SqlType.BIGINT
+                    : table.columns().get(ordinal).type()));
   }
 
   /** A segment without a position index is scanned, and virtual threads are not preempted. */
@@ -125,7 +176,9 @@ public final class KeyLookupService {
     private final Runnable cancellationCheck;
     private long sliceStartNanos = System.nanoTime();
 
-    YieldingTask(Runnable cancellationCheck) { this.cancellationCheck = cancellationCheck; }
+    YieldingTask(Runnable cancellationCheck) {
+      this.cancellationCheck = cancellationCheck;
+    }
 
     @Override
     @SuppressWarnings("ThreadPriorityCheck")

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.shard;
 
-import dev.convoy.cluster.raft.Futures;
 import com.google.common.collect.Sets;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.types.io.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries that a shard's leader has received and not yet applied. It proposes them in order.
  * Small entries that arrive during a proposal share the next one, for which a busy shard also
- * waits. A <em>lazy</em> entry, whose sender needs only a provisional reply so far, waits for an urgent one. Thread-safe. See journal/decisions/transactions/pipelined_prepares.md.
+ * waits. A <em>lazy</em> entry, whose sender needs only a provisional reply so far, waits for an
+ * urgent one. Thread-safe. See journal/decisions/transactions/pipelined_prepares.md.
  */
 final class ProposalQueue {
   /** A group stays on the control connections. */
@@ -22,7 +23,7 @@ final class ProposalQueue {
 
   private static final long MAX_INTERVAL_NANOS = 4_000_000;
   private static final long MAX_LAZY_MILLIS = 200;
-private static final double LOAD_SMOOTHING = 1.0 / 16;
+  private static final double LOAD_SMOOTHING = 1.0 / 16;
 
   /** Proposes one log entry, and returns its result. */
   interface Log {
@@ -43,8 +44,8 @@ private static final double LOAD_SMOOTHING = 1.0 / 16;
   private int proposalCount;
   private long lastProposalNanos = System.nanoTime();
   private boolean isTimerRunning;
-private boolean isLazyTimerRunning;
-private boolean hasUrgentEntry;
+  private boolean isLazyTimerRunning;
+  private boolean hasUrgentEntry;
 
   /** The moving average of the fraction of entries that found others in the queue. */
   private double load;
@@ -54,20 +55,23 @@ private boolean hasUrgentEntry;
   }
 
   /** An entry that is not independent is urgent whatever {@code isLazy} says. */
-Submission submit(byte[] bytes, List<LockSet> locks, boolean isLazy) {
+  Submission submit(byte[] bytes, List<LockSet> locks, boolean isLazy) {
     Entry entry = new Entry(bytes, locks, new CompletableFuture<>());
     List<Proposal> proposals = new ArrayList<>();
     boolean isIndependent;
     synchronized (this) {
       isIndependent = locks.stream().noneMatch(this::isLocked);
-      
+
       if (waitingBytes > 0 && waitingBytes + bytes.length > MAX_GROUP_BYTES) {
         proposals.add(proposeWaitingEntries());
       }
-      if (isLazy && isIndependent) { startLazyTimer(); } else {
-load += LOAD_SMOOTHING * ((proposalCount > 0 || hasUrgentEntry ? 1 : 0) - load);
-hasUrgentEntry = true; }
-unappliedEntries.add(entry);
+      if (isLazy && isIndependent) {
+        startLazyTimer();
+      } else {
+        load += LOAD_SMOOTHING * ((proposalCount > 0 || hasUrgentEntry ? 1 : 0) - load);
+        hasUrgentEntry = true;
+      }
+      unappliedEntries.add(entry);
       waitingEntries.add(entry);
       waitingBytes += bytes.length;
       proposeIfDue().ifPresent(proposals::add);
@@ -77,22 +81,29 @@ unappliedEntries.add(entry);
   }
 
   /** Makes the waiting entries urgent. */
-void flushEntries() {
-  synchronized (this) { hasUrgentEntry = !waitingEntries.isEmpty(); }
-  proposeIfDue().ifPresent(this::awaitResult);
-}
-
-private void startLazyTimer() {
-  if (!isLazyTimerRunning) {
-    isLazyTimerRunning = true;
-    var _ = Futures.delay(MAX_LAZY_MILLIS).thenRun(() -> {
-      synchronized (this) { isLazyTimerRunning = false; }
-      flushEntries();
-    });
+  void flushEntries() {
+    synchronized (this) {
+      hasUrgentEntry = !waitingEntries.isEmpty();
+    }
+    proposeIfDue().ifPresent(this::awaitResult);
   }
-}
 
-private boolean isLocked(LockSet locks) {
+  private void startLazyTimer() {
+    if (!isLazyTimerRunning) {
+      isLazyTimerRunning = true;
+      var _ =
+          Futures.delay(MAX_LAZY_MILLIS)
+              .thenRun(
+                  () -> {
+                    synchronized (this) {
+                      isLazyTimerRunning = false;
+                    }
+                    flushEntries();
+                  });
+    }
+  }
+
+  private boolean isLocked(LockSet locks) {
     for (Entry entry : unappliedEntries) {
       for (LockSet held : entry.locks()) {
         if (locks.intersects(held)) {
@@ -132,7 +143,7 @@ private boolean isLocked(LockSet locks) {
     List<Entry> entries = waitingEntries;
     waitingEntries = new ArrayList<>();
     waitingBytes = 0;
-hasUrgentEntry = false;
+    hasUrgentEntry = false;
     proposalCount++;
     lastProposalNanos = System.nanoTime();
     byte[] command =

@@ -1,12 +1,12 @@
 package dev.convoy.cluster.shard;
 
-import java.util.function.IntConsumer;
 import dev.convoy.transport.Transport;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 
 /**
@@ -15,19 +15,20 @@ import java.util.function.LongFunction;
  */
 public final class ProvisionalReplies {
   private final Transport transport;
-private final Map<Long, IntConsumer> listeners = new ConcurrentHashMap<>();
+  private final Map<Long, IntConsumer> listeners = new ConcurrentHashMap<>();
 
   public ProvisionalReplies(Transport transport) {
     this.transport = transport;
-transport.registerReceiver(
+    transport.registerReceiver(
         ShardProtocol.PROVISIONAL_REPLY,
         (leaderId, reply) ->
-            Optional.ofNullable(listeners.remove(reply.previewId())).ifPresent(listener -> listener.accept(leaderId)));
+            Optional.ofNullable(listeners.remove(reply.previewId()))
+                .ifPresent(listener -> listener.accept(leaderId)));
   }
 
   /**
-   * Sends {@code request} with a new preview id, and runs {@code listener} with the leader's id at its provisional
-   * reply.
+   * Sends {@code request} with a new preview id, and runs {@code listener} with the leader's id at
+   * its provisional reply.
    */
   public <T> CompletableFuture<T> sendRequest(
       LongFunction<CompletableFuture<T>> request, IntConsumer listener) {
@@ -37,6 +38,8 @@ transport.registerReceiver(
     return request.apply(previewId).whenComplete((_, _) -> listeners.remove(previewId));
   }
 
-/** Asks a leader for the final replies, which it otherwise delays to share a log entry. */
-public void requestFinalReplies(int leaderId, int groupId) { transport.send(leaderId, ShardProtocol.FLUSH, new ShardProtocol.Flush(groupId)); }
+  /** Asks a leader for the final replies, which it otherwise delays to share a log entry. */
+  public void requestFinalReplies(int leaderId, int groupId) {
+    transport.send(leaderId, ShardProtocol.FLUSH, new ShardProtocol.Flush(groupId));
+  }
 }

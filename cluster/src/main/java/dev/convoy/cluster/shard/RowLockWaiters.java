@@ -55,5 +55,7 @@ final class RowLockWaiters {
     }
   }
 
-boolean isEmpty() { return waiters.isEmpty(); }
+  boolean isEmpty() {
+    return waiters.isEmpty();
+  }
 }

@@ -33,13 +33,14 @@ final class ShardProtocol {
   static final Endpoint<ProvisionalReply, Void> PROVISIONAL_REPLY =
       Endpoint.createOneWay("shard.provisionalReply", TrafficClass.CONTROL, ProvisionalReply.class);
 
-  static final Endpoint<Flush, Void> FLUSH = Endpoint.createOneWay("shard.flush", TrafficClass.CONTROL, Flush.class);
+  static final Endpoint<Flush, Void> FLUSH =
+      Endpoint.createOneWay("shard.flush", TrafficClass.CONTROL, Flush.class);
 
-private ShardProtocol() {}
+  private ShardProtocol() {}
 
-/** Makes the leader propose its lazy entries. */
-@Tag("Flush")
-record Flush(int groupId) {}
+  /** Makes the leader propose its lazy entries. */
+  @Tag("Flush")
+  record Flush(int groupId) {}
 
   /**
    * {@code entry} is an encoded {@link ShardEntry}; {@code ticketId} is 0 without a reservation.

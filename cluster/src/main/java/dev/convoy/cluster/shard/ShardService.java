@@ -39,9 +39,9 @@ public final class ShardService {
   private static final long WINDOW_BYTES = 8 << 20;
 
   /** The previews of a batch run in parallel. */
-private static final int MAX_INLINE_PREVIEW_BYTES = 2048;
+  private static final int MAX_INLINE_PREVIEW_BYTES = 2048;
 
-private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOSS_POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(1);
@@ -78,8 +78,12 @@ private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
     transport.registerHandler(
         ShardProtocol.AWAIT_LOCK,
         (_, wait) -> getLeader(wait.groupId()).getState().getRowLockWaiters().awaitRelease(wait));
-    transport.registerReceiver(ShardProtocol.FLUSH, (_, flush) -> Optional.ofNullable(queues.get(flush.groupId())).ifPresent(ProposalQueue::flushEntries));
-transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
+    transport.registerReceiver(
+        ShardProtocol.FLUSH,
+        (_, flush) ->
+            Optional.ofNullable(queues.get(flush.groupId()))
+                .ifPresent(ProposalQueue::flushEntries));
+    transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
     transport.registerHandler(ShardProtocol.BULK_APPEND, this::appendReserved);
     transport.registerHandler(
         ShardProtocol.MEASURE,
@@ -113,9 +117,11 @@ transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
     replicas.put(groupId, replica);
   }
 
-  boolean hasReplica(int groupId) { return replicas.containsKey(groupId); }
+  boolean hasReplica(int groupId) {
+    return replicas.containsKey(groupId);
+  }
 
-public void removeReplica(int groupId) {
+  public void removeReplica(int groupId) {
     replicas.remove(groupId);
   }
 
@@ -331,19 +337,23 @@ public void removeReplica(int groupId) {
 
   private CompletableFuture<ShardReply> submitEntry(
       int senderId, ShardProtocol.Append request, ShardState state) {
-    ProposalQueue queue = queues
-            .computeIfAbsent(
-                request.groupId(),
-                groupId ->
-                    new ProposalQueue(command -> getLeader(groupId).propose(command, Object.class)))
-            ;
-ProposalQueue.Submission submission = queue.submit(request.entry(), request.locks(),
-// The entry may carry the commit that a waiter needs.
-request.previewId() != 0 && state.getRowLockWaiters().isEmpty());
+    ProposalQueue queue =
+        queues.computeIfAbsent(
+            request.groupId(),
+            groupId ->
+                new ProposalQueue(command -> getLeader(groupId).propose(command, Object.class)));
+    ProposalQueue.Submission submission =
+        queue.submit(
+            request.entry(),
+            request.locks(),
+            // The entry may carry the commit that a waiter needs.
+            request.previewId() != 0 && state.getRowLockWaiters().isEmpty());
     if (request.previewId() != 0 && submission.isIndependent()) {
       Runnable preview =
           () -> {
-            if (!state.isAcceptable(request.entry())) { queue.flushEntries(); } else if (!submission.reply().isDone()) {
+            if (!state.isAcceptable(request.entry())) {
+              queue.flushEntries();
+            } else if (!submission.reply().isDone()) {
               transport.send(
                   senderId,
                   ShardProtocol.PROVISIONAL_REPLY,
@@ -351,7 +361,8 @@ request.previewId() != 0 && state.getRowLockWaiters().isEmpty());
             }
           };
       // It may block, as a local session may and an event loop may not.
-      if (Thread.currentThread().isVirtual() && request.entry().length <= MAX_INLINE_PREVIEW_BYTES) {
+      if (Thread.currentThread().isVirtual()
+          && request.entry().length <= MAX_INLINE_PREVIEW_BYTES) {
         preview.run();
       } else {
         Thread.startVirtualThread(preview);

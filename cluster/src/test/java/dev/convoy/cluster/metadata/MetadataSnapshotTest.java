@@ -150,7 +150,9 @@ final class MetadataSnapshotTest {
             ClusterVersion.V4,
             ShardMap.createInitial(1),
             null,
-            state.createUpdate(snapshot.index(), 0), PackedShardUpdates.packUpdates(List.of()), new LockUpdate(false, Map.of()));
+            state.createUpdate(snapshot.index(), 0),
+            PackedShardUpdates.packUpdates(List.of()),
+            new LockUpdate(false, Map.of()));
     return snapshot.applyUpdate(
         RecordCodec.decode(RecordCodec.encode(update), MetadataUpdate.class));
   }

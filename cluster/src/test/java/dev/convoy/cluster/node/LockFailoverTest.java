@@ -88,6 +88,24 @@ final class LockFailoverTest {
   }
 
   @Test
+  void reportsTheLostLockAsTheCauseOfAFailedCommit() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      try (Transaction isolated = accounts.begin(3);
+          Transaction successor = accounts.begin(1)) {
+        lockAccounts(isolated, LockMode.ACCESS_EXCLUSIVE, false);
+        isolated.dropTable(accounts.table());
+        cluster.isolate(3);
+        lockAccounts(successor, LockMode.ACCESS_EXCLUSIVE, false);
+        successor.dropTable(accounts.table());
+        assertThat(successor.commit()).isPresent();
+        cluster.reconnectAll();
+        assertThatThrownBy(isolated::commit).hasMessageContaining("out of contact");
+      }
+    }
+  }
+
+  @Test
   void reportsTheLostLockAsTheCauseOfAStaleRead() {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       Accounts accounts = Accounts.create(cluster, "accounts");

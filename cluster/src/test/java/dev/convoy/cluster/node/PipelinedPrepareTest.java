@@ -1,23 +1,23 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.vector.FlatVector;
-import java.util.List;
-import java.util.Map;
-import dev.convoy.cluster.Snapshot;
-import dev.convoy.types.SqlType;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -92,32 +92,40 @@ final class PipelinedPrepareTest {
   }
 
   @Test
-void runsBatchesOfOtherKeysBeforeTheReplicationOfEarlierOnes() {
-  try (Transaction transaction = beginPipelined(1)) {
-    accounts.insert(transaction, 100, 200, _ -> 5);
-    replication = new CompletableFuture<>();
-    transaction.flush();
-    accounts.insert(transaction, 200, 300, _ -> 5);
-    assertThat(startLookup(transaction, 2)).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(1);
-    CompletableFuture<Integer> ownRowCount = startLookup(transaction, 150);
-    assertThat(Futures.awaitCompletion(ownRowCount, Duration.ofMillis(100))).isFalse();
-    replication.complete(null);
-    assertThat(ownRowCount.join()).isEqualTo(1);
-    var _ = transaction.commit();
-  }
-  assertThat(accounts.read(1)).hasSize(204);
-}
-
-private CompletableFuture<Integer> startLookup(Transaction transaction, long id) {
-  return CompletableFuture.supplyAsync(() -> {
-    Batch keys = new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(id)));
-    try (Snapshot snapshot = transaction.acquireSnapshot(); BatchSource rows = snapshot.startLookups(accounts.table(), List.of(0), Map.of(0, keys)).get(0).join().get()) {
-      return rows.readBatch().getRowCount();
+  void runsBatchesOfOtherKeysBeforeTheReplicationOfEarlierOnes() {
+    try (Transaction transaction = beginPipelined(1)) {
+      accounts.insert(transaction, 100, 200, _ -> 5);
+      replication = new CompletableFuture<>();
+      transaction.flush();
+      accounts.insert(transaction, 200, 300, _ -> 5);
+      assertThat(startLookup(transaction, 2)).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(1);
+      CompletableFuture<Integer> ownRowCount = startLookup(transaction, 150);
+      assertThat(Futures.awaitCompletion(ownRowCount, Duration.ofMillis(100))).isFalse();
+      replication.complete(null);
+      assertThat(ownRowCount.join()).isEqualTo(1);
+      var _ = transaction.commit();
     }
-  }, Thread::startVirtualThread);
-}
+    assertThat(accounts.read(1)).hasSize(204);
+  }
 
-@ParameterizedTest
+  private CompletableFuture<Integer> startLookup(Transaction transaction, long id) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Batch keys = new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(id)));
+          try (Snapshot snapshot = transaction.acquireSnapshot();
+              BatchSource rows =
+                  snapshot
+                      .startLookups(accounts.table(), List.of(0), Map.of(0, keys))
+                      .get(0)
+                      .join()
+                      .get()) {
+            return rows.readBatch().getRowCount();
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void commitsAfterTheLossOfTheLeaderUnlessItsKeyWasTaken(boolean isKeyTaken) {
     int leaderId =

@@ -49,17 +49,18 @@ final class ProposalQueueTest {
   }
 
   @Test
-void proposesALazyEntryWithTheNextUrgentOneOrAfterADelay() throws InterruptedException {
-  queue.submit(new byte[1], List.of(), true);
-  submit(2, 7);
-  Proposal group = proposals.take();
-  assertThat(RecordCodec.decode(group.command(), EntryGroup.class).entries()).hasSize(2);
-  group.result().completeExceptionally(new IllegalStateException());
-  queue.submit(new byte[3], List.of(), true);
-  assertThat(proposals.take().command()).hasSize(3);
-}
+  void proposesALazyEntryWithTheNextUrgentOneOrAfterADelay() throws InterruptedException {
+    queue.submit(new byte[1], List.of(), true);
+    submit(2, 7);
+    Proposal group = proposals.take();
+    assertThat(RecordCodec.decode(group.command(), EntryGroup.class).entries()).hasSize(2);
+    group.result().completeExceptionally(new IllegalStateException());
+    queue.submit(new byte[3], List.of(), true);
+    assertThat(proposals.take().command()).hasSize(3);
+  }
 
-@Test void proposesALargeEntryAtOnceAfterTheWaitingOnes() {
+  @Test
+  void proposesALargeEntryAtOnceAfterTheWaitingOnes() {
     IntStream.of(1, 2, 1 << 20).forEach(byteCount -> submit(byteCount, 7));
 
     assertThat(proposals).map(proposal -> proposal.command().length).containsExactly(1, 2, 1 << 20);

@@ -1,11 +1,9 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.cluster.raft.Futures;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
-import com.google.common.util.concurrent.Uninterruptibles;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -32,9 +30,6 @@ import dev.convoy.server.local.LocalEnvironment;
 import dev.convoy.server.local.LocalPlan;
 import dev.convoy.server.local.LocalResult;
 import dev.convoy.server.local.ResidentRows;
-import dev.convoy.storage.scan.ScanRequest;
-import dev.convoy.storage.scan.ScanTask;
-import dev.convoy.storage.scan.TableReader;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
@@ -46,19 +41,19 @@ import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads rows by primary key for a local plan. One query reads the shards whose direct lookup fails. */
+/**
+ * Reads rows by primary key for a local plan. One query reads the shards whose direct lookup fails.
+ */
 record KeyLookup(StatementContext context) implements LocalEnvironment {
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
@@ -114,22 +109,39 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
     partitioner.partitionRows(
         computeShardIndexes(scan.table(), keys, shardCount), keys.getRowCount());
     List<SqlType> keyTypes = keys.getTypes();
-Map<Integer, Batch> keysByShard = new HashMap<>();
-for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
- if (partitioner.getRowCount(shardIndex) > 0) {
-  BatchBuilder shardKeys = new BatchBuilder(keyTypes);
-  shardKeys.appendSelected(keys, partitioner.getRows(), partitioner.getOffset(shardIndex), partitioner.getRowCount(shardIndex));
-  keysByShard.put(shardIndex, shardKeys.toBatch());
- }
-}
-Map<Integer, CompletableFuture<Supplier<BatchSource>>> lookups = new TreeMap<>();
-context.session().getCanceller().runWatchingWrites(context.transaction(), () -> lookups.putAll(context.snapshot().startLookups(scan.table(), scan.ordinals(), keysByShard)));
-CompletableFuture<?> allLookups = CompletableFuture.allOf(lookups.values().toArray(CompletableFuture<?>[]::new));
-while (!Futures.awaitCompletion(allLookups, CANCELLATION_INTERVAL)) { Cancellation.checkCancellation(); }
-BatchBuilder unreadKeys = new BatchBuilder(keyTypes);
-lookups.forEach((shardIndex, lookup) -> {
- if (!tryReadRows(lookup, consumer)) { unreadKeys.appendAll(requireNonNull(keysByShard.get(shardIndex))); }
-});
+    Map<Integer, Batch> keysByShard = new HashMap<>();
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      if (partitioner.getRowCount(shardIndex) > 0) {
+        BatchBuilder shardKeys = new BatchBuilder(keyTypes);
+        shardKeys.appendSelected(
+            keys,
+            partitioner.getRows(),
+            partitioner.getOffset(shardIndex),
+            partitioner.getRowCount(shardIndex));
+        keysByShard.put(shardIndex, shardKeys.toBatch());
+      }
+    }
+    Map<Integer, CompletableFuture<Supplier<BatchSource>>> lookups = new TreeMap<>();
+    context
+        .session()
+        .getCanceller()
+        .runWatchingWrites(
+            context.transaction(),
+            () ->
+                lookups.putAll(
+                    context.snapshot().startLookups(scan.table(), scan.ordinals(), keysByShard)));
+    CompletableFuture<?> allLookups =
+        CompletableFuture.allOf(lookups.values().toArray(CompletableFuture<?>[]::new));
+    while (!Futures.awaitCompletion(allLookups, CANCELLATION_INTERVAL)) {
+      Cancellation.checkCancellation();
+    }
+    BatchBuilder unreadKeys = new BatchBuilder(keyTypes);
+    lookups.forEach(
+        (shardIndex, lookup) -> {
+          if (!tryReadRows(lookup, consumer)) {
+            unreadKeys.appendAll(requireNonNull(keysByShard.get(shardIndex)));
+          }
+        });
     if (unreadKeys.getRowCount() > 0) {
       readRows(
           new QueryRunner(context).openQuery(createQuery(scan, unreadKeys.toBatch())), consumer);
@@ -153,18 +165,19 @@ lookups.forEach((shardIndex, lookup) -> {
     return context.snapshot().getReplicaNodeIds(shardIndex).contains(context.node().nodeId());
   }
 
-  private static boolean tryReadRows(CompletableFuture<Supplier<BatchSource>> lookup, Consumer<Batch> consumer) {
- 
- try {
-  readRows(Futures.await(lookup).get(), consumer);
-  return true;
- } catch (SqlException _) {
-  Cancellation.checkCancellation();
-  return false;
- }
-}
+  private static boolean tryReadRows(
+      CompletableFuture<Supplier<BatchSource>> lookup, Consumer<Batch> consumer) {
 
-private static void readRows(BatchSource source, Consumer<Batch> consumer) {
+    try {
+      readRows(Futures.await(lookup).get(), consumer);
+      return true;
+    } catch (SqlException _) {
+      Cancellation.checkCancellation();
+      return false;
+    }
+  }
+
+  private static void readRows(BatchSource source, Consumer<Batch> consumer) {
     try (source) {
       for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
         consumer.accept(batch);
@@ -227,6 +240,4 @@ private static void readRows(BatchSource source, Consumer<Batch> consumer) {
         ColumnLayout.getTypes(scan.columns()),
         ids);
   }
-
-  
 }

@@ -1,0 +1,38 @@
+# A conflict repeats only the rejected rows
+
+Closes zonetest-2. It replaces the admission and the polling of [batch conflicts](batch_conflicts.md).
+
+## Problem
+
+A batch that met one changed row bound, looked up and encoded all its rows again: 0.9 to 1.6 statements for each commit. Two batches of the live load share a row with a probability of about 3%,
+so 64 open ones have two conflicts each. Admission let every waiter pass after 2 s, and ignored new sessions. On slow nodes a backlog therefore never drained: 0.2 to 1.4 commits a second, with up to 41 retries each.
+
+## Decisions
+
+| Change | Reason |
+|---|---|
+| `LocalWrite` advances the snapshot, and repeats the lookup for the rows that no shard has accepted | An accepted row is locked and unchanged. Rows without a write are repeated too, so the result is that of the later snapshot. |
+| The rollback on a rejecting shard does not delay the repetition | It only guards against a delayed duplicate. |
+| `WriteAdmission` has a limit for each node and table, which follows the share of time lost to conflicts | It needs no knowledge of the hardware. Below 1 it is a duty cycle, for gateways with one connection each. |
+| The limit doubles when no admitted transaction ends | Idle holders must not stop other writers. |
+| A blocked prepare waits on the leader by the holder's id | Each poll had carried the payload and searched its rows. |
+| When the holder ends, the rows are repeated at once | Sending the old prepare cost a round only to learn of the conflict. |
+
+Not built: a reply that names the conflicting rows, and accepts the others. It would change the atomicity of a prepare, to save about 30 lookups for each conflict.
+Statements without a local plan keep the retained prepares.
+
+## Measurements
+
+Indicative only: form `batch`, 64 connections, 40,000 rows a second offered, 1,000,000 shipments a day. Three nodes and the driver shared six cores of a machine with a load average of 50. Single windows of 13 s.
+
+| Build | Statement retries for each commit | Commits a second | Virtual threads, µs a row |
+|---|---|---|---|
+| Before | 0.98 | 25.0 | 126 |
+| Partial retries and admission (b07e8621) | 0.01 | 29.6 | 96 |
+
+Without overload, virtual threads took 82 to 90 µs in both builds. The changes were not measured apart.
+
+## Bugs found
+
+- A prepare that had been rolled back stayed retainable. A third attempt could have adopted it, if the second had no rows for its shard. This was found by reading.
+- After the loss of its lease, a commit reported the schema conflict that followed, and not the cause. `KeyedHistoryTest` showed that error once.
