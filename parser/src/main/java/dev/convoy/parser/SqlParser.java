@@ -64,7 +64,10 @@ public final class SqlParser {
                           token instanceof LiteralListScanner.ListToken list ? list.tokenCount : 1)
                   .sum(),
               countFromAndJoin(tokens),
-              listParameterNumbers(tokens),
+              // In a body, $n is a parameter of the function.
+              context instanceof PostgresParser.CreateFunctionContext
+                  ? List.of()
+                  : listParameterNumbers(tokens),
               tokens.stream()
                   .filter(SqlParser::isLongName)
                   .map(Lexemes::getTokenName)
