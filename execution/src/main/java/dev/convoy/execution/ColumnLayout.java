@@ -1,6 +1,7 @@
 package dev.convoy.execution;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import java.util.List;
 
@@ -9,7 +10,7 @@ public final class ColumnLayout {
   private ColumnLayout() {}
 
   public static List<SqlType> getTypes(List<Column> columns) {
-    return columns.stream().map(Column::type).toList();
+    return ImmutableLists.mapElements(columns, Column::type);
   }
 
   public static int getIndex(List<Column> layout, Column column) {
@@ -21,6 +22,10 @@ public final class ColumnLayout {
   }
 
   public static int[] getIndexes(List<Column> layout, List<Column> columns) {
-    return columns.stream().mapToInt(column -> getIndex(layout, column)).toArray();
+    int[] indexes = new int[columns.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = getIndex(layout, columns.get(i));
+    }
+    return indexes;
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 
 /** Operations that return an unmodifiable list, which may hold nulls. */
 public final class ImmutableLists {
@@ -14,5 +15,15 @@ public final class ImmutableLists {
     List<T> elements = new ArrayList<>(first);
     elements.addAll(second);
     return Collections.unmodifiableList(elements);
+  }
+
+  /** Costs a fraction of a stream, which matters when a small query creates its operators. */
+  public static <T, R> List<R> mapElements(
+      List<T> elements, Function<? super T, ? extends R> mapper) {
+    List<R> mapped = new ArrayList<>(elements.size());
+    for (T element : elements) {
+      mapped.add(mapper.apply(element));
+    }
+    return Collections.unmodifiableList(mapped);
   }
 }

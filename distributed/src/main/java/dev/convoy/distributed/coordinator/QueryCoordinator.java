@@ -196,7 +196,7 @@ public final class QueryCoordinator implements AutoCloseable {
   void runPeriodicChecks() {
     attempts.values().forEach(attempt -> runCheck(attempt::checkProgress));
     runCheck(scheduler::checkTimeouts);
-    runCheck(registry::flushFrames);
+    runCheck(registry::handleTick);
     if (++tickCount % SchedulingConfig.PEER_CHECK_PERIOD_TICKS == 0) {
       runCheck(registry::checkPeers);
     }

@@ -120,9 +120,9 @@ public final class AttemptRegistry {
     return running.size();
   }
 
-  /** Limits the time for which frames wait for others. Call once per tick. */
-  public void flushFrames() {
-    running.forEach(NodeAttempt::flushFrames);
+  /** Limits the time for which frames wait for others, and that of fetches. Call once per tick. */
+  public void handleTick() {
+    running.forEach(NodeAttempt::handleTick);
   }
 
   /** Probes the peers of slow attempts and forgets old ones. */

@@ -13,13 +13,12 @@ import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,14 +50,7 @@ public final class FetchService {
     AttemptStart.Program program =
         RecordCodec.decode(request.encodedProgram(), AttemptStart.Program.class);
     NodeAttempt attempt = registry.startForPeer(request.attemptId(), program, Map.of());
-    CompletableFuture<Boolean> isTimely = new CompletableFuture<>();
-    var _ =
-        isTimely.thenAccept(
-            hasEnded -> {
-              if (!hasEnded) {
-                attempt.stop();
-              }
-            });
+
     List<byte[]> batches = null;
     try {
       TaskContext task = attempt.getResources().createTask();
@@ -72,9 +64,7 @@ public final class FetchService {
       batches =
           task.callWithPermit(
                   () -> {
-                    var _ =
-                        isTimely.completeOnTimeout(
-                            false, SchedulingConfig.MAX_FETCH_MILLIS, TimeUnit.MILLISECONDS);
+                    attempt.stopAfter(Duration.ofMillis(SchedulingConfig.MAX_FETCH_MILLIS));
                     return task.callWithCheckpoints(
                         () ->
                             encodeRows(
@@ -85,7 +75,7 @@ public final class FetchService {
     } catch (RuntimeException | Error e) {
       attempt.fail(e);
     } finally {
-      isTimely.complete(true);
+
       attempt.release();
     }
     return new Reply(batches, attempt.getReport().join());

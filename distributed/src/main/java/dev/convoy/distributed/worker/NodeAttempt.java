@@ -26,6 +26,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,7 @@ public final class NodeAttempt {
   private final CompletableFuture<Void> forwardingEnd = new CompletableFuture<>();
   private final CompletableFuture<SqlException> failureSignal = new CompletableFuture<>();
   private final long startNanos = System.nanoTime();
+  private volatile long maxAgeNanos = Long.MAX_VALUE;
   // Starts at 1 for the creator, who calls release when it has started the tasks or, on the
   // coordinator, ended the root.
   private final AtomicInteger holderCount = new AtomicInteger(1);
@@ -310,7 +312,15 @@ public final class NodeAttempt {
     state.exchanges().flushFramesWith(() -> report.complete(outcome));
   }
 
-  void flushFrames() {
+  /** Makes the first tick after {@code timeout} stop this attempt. */
+  void stopAfter(Duration timeout) {
+    maxAgeNanos = getAgeNanos() + timeout.toNanos();
+  }
+
+  void handleTick() {
+    if (getAgeNanos() > maxAgeNanos) {
+      stop();
+    }
     state.exchanges().flushFramesWith(() -> {});
   }
 

@@ -304,7 +304,7 @@ class AttemptRegistryTest {
       AttemptRegistry registry, CompletableFuture<?> future, Duration timeout) {
     long startNanos = System.nanoTime();
     while (!future.isDone() && System.nanoTime() - startNanos < timeout.toNanos()) {
-      registry.flushFrames();
+      registry.handleTick();
       registry.checkPeers();
       LockSupport.parkNanos(50_000_000);
     }

@@ -21,11 +21,11 @@ public final class SpreadKeyHashes {
   private boolean isLastSpread;
 
   public SpreadKeyHashes(List<Constant> keys) {
-    sortedHashes =
-        keys.stream()
-            .mapToLong(key -> VectorHasher.hashValue(key.type(), key.value()))
-            .sorted()
-            .toArray();
+    sortedHashes = new long[keys.size()];
+    for (int i = 0; i < sortedHashes.length; i++) {
+      sortedHashes[i] = VectorHasher.hashValue(keys.get(i).type(), keys.get(i).value());
+    }
+    Arrays.sort(sortedHashes);
     for (long hash : sortedHashes) {
       filter.set(getFilterBit(hash));
     }

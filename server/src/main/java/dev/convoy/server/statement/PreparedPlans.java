@@ -102,6 +102,8 @@ public final class PreparedPlans {
   private static final class CachedPlan {
     final RemotePlan plan;
     private volatile WeakReference<Catalog> checkedCatalog = new WeakReference<>(null);
+    // Each commit creates a catalog, but keeps these instances, which compare without a digest.
+    private volatile @Nullable List<Object> checkedDefinitions;
 
     CachedPlan(RemotePlan plan) {
       this.plan = plan;
@@ -111,8 +113,10 @@ public final class PreparedPlans {
       if (checkedCatalog.refersTo(catalog)) {
         return true;
       }
-      boolean isValid = plan.isValidFor(catalog);
+      List<Object> definitions = RemotePlan.listDefinitions(plan.reads(), catalog);
+      boolean isValid = definitions.equals(checkedDefinitions) || plan.isValidFor(catalog);
       if (isValid) {
+        checkedDefinitions = definitions;
         checkedCatalog = new WeakReference<>(catalog);
       }
       return isValid;

@@ -16,6 +16,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.time.EvaluationContext;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -43,25 +44,27 @@ record RemotePlan(
    */
   static String computeDigest(List<RelationRead> reads, Catalog catalog) {
     ByteWriter bytes = new ByteWriter();
+    listDefinitions(reads, catalog).forEach(definition -> RecordCodec.write(definition, bytes));
+    return Hashing.sha256().hashBytes(bytes.getBuffer(), 0, bytes.getSize()).toString();
+  }
+
+  static List<Object> listDefinitions(List<RelationRead> reads, Catalog catalog) {
+    List<Object> definitions = new ArrayList<>();
     for (RelationRead read : reads) {
       catalog
           .findRelation(read.schema(), read.name())
           .filter(RelationDescriptor.TypeOrFunction.class::isInstance)
-          .ifPresent(object -> RecordCodec.write(object, bytes));
-      catalog
-          .findView(read.schema(), read.name())
-          .ifPresent(view -> RecordCodec.write(view, bytes));
+          .ifPresent(definitions::add);
+      catalog.findView(read.schema(), read.name()).ifPresent(definitions::add);
       catalog
           .findTable(read.schema(), read.name())
           .ifPresent(
               table -> {
-                RecordCodec.write(table, bytes);
-                catalog
-                    .getIndexes(table.tableId())
-                    .forEach(index -> RecordCodec.write(index, bytes));
+                definitions.add(table);
+                definitions.addAll(catalog.getIndexes(table.tableId()));
               });
     }
-    return Hashing.sha256().hashBytes(bytes.getBuffer(), 0, bytes.getSize()).toString();
+    return definitions;
   }
 
   /**

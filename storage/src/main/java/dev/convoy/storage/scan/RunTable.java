@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 final class RunTable {
   // A search for one key costs as much as testing this many runs.
-  private static final int RUNS_PER_SEARCH = 32;
+  private static final int RUNS_PER_SEARCH = 16;
 
   private final long[] keys;
   // Empty without a subkey.
@@ -105,15 +105,20 @@ final class RunTable {
     return run;
   }
 
-  /** Keeps those of {@code runs} that have one of {@code searchedKeys}, if these are few. */
-  void retainKeys(long[] searchedKeys, BitSet runs) {
+  /**
+   * Keeps those of {@code runs} that have one of {@code searchedKeys}, if these are few, and
+   * returns whether they are.
+   */
+  boolean tryRetainKeys(long[] searchedKeys, BitSet runs) {
     if ((long) searchedKeys.length * sequenceEnds.length * RUNS_PER_SEARCH > keys.length) {
-      return;
+      return false;
     }
     BitSet matches = new BitSet(keys.length);
     int start = 0;
     for (int end : sequenceEnds) {
-      for (long key : searchedKeys) {
+      int firstCandidate = runs.nextSetBit(start);
+      for (int i = 0; firstCandidate >= 0 && firstCandidate < end && i < searchedKeys.length; i++) {
+        long key = searchedKeys[i];
         for (int run = findKey(start, end, key); run < end && keys[run] == key; run++) {
           matches.set(run);
         }
@@ -121,6 +126,7 @@ final class RunTable {
       start = end;
     }
     runs.and(matches);
+    return true;
   }
 
   /** Returns the first of the runs {@code [start, end)} from {@code key} on, or {@code end}. */

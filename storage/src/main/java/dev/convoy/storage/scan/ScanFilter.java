@@ -19,6 +19,7 @@ import dev.convoy.storage.table.SegmentIndex;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
@@ -70,9 +71,14 @@ public final class ScanFilter implements RowFilter {
                       isPrimaryKeyColumn(columnIndex)
                           ? MAX_KEYS_PER_RANGE * values.getRangeCount()
                           : 0));
-          if (points != null) {
+          // Dates have no Bloom filters.
+          if (points != null
+              && (request.columns().get(columnIndex).type().kind() != TypeKind.DATE
+                  || isKeyColumn(columnIndex))) {
             LongVector keys = new LongVector(request.columns().get(columnIndex).type());
-            Arrays.stream(points).forEach(keys::appendLong);
+            for (long point : points) {
+              keys.appendLong(point);
+            }
             keyHints.add(new KeyHint(columnIndex, keys));
           }
         });
@@ -84,6 +90,13 @@ public final class ScanFilter implements RowFilter {
         keyHints.add(new KeyHint(getColumnIndex(keyFilter.column()), keys));
       }
     }
+  }
+
+  private boolean isKeyColumn(int columnIndex) {
+    return storedOrdinals[columnIndex] == Segment.ROW_ID_ORDINAL
+        || storedOrdinals[columnIndex]
+            == request.table().getStoredOrdinal(request.table().shardKey())
+        || isPrimaryKeyColumn(columnIndex);
   }
 
   private boolean isPrimaryKeyColumn(int columnIndex) {
@@ -231,13 +244,8 @@ public final class ScanFilter implements RowFilter {
   public List<ColumnKeys> listKeyHashes(int maxKeyCount) {
     List<ColumnKeys> columns = new ArrayList<>();
     for (KeyHint hint : keyHints) {
-      int storedOrdinal = storedOrdinals[hint.getColumnIndex()];
-      boolean isKey =
-          storedOrdinal == Segment.ROW_ID_ORDINAL
-              || storedOrdinal == request.table().getStoredOrdinal(request.table().shardKey())
-              || isPrimaryKeyColumn(hint.getColumnIndex());
-      if (isKey && hint.getKeyCount() <= maxKeyCount) {
-        columns.add(new ColumnKeys(storedOrdinal, hint.getHashes()));
+      if (isKeyColumn(hint.getColumnIndex()) && hint.getKeyCount() <= maxKeyCount) {
+        columns.add(new ColumnKeys(storedOrdinals[hint.getColumnIndex()], hint.getHashes()));
       }
     }
     return columns;

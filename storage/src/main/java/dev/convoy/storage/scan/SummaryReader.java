@@ -56,6 +56,8 @@ final class SummaryReader {
   private final Map<Integer, long[]> searchedKeysByOrdinal = new HashMap<>();
   private final Map<Integer, ColumnReader> columnReaders = new HashMap<>();
   private final Map<BitSet, List<Statistic>> measuresByNullability = new HashMap<>();
+  // The columns whose searched keys are their whole value set.
+  private final BitSet listedOrdinals = new BitSet();
   private final ValueSelector valueSelector = new ValueSelector();
   private final CorrectedSummary.Scratch scratch = new CorrectedSummary.Scratch();
   // The values of the selected runs. Those of a subkey are codes.
@@ -97,7 +99,8 @@ final class SummaryReader {
               filter.getStoredType(ordinal).kind() == TypeKind.DATE
                   ? null
                   : values.listValues(MAX_SEARCHED_KEY_COUNT);
-          if (keys != null) {
+          if (keys != null && ordinal >= 0) {
+            listedOrdinals.set(ordinal);
             searchedKeysByOrdinal.put(ordinal, keys);
           }
         });
@@ -121,8 +124,7 @@ final class SummaryReader {
     for (ScanFilter.Residual residual : filter.getResiduals()) {
       if (!residual.isPure()
           ? !residual.holdsFor(segment)
-          : !Arrays.stream(residual.getColumnIndexes())
-              .allMatch(index -> candidate.hasKey(filter.getStoredOrdinals()[index]))) {
+          : !readsOnlyKeys(residual, segment, candidate)) {
         return false;
       }
     }
@@ -143,6 +145,21 @@ final class SummaryReader {
       }
     }
     return true;
+  }
+
+  private boolean readsOnlyKeys(ScanFilter.Residual residual, Segment segment, KeySummary summary) {
+    for (int index : residual.getColumnIndexes()) {
+      if (!isKeyOf(segment, summary, filter.getStoredOrdinals()[index])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isKeyOf(Segment segment, KeySummary summary, int storedOrdinal) {
+    return storedOrdinal >= 0
+        && (storedOrdinal == segment.getClusteringOrdinal()
+            || storedOrdinal == summary.subkeyOrdinal());
   }
 
   /** Returns whether to compute a column's statistics that the segment does not store. */
@@ -169,7 +186,8 @@ final class SummaryReader {
     List<Integer> ordinals = new ArrayList<>(0);
     valueSetsByOrdinal.forEach(
         (ordinal, values) -> {
-          if (!segment.getColumn(ordinal).isWithin(values) && !candidate.hasKey(ordinal)) {
+          if (!segment.getColumn(ordinal).isWithin(values)
+              && !isKeyOf(segment, candidate, ordinal)) {
             ordinals.add(ordinal);
           }
         });
@@ -275,6 +293,8 @@ final class SummaryReader {
     private final RunTable table;
     private final BitSet answeredBlocks = new BitSet();
     private final BitSet candidateRuns = new BitSet();
+    // Whether all candidate runs pass the value set of the clustering key.
+    private final boolean hasMatchingKeys;
     private CorrectedSummary corrected;
     private int nextRun;
     private int count;
@@ -294,9 +314,10 @@ final class SummaryReader {
         block = coveredBlocks.nextSetBit(endBlock);
       }
       long[] searchedKeys = searchedKeysByOrdinal.get(segment.getClusteringOrdinal());
-      if (searchedKeys != null) {
-        table.retainKeys(searchedKeys, candidateRuns);
-      }
+      hasMatchingKeys =
+          searchedKeys != null
+              && table.tryRetainKeys(searchedKeys, candidateRuns)
+              && listedOrdinals.get(segment.getClusteringOrdinal());
       int capacity = Math.min(Batch.MAX_ROW_COUNT, candidateRuns.cardinality());
       if (selectedRuns.length < capacity) {
         selectedRuns = new int[Math.min(Batch.MAX_ROW_COUNT, 2 * capacity)];
@@ -350,9 +371,7 @@ final class SummaryReader {
     }
 
     private boolean isSummaryKey(int storedOrdinal) {
-      return storedOrdinal >= 0
-          && (storedOrdinal == segment.getClusteringOrdinal()
-              || storedOrdinal == summary.subkeyOrdinal());
+      return isKeyOf(segment, summary, storedOrdinal);
     }
 
     /** Returns the next runs, valid until the next call, or null at the end of the segment. */
@@ -389,7 +408,9 @@ final class SummaryReader {
     private void applyFilters() {
       valueSetsByOrdinal.forEach(
           (ordinal, values) -> {
-            if (count > 0 && isSummaryKey(ordinal)) {
+            if (count > 0
+                && isSummaryKey(ordinal)
+                && !(hasMatchingKeys && ordinal == segment.getClusteringOrdinal())) {
               retainMatchingRuns(
                   valueSelector.selectRows(
                       values,

@@ -215,14 +215,14 @@ public final class TableScan implements SplittableScan {
    */
   Supplier<@Nullable Batch> detachStoredRuns(List<Statistic> statistics) {
     SummaryReader summaries = new SummaryReader(filter, visibility, statistics, segments.size());
-    Map<Segment, KeySummary> found = new HashMap<>();
+    Map<Long, KeySummary> found = new HashMap<>();
     List<StoredSegment> summarized = new ArrayList<>();
     List<StoredSegment> remaining = new ArrayList<>();
     for (StoredSegment stored : segments) {
       KeySummary summary = summaries.findSummary(stored.segment());
       (summary == null ? remaining : summarized).add(stored);
       if (summary != null) {
-        found.put(stored.segment(), summary);
+        found.put(stored.segment().getInstanceId(), summary);
       }
     }
     segments = remaining;
@@ -230,7 +230,9 @@ public final class TableScan implements SplittableScan {
         new ScanPrefetcher(
             summarized,
             scanner::isCandidate,
-            segment -> summaries.listReadRanges(segment, requireNonNull(found.get(segment))),
+            segment ->
+                summaries.listReadRanges(
+                    segment, requireNonNull(found.get(segment.getInstanceId()))),
             task);
     return new Supplier<>() {
       private SummaryReader.@Nullable SegmentRuns current;
@@ -240,7 +242,9 @@ public final class TableScan implements SplittableScan {
         Batch runs = isClosed || current == null ? null : current.readRuns();
         for (StoredSegment stored;
             !isClosed && runs == null && (stored = candidates.awaitNextSegment()) != null; ) {
-          current = summaries.openSegment(stored, requireNonNull(found.get(stored.segment())));
+          current =
+              summaries.openSegment(
+                  stored, requireNonNull(found.get(stored.segment().getInstanceId())));
           if (current.getAnsweredBlocks().cardinality() < stored.segment().getBlockCount()) {
             remaining.add(stored);
             skippedBlocksById.put(stored.id(), current.getAnsweredBlocks());

@@ -7,8 +7,8 @@ import dev.convoy.storage.table.DeleteFilter;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.WriteStamp;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,23 +17,25 @@ import org.jspecify.annotations.Nullable;
  * <em>base</em>, the deletes through an earlier version, and so visits only the later marks.
  */
 final class VisibleDeletes implements SegmentCache.Entry {
-  private static final Base EMPTY_BASE = new Base(Outcome.ABORTED, Set.of(), PositionSet.EMPTY);
+  private static final Base EMPTY_BASE = new Base(Outcome.ABORTED, List.of(), PositionSet.EMPTY);
   // The number of deletes between the two older bases.
   private static final int OLDER_BASE_DISTANCE = 32;
 
   private final int rowCount;
   // Concurrent queries do not scan in the order of their snapshots, so there are older bases.
-  private Base newest = EMPTY_BASE;
-  private Base older = EMPTY_BASE;
-  private Base oldest = EMPTY_BASE;
+  // Every base is valid by itself, so a race between two offers only costs time.
+  private volatile Base newest = EMPTY_BASE;
+  private volatile Base older = EMPTY_BASE;
+  private volatile Base oldest = EMPTY_BASE;
 
   /**
    * Holds the deletes through {@code version}, and those of {@code pendingStamps}. These may be a
    * reader's own, or be aborted after a loss of data.
    */
-  private record Base(long version, Set<WriteStamp> pendingStamps, PositionSet positions) {
+  private record Base(long version, List<WriteStamp> pendingStamps, PositionSet positions) {
     boolean isSubsetOf(DeleteFilter filter) {
-      return version <= filter.throughVersion() && Iterables.all(pendingStamps, filter::test);
+      return version <= filter.throughVersion()
+          && (pendingStamps.isEmpty() || Iterables.all(pendingStamps, filter::test));
     }
   }
 
@@ -71,11 +73,11 @@ final class VisibleDeletes implements SegmentCache.Entry {
       }
       base = EMPTY_BASE;
     }
-    Set<WriteStamp> pendingStamps = new HashSet<>();
+    List<WriteStamp> pendingStamps = new ArrayList<>();
     Predicate<WriteStamp> includesPending =
         stamp -> {
           boolean isIncluded = filter.includesPending().test(stamp);
-          if (isIncluded) {
+          if (isIncluded && (pendingStamps.isEmpty() || !pendingStamps.getLast().equals(stamp))) {
             pendingStamps.add(stamp);
           }
           return isIncluded;
@@ -84,7 +86,7 @@ final class VisibleDeletes implements SegmentCache.Entry {
         addMarks(
             base.positions(), marks, new DeleteFilter(base.version(), version, includesPending));
     if (version != WriteStamp.PENDING) {
-      offerBase(new Base(version, pendingStamps, positions));
+      offerBase(new Base(version, List.copyOf(pendingStamps), positions));
     }
     return positions;
   }
@@ -114,14 +116,16 @@ final class VisibleDeletes implements SegmentCache.Entry {
     return positions.buildSet();
   }
 
-  private synchronized Base findBase(DeleteFilter filter) {
-    if (newest.isSubsetOf(filter)) {
-      return newest;
+  private Base findBase(DeleteFilter filter) {
+    Base base = newest;
+    if (base.isSubsetOf(filter)) {
+      return base;
     }
-    return older.isSubsetOf(filter) ? older : oldest;
+    base = older;
+    return base.isSubsetOf(filter) ? base : oldest;
   }
 
-  private synchronized void offerBase(Base base) {
+  private void offerBase(Base base) {
     if (base.version() < newest.version()) {
       return;
     }

@@ -181,14 +181,6 @@ public record KeySummary(
     return equalsRowCount ? chunks.get(Statistic.ROW_COUNT) : chunk;
   }
 
-  /**
-   * Returns whether all rows of a run are equal in the column {@code storedOrdinal}, and its value
-   * is stored.
-   */
-  public boolean hasKey(int storedOrdinal) {
-    return chunks.containsKey(new Statistic(Statistic.Kind.KEY, storedOrdinal));
-  }
-
   /** Returns where the key or the subkey {@code storedOrdinal} is stored. */
   public Chunk getKeyChunk(int storedOrdinal) {
     return requireNonNull(chunks.get(new Statistic(Statistic.Kind.KEY, storedOrdinal)));

@@ -5,7 +5,6 @@ import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of longs, as ascending, disjoint, inclusive ranges, and possibly NULL. */
@@ -143,18 +142,23 @@ public final class ValueSet {
 
   /** Returns the values, or null if they include NULL or there are more than {@code maxCount}. */
   public long @Nullable [] listValues(int maxCount) {
-    LongStream.Builder values = LongStream.builder();
-    long remainingCount = maxCount;
+    int count = 0;
     for (int i = 0; i < bounds.length; i += 2) {
-      if (Long.compareUnsigned(bounds[i + 1] - bounds[i], remainingCount) >= 0) {
+      if (Long.compareUnsigned(bounds[i + 1] - bounds[i], maxCount - count) >= 0) {
         return null;
       }
-      remainingCount -= bounds[i + 1] - bounds[i] + 1;
+      count += (int) (bounds[i + 1] - bounds[i]) + 1;
+    }
+    if (containsNull) {
+      return null;
+    }
+    long[] values = new long[count];
+    for (int i = 0, index = 0; i < bounds.length; i += 2) {
       for (long distance = 0; distance <= bounds[i + 1] - bounds[i]; distance++) {
-        values.add(bounds[i] + distance);
+        values[index++] = bounds[i] + distance;
       }
     }
-    return containsNull ? null : values.build().toArray();
+    return values;
   }
 
   public boolean overlaps(long low, long high) {

@@ -10,7 +10,7 @@ public final class BatchBuilder {
   private int rowCount;
 
   public BatchBuilder(List<SqlType> types) {
-    vectors = types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
+    vectors = FlatVector.createAll(types);
   }
 
   public int getRowCount() {

@@ -242,4 +242,12 @@ public abstract sealed class FlatVector implements Vector
   void storeNull(int row) {}
 
   void releaseValues() {}
+
+  static FlatVector[] createAll(List<SqlType> types) {
+    FlatVector[] vectors = new FlatVector[types.size()];
+    for (int i = 0; i < vectors.length; i++) {
+      vectors[i] = create(types.get(i));
+    }
+    return vectors;
+  }
 }

@@ -9,7 +9,7 @@ public final class RowSelector {
   private final int[][] indexes;
 
   public RowSelector(List<SqlType> types) {
-    flatVectors = types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
+    flatVectors = FlatVector.createAll(types);
     indexes = new int[types.size()][0];
   }
 
