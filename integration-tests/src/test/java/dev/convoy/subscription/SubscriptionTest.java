@@ -194,6 +194,44 @@ class SubscriptionTest {
         "TABLE t");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t DETACH PARTITION low; DELETE FROM low; ALTER TABLE t ATTACH PARTITION low DEFAULT",
+        "ALTER TABLE low DETACH PARTITION leaf; DELETE FROM leaf; ALTER TABLE low ATTACH PARTITION leaf DEFAULT",
+        "CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (11); ALTER TABLE t DETACH PARTITION high",
+        "ALTER TABLE t ATTACH PARTITION u DEFAULT; INSERT INTO t VALUES (11); ALTER TABLE t DETACH PARTITION u",
+        "CREATE TABLE public.high (LIKE t) PARTITION BY LIST (id); CREATE TABLE public.top PARTITION OF public.high DEFAULT;"
+            + " INSERT INTO public.high VALUES (11); ALTER TABLE t ATTACH PARTITION public.high DEFAULT",
+        "ALTER TABLE u SET SCHEMA public; DELETE FROM public.u; ALTER TABLE public.u SET SCHEMA %s",
+        "TRUNCATE u; ALTER TABLE u SET UNLOGGED; INSERT INTO u VALUES (11); ALTER TABLE u SET LOGGED",
+        "ALTER TABLE v SET UNLOGGED; INSERT INTO v VALUES ('a'); ALTER TABLE v SET LOGGED"
+      })
+  void copiesTableAfterUnpublishedChanges(String sql) throws SQLException {
+    source.execute(
+        """
+        ALTER PUBLICATION %s SET (publish_via_partition_root);
+        CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10) PARTITION BY LIST (id);
+        CREATE TABLE leaf PARTITION OF low DEFAULT; CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE v (note text);
+        INSERT INTO t VALUES (1); INSERT INTO u VALUES (12)"""
+            .formatted(name));
+    createSubscription();
+    assertChangeArrives(sql.formatted(name), "TABLE t", "TABLE u", "TABLE v");
+  }
+
+  @Test
+  void stopsAtUnloggedPartition() throws Exception {
+    source.execute(
+        "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES IN (1)");
+    createSubscription();
+    source.execute("CREATE UNLOGGED TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (2)");
+    SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%unlogged%'");
+    source.execute("ALTER TABLE high SET LOGGED");
+    alterSubscription("ENABLE");
+    assertChangeArrives("INSERT INTO t VALUES (3)", "TABLE t");
+  }
+
   @Test
   void keepsUnchangedValuesBeyondMemory() throws SQLException {
     source.execute(

@@ -69,9 +69,19 @@ public record PublishedTable(
    * @param fileNode changes with TRUNCATE and with each rewrite
    * @param isAttached whether it may have had rows before it became a partition
    * @param rowFilter the condition of the published rows
+   * @param attachment changes if it, or an ancestor below the table, is detached and attached again
+   * @param persistenceVersion changes with {@code fileNode} if it may have been unlogged in between
+   * @param isLogged false for an unlogged or foreign partition, whose changes the stream omits
    */
   @Tag("PublishedHeap")
-  public record Heap(long oid, long fileNode, boolean isAttached, String rowFilter) {}
+  public record Heap(
+      long oid,
+      long fileNode,
+      boolean isAttached,
+      String rowFilter,
+      String attachment,
+      long persistenceVersion,
+      boolean isLogged) {}
 
   /**
    * Returns this definition as an earlier one of {@code successor}, whose columns correspond by

@@ -38,6 +38,9 @@ final class ChangeApplier {
   private final Map<Long, PendingChanges> changesByRelationId = new TreeMap<>();
   private long bufferedBytes;
 
+  /** The OID of the last Relation message if no change has followed it, or 0. */
+  private long describedOid;
+
   /** {@code fieldIndexes} has the index in a source tuple of each local column, or -1. */
   private record Layout(
       Long relationId, int[] fieldIndexes, List<Integer> keyOrdinals, BitSet notNullOrdinals) {}
@@ -64,11 +67,16 @@ final class ChangeApplier {
   void describeRelation(SourceMessage.Relation relation, long commitLsn) {
     relationsByOid.put(relation.oid(), relation);
     layoutsByOid.remove(relation.oid());
+    describedOid = relation.oid();
     // A partition is described even if its changes name its root.
     var _ = findLayout(relation.oid(), commitLsn);
   }
 
   void addChange(SourceMessage.RowChange change, int byteCount, long commitLsn) {
+    if (describedOid != 0) {
+      schema.requireSameTable(change.oid(), describedOid);
+      describedOid = 0;
+    }
     Layout layout = findLayout(change.oid(), commitLsn).orElse(null);
     if (layout == null) {
       return;
@@ -110,6 +118,7 @@ final class ChangeApplier {
   }
 
   void truncateTables(List<Long> oids, long commitLsn) {
+    describedOid = 0;
     for (long relationId :
         oids.stream()
             .flatMap(oid -> findLayout(oid, commitLsn).stream())

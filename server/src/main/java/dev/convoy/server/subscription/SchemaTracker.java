@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Follows the source's schema changes, which its stream omits. The source's catalog is ahead of the
@@ -174,6 +175,17 @@ final class SchemaTracker {
     return requireNonNull(tables.get(relationId)).source();
   }
 
+  /** Requests a copy unless both OIDs belong to the same followed table, or to none. */
+  void requireSameTable(long rootOid, long partitionOid) {
+    Optional<Long> rootId = findRelationId(rootOid);
+    Optional<Long> partitionId = findRelationId(partitionOid);
+    if (!rootId.equals(partitionId)) {
+      throw new CopyRequiredException(
+          Stream.concat(rootId.stream(), partitionId.stream()).collect(Collectors.toSet()),
+          "a table was temporarily a partition");
+    }
+  }
+
   /** Requests a copy unless truncating {@code oids} empties the table. */
   void requireWholeTable(long relationId, List<Long> oids) {
     if (!oids.contains(getSource(relationId).oid())
@@ -252,6 +264,13 @@ final class SchemaTracker {
               + previous.getLabel()
               + " was dropped or removed from the publication; to continue, run ALTER SUBSCRIPTION ... REFRESH PUBLICATION");
     }
+    if (!current.heaps().stream().allMatch(PublishedTable.Heap::isLogged)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "source table "
+              + current.getLabel()
+              + " has an unlogged or foreign partition, whose changes are not published; detach it or run ALTER TABLE ... SET LOGGED, and then ALTER SUBSCRIPTION ... ENABLE");
+    }
     return current;
   }
 
@@ -271,14 +290,24 @@ final class SchemaTracker {
       return Optional.of("a partition was attached, detached or dropped");
     }
     // The first file of a relation is named after its OID.
-    boolean isRewritten =
-        heaps.entriesDiffering().values().stream()
-                .anyMatch(
-                    heap ->
-                        requireNonNull(heap.leftValue()).fileNode()
-                            != requireNonNull(heap.rightValue()).fileNode())
-            || heaps.entriesOnlyOnRight().values().stream()
-                .anyMatch(heap -> heap.fileNode() != heap.oid());
+    if (heaps.entriesOnlyOnRight().values().stream()
+        .anyMatch(heap -> heap.fileNode() != heap.oid())) {
+      return Optional.of("a new partition was rewritten");
+    }
+    boolean isRewritten = false;
+    for (var difference : heaps.entriesDiffering().values()) {
+      PublishedTable.Heap oldHeap = requireNonNull(difference.leftValue());
+      PublishedTable.Heap newHeap = requireNonNull(difference.rightValue());
+      if (!oldHeap.attachment().equals(newHeap.attachment())) {
+        return Optional.of("a partition was detached and attached again");
+      }
+      if (oldHeap.fileNode() != newHeap.fileNode()) {
+        if (oldHeap.persistenceVersion() != newHeap.persistenceVersion()) {
+          return Optional.of("it was rewritten, and may have been unlogged");
+        }
+        isRewritten = true;
+      }
+    }
     if (isRewritten && current.isPublishedViaRoot()) {
       return Optional.of("a partition may have been truncated");
     }

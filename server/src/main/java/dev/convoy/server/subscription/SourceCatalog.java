@@ -16,7 +16,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   /** Gives each published partition the topmost ancestor through which it is published. */
   private static final String PUBLISHED =
       """
-      WITH member AS (
+      WITH RECURSIVE member AS (
         SELECT p.oid AS pubid, p.xmin AS pubxmin, puballtables, c.oid AS relid, attnames, rowfilter
         FROM pg_publication_tables t JOIN pg_publication p USING (pubname)
         JOIN pg_namespace n ON nspname = schemaname
@@ -24,22 +24,26 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
         WHERE pubname = ANY (?::text[])),
       published AS (
         SELECT DISTINCT ON (pubid, m.relid) m.relid, c.oid AS root, attnames, rowfilter,
-          concat_ws(':', pubid, pubxmin, r.oid, s.oid) AS membership
+          concat_ws(':', pubid, pubxmin, r.oid, s.oid, (
+            SELECT d.xmin FROM pg_depend d
+            WHERE classid = 'pg_class'::regclass AND objid = c.oid AND objsubid = 0 AND r.oid IS NULL
+              AND refclassid = 'pg_namespace'::regclass AND refobjid = pnnspid LIMIT 1)) AS membership
         FROM member m LEFT JOIN LATERAL pg_partition_ancestors(m.relid) WITH ORDINALITY a (relid, height) ON true
         JOIN pg_class c ON c.oid = coalesce(a.relid, m.relid)
         LEFT JOIN pg_publication_rel r ON prpubid = pubid AND prrelid = c.oid
         LEFT JOIN pg_publication_namespace s ON pnpubid = pubid AND pnnspid = relnamespace
         WHERE puballtables OR r.oid IS NOT NULL OR s.oid IS NOT NULL
         ORDER BY pubid, m.relid, height DESC),
+      descendant (root, oid, path, attachment) AS (
+        SELECT DISTINCT root, root, ARRAY[root], '' FROM published UNION ALL
+        SELECT root, inhrelid, path || inhrelid, concat(attachment, ':', i.xmin)
+        FROM descendant d JOIN pg_inherits i ON inhparent = d.oid AND NOT inhdetachpending
+        JOIN pg_class c ON c.oid = inhrelid AND relispartition),
       heap AS (
-        SELECT root, c.oid, string_agg(DISTINCT coalesce(rowfilter, 'true'), ' OR ') AS rowfilter
-        FROM published p LEFT JOIN LATERAL (
-          WITH RECURSIVE tree (oid) AS (
-            SELECT p.relid UNION ALL
-            SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid
-            JOIN pg_class c ON c.oid = inhrelid AND relispartition)
-          TABLE tree) t ON true
-        JOIN pg_class c ON c.oid = t.oid AND relkind = 'r' GROUP BY 1, 2)
+        SELECT d.*, string_agg(DISTINCT coalesce(rowfilter, 'true'), ' OR ') FILTER (WHERE relid IS NOT NULL) AS rowfilter
+        FROM descendant d JOIN pg_class c ON c.oid = d.oid AND relkind <> 'p'
+        CROSS JOIN unnest(path) ancestor LEFT JOIN published p ON relid = ancestor AND p.root = d.root
+        GROUP BY 1, 2, 3, 4)
       """;
 
   /** A column list can name a generated column from version 18 on. */
@@ -63,13 +67,20 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
       ORDER BY attnum
       """;
 
-  /** ATTACH PARTITION updates the user columns' rows, but not those of the system columns. */
+  /**
+   * ATTACH PARTITION updates the user columns' rows, but not those of the system columns. SET
+   * UNLOGGED replaces the TOAST table, unlike TRUNCATE and VACUUM FULL, and is refused for a table
+   * that a publication names.
+   */
   private static final String HEAPS =
       """
-      SELECT root, oid, relfilenode, NOT EXISTS (
+      SELECT root, oid, relfilenode, EXISTS (SELECT FROM unnest(path[2:]) ancestor WHERE NOT EXISTS (
           SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
-          WHERE attrelid = c.oid AND u.attnum > 0 AND s.attnum = -1 AND u.xmin = s.xmin AND u.cmin = s.cmin),
-        rowfilter
+          WHERE attrelid = ancestor AND u.attnum > 0 AND s.attnum = -1 AND u.xmin = s.xmin AND u.cmin = s.cmin OFFSET 0)),
+        coalesce(rowfilter, 'true'), attachment,
+        CASE WHEN oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid IN (SELECT pubid FROM member)) THEN 0
+          ELSE coalesce(nullif(reltoastrelid, 0), relfilenode) END,
+        relkind = 'r' AND relpersistence = 'p'
       FROM heap JOIN pg_class c USING (oid) ORDER BY oid
       """;
 
@@ -132,7 +143,13 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
             HEAPS,
             row ->
                 new PublishedTable.Heap(
-                    row.getLong(2), row.getLong(3), row.getBoolean(4), row.getString(5)));
+                    row.getLong(2),
+                    row.getLong(3),
+                    row.getBoolean(4),
+                    row.getString(5),
+                    row.getString(6),
+                    row.getLong(7),
+                    row.getBoolean(8)));
     if (heaps.values().stream().map(PublishedTable.Heap::oid).distinct().count() < heaps.size()) {
       throw SqlException.createUnsupported(
           "subscribing to a partition and to its parent through different publications");
@@ -219,6 +236,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
           SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree)
         SELECT coalesce(sum(hashtextextended(version, 0)), 0) FROM (
           SELECT concat(oid, ':', xmin) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))
+          UNION ALL SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (ARRAY(TABLE tree))
           UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root))
           UNION ALL SELECT xmin::text FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE root))
           UNION ALL SELECT xmin::text FROM pg_publication

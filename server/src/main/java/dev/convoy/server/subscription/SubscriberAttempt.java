@@ -144,6 +144,7 @@ record SubscriberAttempt(
       while (cursor.getLsn() < endLsn) {
         cursor.applyTransaction(endLsn, POLL_TIMEOUT, () -> sampleSource(stream, sampleAge));
       }
+      var _ = cursor.getApplier().getSchema().checkDefinitions(endLsn);
       cursor.getApplier().writeChanges();
     }
   }
