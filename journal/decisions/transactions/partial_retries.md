@@ -14,7 +14,7 @@ so 64 open ones have two conflicts each. Admission let every waiter pass after 2
 | `LocalWrite` advances the snapshot, and repeats the lookup for the rows that no shard has accepted | An accepted row is locked and unchanged. Rows without a write are repeated too, so the result is that of the later snapshot. |
 | The rollback on a rejecting shard does not delay the repetition | It only guards against a delayed duplicate. |
 | `WriteAdmission` has a limit for each node and table, which follows the share of time lost to conflicts | It needs no knowledge of the hardware. Below 1 it is a duty cycle, for gateways with one connection each. |
-| The limit doubles when no admitted transaction ends | Idle holders must not stop other writers. |
+| One more passes while all admitted ones are idle or long blocked | Idle holders must not stop other writers. |
 | A blocked prepare waits on the leader by the holder's id | Each poll had carried the payload and searched its rows. |
 | When the holder ends, the rows are repeated at once | Sending the old prepare cost a round only to learn of the conflict. |
 
@@ -31,6 +31,14 @@ Indicative only: form `batch`, 64 connections, 40,000 rows a second offered, 1,0
 | Partial retries and admission (b07e8621) | 0.01 | 29.6 | 96 |
 
 Without overload, virtual threads took 82 to 90 µs in both builds. The changes were not measured apart.
+
+## What failed
+
+The first version started at 8 for each node, and doubled its limit whenever no transaction had ended for a while. It could not tell slow from idle. On cold nodes of two cores with 20,000 shipments a day,
+where almost half of all pairs of batches conflict, it admitted 58 transactions and committed 150 rows a second for minutes. Deadlock probes then took 35% of the CPU.
+
+A limit that stayed at 8 through calm periods was also too high: a sudden overload on that data gave 4.9 retries for each commit. The limit now starts at 3, and grows only to twice what is used.
+Under overload it settles near 1 on that data, within 7 s of a cold start.
 
 ## Bugs found
 

@@ -295,7 +295,7 @@ final class GatewayTransaction implements Transaction {
         || writes.getShardMapVersion() != null) {
       return false;
     }
-    permit = gateway.getWriteAdmission(tableId).acquirePermit(cancellationCheck);
+    permit = gateway.getWriteAdmission(tableId).acquirePermit(waits, cancellationCheck);
     waits.startAttempt();
     return permit.isDelayed();
   }
@@ -409,7 +409,7 @@ final class GatewayTransaction implements Transaction {
     if (!context.isClosed()) {
       context.close();
       if (permit != null) {
-        permit.release(context.getLockWaits().getConflictNanos());
+        permit.release();
       }
       writes.close();
       try {

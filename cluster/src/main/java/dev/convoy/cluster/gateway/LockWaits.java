@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The waits of one transaction for rows and tables, and their timeout. Thread-safe. */
-final class LockWaits {
+final class LockWaits implements WriteAdmission.Activity {
   /** The current waits, by the object that waits. */
   private final Map<Object, LockStatus.Wait> waits = new HashMap<>();
 
@@ -84,9 +84,13 @@ final class LockWaits {
     isRepeatingRows = hasConflict;
   }
 
-  synchronized long getConflictNanos() {
-    return totalNanos + retryNanos;
-  }
+  @Override
+public synchronized long getConflictNanos() { return totalNanos + retryNanos + getCurrentWaitNanos(); }
+
+@Override
+public synchronized long getStalledNanos() { return canRestart() ? getCurrentWaitNanos() : System.nanoTime() - totalNanos - attemptStartNanos; }
+
+private long getCurrentWaitNanos() { long now = System.nanoTime(); return waits.isEmpty() ? 0 : Math.min(now - firstWaitNanos, now - lastEndNanos); }
 
   /** Returns the first statement whose row locks a restart would release. */
   int getRestartStatement() {

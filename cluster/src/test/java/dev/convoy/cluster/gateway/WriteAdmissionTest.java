@@ -27,32 +27,55 @@ final class WriteAdmissionTest {
           });
   private final List<WriteAdmission.Permit> permits = new ArrayList<>();
 
-  @Test
-  void lowersTheLimitDuringLongConflictsAndThenRaisesIt() {
+  private final FakeActivity activity = new FakeActivity();
+
+private static final class FakeActivity implements WriteAdmission.Activity {
+long conflictNanos;
+long stalledNanos;
+
+@Override public long getConflictNanos() { return conflictNanos; }
+
+@Override public long getStalledNanos() { return stalledNanos; }
+}
+
+@Test void lowersTheLimitDuringLongConflictsAndThenRaisesIt() {
     int initialCount = runTransactions(0.9);
-    assertThat(runTransactions(0.9)).isLessThan(initialCount / 2);
+    assertThat(runTransactions(0.9)).isLessThan(initialCount);
     assertThat(IntStream.range(0, 15).map(_ -> runTransactions(0)).max().orElseThrow())
         .isGreaterThan(initialCount);
   }
 
   @Test
   void pausesASingleWriterThatMostlyWaits() {
-    assertThat(IntStream.range(0, 10).map(_ -> runTransactions(1))).contains(0);
+    assertThat(IntStream.range(0, 15).map(_ -> runTransactions(1))).contains(0);
     nanos.addAndGet(DURATION_NANOS);
     assertThat(runTransactions(1)).isOne();
   }
 
   @Test
-  void admitsMoreTransactionsBesideIdleOnes() {
-    int initialCount = acquireAllPermits();
-    nanos.addAndGet(DURATION_NANOS);
-    assertThat(acquireAllPermits()).isEqualTo(2 * initialCount);
-  }
+  void admitsNoTransactionBesideSlowOnesThatConflict() {
+int initialCount = acquireAllPermits();
+activity.conflictNanos = nanos.addAndGet(20 * DURATION_NANOS);
+assertThat(acquireAllPermits()).isEqualTo(initialCount); }
+
+@Test
+void admitsOneTransactionBesideStalledOnes() {
+int initialCount = acquireAllPermits();
+activity.stalledNanos = nanos.addAndGet(DURATION_NANOS);
+permits.add(admission.acquirePermit(new FakeActivity(), () -> {}));
+assertThat(acquireAllPermits()).isEqualTo(initialCount + 1); }
+
+@Test
+void doesNotCountLongTransactions() {
+int initialCount = acquireAllPermits();
+nanos.addAndGet(2 * DURATION_NANOS);
+assertThat(acquireAllPermits()).isEqualTo(2 * initialCount); }
 
   private int runTransactions(double conflictFraction) {
     int count = acquireAllPermits();
     nanos.addAndGet(count == 0 ? 0 : DURATION_NANOS);
-    permits.forEach(permit -> permit.release((long) (conflictFraction * DURATION_NANOS)));
+    activity.conflictNanos = (long) (conflictFraction * DURATION_NANOS);
+permits.forEach(WriteAdmission.Permit::release);
     permits.clear();
     return count;
   }
@@ -61,9 +84,7 @@ final class WriteAdmissionTest {
     try {
       while (true) {
         permits.add(
-            admission.acquirePermit(
-                () -> {
-                  throw new CancellationException();
+            admission.acquirePermit(activity, () -> { throw new CancellationException();
                 }));
       }
     } catch (CancellationException _) {
