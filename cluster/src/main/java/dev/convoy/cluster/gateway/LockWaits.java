@@ -85,12 +85,21 @@ final class LockWaits implements WriteAdmission.Activity {
   }
 
   @Override
-public synchronized long getConflictNanos() { return totalNanos + retryNanos + getCurrentWaitNanos(); }
+  public synchronized long getConflictNanos() {
+    return totalNanos + retryNanos + getCurrentWaitNanos();
+  }
 
-@Override
-public synchronized long getStalledNanos() { return canRestart() ? getCurrentWaitNanos() : System.nanoTime() - totalNanos - attemptStartNanos; }
+  @Override
+  public synchronized long getStalledNanos() {
+    return canRestart()
+        ? getCurrentWaitNanos()
+        : System.nanoTime() - totalNanos - attemptStartNanos;
+  }
 
-private long getCurrentWaitNanos() { long now = System.nanoTime(); return waits.isEmpty() ? 0 : Math.min(now - firstWaitNanos, now - lastEndNanos); }
+  private long getCurrentWaitNanos() {
+    long now = System.nanoTime();
+    return waits.isEmpty() ? 0 : Math.min(now - firstWaitNanos, now - lastEndNanos);
+  }
 
   /** Returns the first statement whose row locks a restart would release. */
   int getRestartStatement() {

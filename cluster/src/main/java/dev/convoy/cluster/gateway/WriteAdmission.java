@@ -1,11 +1,11 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -24,10 +24,10 @@ final class WriteAdmission {
 
   private static final double GAIN = 0.3;
   private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
-private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
-/** A transaction that has run for this long, apart from conflicts, no longer counts. */
-private static final long LONG_TRANSACTION_NANOS = Duration.ofSeconds(5).toNanos();
+  /** A transaction that has run for this long, apart from conflicts, no longer counts. */
+  private static final long LONG_TRANSACTION_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -42,22 +42,23 @@ private static final long LONG_TRANSACTION_NANOS = Duration.ofSeconds(5).toNanos
   private long lastProgressNanos;
 
   /** What the admission observes of a transaction. */
-interface Activity {
-/** Returns the time that lock waits and repeated attempts have taken so far. */
-long getConflictNanos();
+  interface Activity {
+    /** Returns the time that lock waits and repeated attempts have taken so far. */
+    long getConflictNanos();
 
-/** Returns for how long the transaction has been idle or in its current lock wait, or 0. */
-long getStalledNanos();
-}
+    /** Returns for how long the transaction has been idle or in its current lock wait, or 0. */
+    long getStalledNanos();
+  }
 
-/** The admission of one transaction. */
+  /** The admission of one transaction. */
   final class Permit {
     private final long startNanos = ticker.read();
     private final boolean isDelayed;
 
     private final Activity activity;
 
-private Permit(Activity activity, boolean isDelayed) { this.activity = activity;
+    private Permit(Activity activity, boolean isDelayed) {
+      this.activity = activity;
       this.isDelayed = isDelayed;
     }
 
@@ -65,9 +66,13 @@ private Permit(Activity activity, boolean isDelayed) { this.activity = activity;
       return isDelayed;
     }
 
-    void release() { recordRelease(this); }
+    void release() {
+      recordRelease(this);
+    }
 
-private long getDurationNanos() { return Math.max(1, ticker.read() - startNanos); }
+    private long getDurationNanos() {
+      return Math.max(1, ticker.read() - startNanos);
+    }
   }
 
   WriteAdmission(Ticker ticker) {
@@ -83,8 +88,9 @@ private long getDurationNanos() { return Math.max(1, ticker.read() - startNanos)
     try {
       for (boolean isDelayed = false; ; isDelayed = true) {
         Permit permit = new Permit(activity, isDelayed);
-long delayNanos = admitOrComputeDelay(permit);
-if (delayNanos == 0) { return permit;
+        long delayNanos = admitOrComputeDelay(permit);
+        if (delayNanos == 0) {
+          return permit;
         }
         LockSupport.parkNanos(Math.min(delayNanos, POLL_NANOS));
         cancellationCheck.run();
@@ -102,20 +108,27 @@ if (delayNanos == 0) { return permit;
     if (!waiters.getFirst().equals(Thread.currentThread())) {
       return POLL_NANOS;
     }
-    permits.removeIf(other -> other.getDurationNanos() - other.activity.getConflictNanos() > LONG_TRANSACTION_NANOS);
-// Beside an idle holder and its waiters, the other transactions run one at a time.
-long stallNanos = Math.max(STALL_NANOS, (long) (3 * meanDurationNanos));
-if (permits.size() >= limit && permits.stream().anyMatch(other -> other.activity.getStalledNanos() < stallNanos)) { return POLL_NANOS; }
-long pauseNanos = Math.min(MAX_PAUSE_NANOS, (long) (meanDurationNanos * (1 / limit - 1)));
-long delayNanos = lastProgressNanos + pauseNanos - ticker.read();
-if (delayNanos > 0) { return delayNanos; }
-permits.add(permit);
+    permits.removeIf(
+        other ->
+            other.getDurationNanos() - other.activity.getConflictNanos() > LONG_TRANSACTION_NANOS);
+    // Beside an idle holder and its waiters, the other transactions run one at a time.
+    long stallNanos = Math.max(STALL_NANOS, (long) (3 * meanDurationNanos));
+    if (permits.size() >= limit
+        && permits.stream().anyMatch(other -> other.activity.getStalledNanos() < stallNanos)) {
+      return POLL_NANOS;
+    }
+    long pauseNanos = Math.min(MAX_PAUSE_NANOS, (long) (meanDurationNanos * (1 / limit - 1)));
+    long delayNanos = lastProgressNanos + pauseNanos - ticker.read();
+    if (delayNanos > 0) {
+      return delayNanos;
+    }
+    permits.add(permit);
     lastProgressNanos = ticker.read();
     return 0;
   }
 
   private synchronized void recordRelease(Permit permit) {
-long durationNanos = permit.getDurationNanos();
+    long durationNanos = permit.getDurationNanos();
     double target = limit > 1 ? TARGET_CONFLICT_FRACTION : PAUSING_CONFLICT_FRACTION;
     double fraction = Math.min(1, (double) permit.activity.getConflictNanos() / durationNanos);
     limit =

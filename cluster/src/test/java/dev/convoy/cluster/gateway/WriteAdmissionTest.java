@@ -29,16 +29,23 @@ final class WriteAdmissionTest {
 
   private final FakeActivity activity = new FakeActivity();
 
-private static final class FakeActivity implements WriteAdmission.Activity {
-long conflictNanos;
-long stalledNanos;
+  private static final class FakeActivity implements WriteAdmission.Activity {
+    long conflictNanos;
+    long stalledNanos;
 
-@Override public long getConflictNanos() { return conflictNanos; }
+    @Override
+    public long getConflictNanos() {
+      return conflictNanos;
+    }
 
-@Override public long getStalledNanos() { return stalledNanos; }
-}
+    @Override
+    public long getStalledNanos() {
+      return stalledNanos;
+    }
+  }
 
-@Test void lowersTheLimitDuringLongConflictsAndThenRaisesIt() {
+  @Test
+  void lowersTheLimitDuringLongConflictsAndThenRaisesIt() {
     int initialCount = runTransactions(0.9);
     assertThat(runTransactions(0.9)).isLessThan(initialCount);
     assertThat(IntStream.range(0, 15).map(_ -> runTransactions(0)).max().orElseThrow())
@@ -54,28 +61,31 @@ long stalledNanos;
 
   @Test
   void admitsNoTransactionBesideSlowOnesThatConflict() {
-int initialCount = acquireAllPermits();
-activity.conflictNanos = nanos.addAndGet(20 * DURATION_NANOS);
-assertThat(acquireAllPermits()).isEqualTo(initialCount); }
+    int initialCount = acquireAllPermits();
+    activity.conflictNanos = nanos.addAndGet(20 * DURATION_NANOS);
+    assertThat(acquireAllPermits()).isEqualTo(initialCount);
+  }
 
-@Test
-void admitsOneTransactionBesideStalledOnes() {
-int initialCount = acquireAllPermits();
-activity.stalledNanos = nanos.addAndGet(DURATION_NANOS);
-permits.add(admission.acquirePermit(new FakeActivity(), () -> {}));
-assertThat(acquireAllPermits()).isEqualTo(initialCount + 1); }
+  @Test
+  void admitsOneTransactionBesideStalledOnes() {
+    int initialCount = acquireAllPermits();
+    activity.stalledNanos = nanos.addAndGet(DURATION_NANOS);
+    permits.add(admission.acquirePermit(new FakeActivity(), () -> {}));
+    assertThat(acquireAllPermits()).isEqualTo(initialCount + 1);
+  }
 
-@Test
-void doesNotCountLongTransactions() {
-int initialCount = acquireAllPermits();
-nanos.addAndGet(2 * DURATION_NANOS);
-assertThat(acquireAllPermits()).isEqualTo(2 * initialCount); }
+  @Test
+  void doesNotCountLongTransactions() {
+    int initialCount = acquireAllPermits();
+    nanos.addAndGet(2 * DURATION_NANOS);
+    assertThat(acquireAllPermits()).isEqualTo(2 * initialCount);
+  }
 
   private int runTransactions(double conflictFraction) {
     int count = acquireAllPermits();
     nanos.addAndGet(count == 0 ? 0 : DURATION_NANOS);
     activity.conflictNanos = (long) (conflictFraction * DURATION_NANOS);
-permits.forEach(WriteAdmission.Permit::release);
+    permits.forEach(WriteAdmission.Permit::release);
     permits.clear();
     return count;
   }
@@ -84,7 +94,10 @@ permits.forEach(WriteAdmission.Permit::release);
     try {
       while (true) {
         permits.add(
-            admission.acquirePermit(activity, () -> { throw new CancellationException();
+            admission.acquirePermit(
+                activity,
+                () -> {
+                  throw new CancellationException();
                 }));
       }
     } catch (CancellationException _) {
