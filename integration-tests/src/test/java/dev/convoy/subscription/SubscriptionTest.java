@@ -298,31 +298,46 @@ class SubscriptionTest {
   }
 
   @Test
-void refusesChangesThroughColumnTypes() throws SQLException {
-  source.execute("CREATE TYPE stage AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE TABLE t (id int PRIMARY KEY, stage stage, tags tag[], amount int); INSERT INTO t VALUES (1, 'open', '{red}', 2)");
-  convoy.execute("CREATE SCHEMA " + name + "; CREATE TYPE stage AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE DOMAIN quantity AS int; CREATE TYPE unused AS ENUM ('a')");
-  convoy.execute("CREATE TABLE t (id int PRIMARY KEY, stage stage, tags tag[], amount quantity)");
-  createSubscription("TABLE t");
-  for (String sql : List.of("ALTER TYPE stage RENAME VALUE 'open' TO 'closed'", "ALTER TYPE tag ADD VALUE 'blue'", "DROP TYPE stage CASCADE", "DROP TYPE tag CASCADE", "DROP DOMAIN quantity CASCADE")) {
-    convoy.assertFails("55000", sql);
+  void refusesChangesThroughColumnTypes() throws SQLException {
+    source.execute(
+        "CREATE TYPE stage AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE TABLE t (id int PRIMARY KEY, stage stage, tags tag[], amount int); INSERT INTO t VALUES (1, 'open', '{red}', 2)");
+    convoy.execute(
+        "CREATE SCHEMA "
+            + name
+            + "; CREATE TYPE stage AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE DOMAIN quantity AS int; CREATE TYPE unused AS ENUM ('a')");
+    convoy.execute("CREATE TABLE t (id int PRIMARY KEY, stage stage, tags tag[], amount quantity)");
+    createSubscription("TABLE t");
+    for (String sql :
+        List.of(
+            "ALTER TYPE stage RENAME VALUE 'open' TO 'closed'",
+            "ALTER TYPE tag ADD VALUE 'blue'",
+            "DROP TYPE stage CASCADE",
+            "DROP TYPE tag CASCADE",
+            "DROP DOMAIN quantity CASCADE")) {
+      convoy.assertFails("55000", sql);
+    }
+    convoy.execute("ALTER TYPE unused RENAME VALUE 'a' TO 'b'; DROP TYPE unused");
+    assertChangeArrives("UPDATE t SET amount = 3", "TABLE t");
   }
-  convoy.execute("ALTER TYPE unused RENAME VALUE 'a' TO 'b'; DROP TYPE unused");
-  assertChangeArrives("UPDATE t SET amount = 3", "TABLE t");
-}
 
-@Test
-void waitsForAsynchronousCommit() throws SQLException {
-  source.execute("CREATE TABLE t (id int PRIMARY KEY)");
-  createSubscription();
-  source.execute("SET synchronous_commit = off");
-  convoy.execute("SET statement_timeout = '60s'");
-  for (int id = 1; id <= 3; id++) {
-    source.execute("INSERT INTO t VALUES (" + id + ")");
-    convoy.execute("WAIT FOR SUBSCRIPTION %s LSN '%s'".formatted(name, source.queryValue("SELECT pg_logical_emit_message(true, 'convoy', '')"))); assertThat(convoy.queryValue("SELECT count(*) FROM t")).isEqualTo("" + id);
+  @Test
+  void waitsForAsynchronousCommit() throws SQLException {
+    source.execute("CREATE TABLE t (id int PRIMARY KEY)");
+    createSubscription();
+    source.execute("SET synchronous_commit = off");
+    convoy.execute("SET statement_timeout = '60s'");
+    for (int id = 1; id <= 3; id++) {
+      source.execute("INSERT INTO t VALUES (" + id + ")");
+      convoy.execute(
+          "WAIT FOR SUBSCRIPTION %s LSN '%s'"
+              .formatted(
+                  name, source.queryValue("SELECT pg_logical_emit_message(true, 'convoy', '')")));
+      assertThat(convoy.queryValue("SELECT count(*) FROM t")).isEqualTo("" + id);
+    }
   }
-}
 
-@Test void appliesLargeTransaction() throws SQLException {
+  @Test
+  void appliesLargeTransaction() throws SQLException {
     source.execute("CREATE TABLE t (id int PRIMARY KEY, note text)");
     createSubscription();
     assertChangeArrives(

@@ -1,18 +1,20 @@
 package dev.convoy.server.statement;
-import dev.convoy.plan.catalog.RelationDescriptor;
-import java.util.Objects;
-import dev.convoy.plan.catalog.ColumnDescriptor;
-import dev.convoy.types.EnumType;
-import dev.convoy.plan.catalog.EnumDescriptor;
 
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.EnumDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.EnumType;
 import java.util.List;
+import java.util.Objects;
 
-/** Refuses a client's change of the rows or columns of a subscribed table, also through their types. */
+/**
+ * Refuses a client's change of the rows or columns of a subscribed table, also through their types.
+ */
 record SubscribedTableGuard(StatementContext context) {
   void checkChanges(BoundStatement bound) {
     CatalogContents contents = context.snapshot().getContents();
@@ -37,20 +39,29 @@ record SubscribedTableGuard(StatementContext context) {
                 .findRelationOfTable(table.tableId())
                 .ifPresent(relation -> SubscribedTable.requireWritable(contents, relation)));
     if (bound instanceof BoundStatement.Drop drop) {
- drop.objects().forEach(object -> checkObject(contents, object));
-} else if (bound instanceof BoundStatement.Replace(EnumDescriptor type, _)) { checkObject(contents, type); }
-}
+      drop.objects().forEach(object -> checkObject(contents, object));
+    } else if (bound instanceof BoundStatement.Replace(EnumDescriptor type, _)) {
+      checkObject(contents, type);
+    }
+  }
 
-/** Raises 55000 if {@code object} is a subscribed table, or the type of one of its columns. */
-private static void checkObject(CatalogContents contents, RelationDescriptor object) {
-SubscribedTable.requireWritable(contents, object);
-if (object instanceof RelationDescriptor.TypeOrFunction) {
-for (long relationId : contents.getMap(CatalogMap.SUBSCRIBED_TABLES).keySet()) {
-  if (contents.findRelation(relationId).orElse(null) instanceof RelationDescriptor.Table table
-     && table.descriptor().columns().stream().anyMatch(column -> hasType(column, object.relationId()))) { SubscribedTable.requireWritable(contents, table); }
-} } }
+  /** Raises 55000 if {@code object} is a subscribed table, or the type of one of its columns. */
+  private static void checkObject(CatalogContents contents, RelationDescriptor object) {
+    SubscribedTable.requireWritable(contents, object);
+    if (object instanceof RelationDescriptor.TypeOrFunction) {
+      for (long relationId : contents.getMap(CatalogMap.SUBSCRIBED_TABLES).keySet()) {
+        if (contents.findRelation(relationId).orElse(null) instanceof RelationDescriptor.Table table
+            && table.descriptor().columns().stream()
+                .anyMatch(column -> hasType(column, object.relationId()))) {
+          SubscribedTable.requireWritable(contents, table);
+        }
+      }
+    }
+  }
 
-private static boolean hasType(ColumnDescriptor column, long typeId) {
-EnumType enumType = column.type().getScalarType().enumType();
-return (enumType != null && enumType.typeId() == typeId) || Objects.equals(column.domainId(), typeId); }
+  private static boolean hasType(ColumnDescriptor column, long typeId) {
+    EnumType enumType = column.type().getScalarType().enumType();
+    return (enumType != null && enumType.typeId() == typeId)
+        || Objects.equals(column.domainId(), typeId);
+  }
 }
