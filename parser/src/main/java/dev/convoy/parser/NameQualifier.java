@@ -7,6 +7,7 @@ import dev.convoy.types.SqlException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -17,7 +18,19 @@ import org.antlr.v4.runtime.ParserRuleContext;
  */
 public final class NameQualifier {
   private final Map<TypeName, String> typeNames = new HashMap<>();
-  private final Map<Term.FunctionCall, String> functionNames = new HashMap<>();
+
+  /** Equal calls can denote different functions, which their offsets distinguish. */
+  private final Map<Term.FunctionCall, Map<Integer, CallTarget>> callTargets = new HashMap<>();
+
+  /**
+   * The function that a call denotes.
+   *
+   * @param argumentCasts the parameter type for the index of each argument that has another type.
+   *     With these casts, no later overload is a better match.
+   */
+  public record CallTarget(String nameSql, Map<Integer, String> argumentCasts) {
+    public static final CallTarget BUILT_IN = new CallTarget("", Map.of());
+  }
 
   /** Replaces the code points from {@code start} to before {@code end}. */
   public record Edit(int start, int end, String text) {
@@ -30,20 +43,42 @@ public final class NameQualifier {
     typeNames.put(type, sql);
   }
 
-  public void addCall(Term.FunctionCall call, String nameSql) {
-    functionNames.put(call, nameSql);
+  public void addCall(Term.FunctionCall call, CallTarget target) {
+    callTargets
+        .computeIfAbsent(call, _ -> new LinkedHashMap<>())
+        .put(call.offset().index(), target);
+  }
+
+  /** Makes {@code copy}, which is not bound, denote the function of {@code original}. */
+  public void copyCall(Term.FunctionCall original, Term.FunctionCall copy) {
+    if (callTargets.containsKey(original)) {
+      addCall(copy, getTarget(original));
+    }
+  }
+
+  private CallTarget getTarget(Term.FunctionCall call) {
+    Map<Integer, CallTarget> targets = callTargets.get(call);
+    return targets == null
+        ? CallTarget.BUILT_IN
+        : targets.getOrDefault(call.offset().index(), targets.values().iterator().next());
   }
 
   /**
    * {@code sql} is a statement or an expression. The edits also normalize the spacing around each
-   * name.
+   * name. Of two insertions at one index, the later one precedes the other in the text.
    */
   public List<Edit> listEdits(String sql) {
-    if (typeNames.isEmpty() && functionNames.isEmpty()) {
+    if (typeNames.isEmpty() && callTargets.isEmpty()) {
       return List.of();
     }
     ParserRuleContext tree = parseTree(sql);
     List<Edit> edits = new ArrayList<>();
+    for (var call : QueryScopes.findNodes(tree, PostgresParser.FunctionCallContext.class)) {
+      CallTarget target = getTarget(new QueryBuilder().getTermBuilder().visitFunctionCall(call));
+      if (!target.equals(CallTarget.BUILT_IN)) {
+        addCallEdits(call, target, edits);
+      }
+    }
     for (var type : QueryScopes.findNodes(tree, PostgresParser.TypeNameContext.class)) {
       String text = typeNames.get(Lexemes.getTypeName(type));
       int end = type.getStop().getStopIndex() + 1;
@@ -66,15 +101,33 @@ public final class NameQualifier {
             edits, Edit.of(literal.literalType(), ""), new Edit(end, end, "::" + text));
       }
     }
-    for (var call : QueryScopes.findNodes(tree, PostgresParser.FunctionCallContext.class)) {
-      String text = functionNames.get(new QueryBuilder().getTermBuilder().visitFunctionCall(call));
-      if (text != null) {
-        edits.add(
-            new Edit(
-                call.getStart().getStartIndex(), call.open().getStart().getStartIndex(), text));
-      }
-    }
     return edits;
+  }
+
+  private static void addCallEdits(
+      PostgresParser.FunctionCallContext call, CallTarget target, List<Edit> edits) {
+    edits.add(
+        new Edit(
+            call.getStart().getStartIndex(),
+            call.open().getStart().getStartIndex(),
+            target.nameSql()));
+    List<PostgresParser.ExpressionContext> arguments = new ArrayList<>();
+    if (call.expressions() != null) {
+      arguments.addAll(call.expressions().expression());
+    }
+    if (call.namedArguments() != null) {
+      arguments.addAll(call.namedArguments().expression());
+    }
+    for (var cast : target.argumentCasts().entrySet()) {
+      ParserRuleContext argument = arguments.get(cast.getKey());
+      int start = argument.getStart().getStartIndex();
+      int end = argument.getStop().getStopIndex() + 1;
+      boolean isOneToken = argument.getStart().equals(argument.getStop());
+      if (!isOneToken) {
+        edits.add(new Edit(start, start, "("));
+      }
+      edits.add(new Edit(end, end, (isOneToken ? "::" : ")::") + cast.getValue()));
+    }
   }
 
   private static ParserRuleContext parseTree(String sql) {

@@ -461,7 +461,8 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
         buildOptionalTerm(context.expression()),
         over,
         call.schema(),
-        call.argumentNames());
+        call.argumentNames(),
+        call.offset());
   }
 
   @Override
@@ -483,7 +484,8 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
         Optional.ofNullable(Lexemes.findName(name.identifier()))
             .filter(schema -> !SchemaQualifiers.BUILT_IN_SCHEMAS.contains(schema))
             .orElse(null),
-        named == null ? List.of() : named.identifier().stream().map(Lexemes::getName).toList());
+        named == null ? List.of() : named.identifier().stream().map(Lexemes::getName).toList(),
+        new Term.TextOffset(context.getStart().getStartIndex()));
   }
 
   @Override

@@ -191,15 +191,31 @@ record FunctionBinder(BindingContext context) {
     }
     List<? extends RelationDescriptor> overloads =
         ObjectReferences.Name.of(function).listObjects(context.catalog);
-    if (overloads.size() > 1
-        && overloads.stream()
+    // Of the overloads that differ only in parameters with defaults, a stored call takes the
+    // oldest.
+    boolean capturesCalls =
+        context.catalog.listFunctions(renamed.functionName()).stream()
             .anyMatch(
-                overload -> !context.catalog.listDependentIds(overload.relationId()).isEmpty())) {
+                other ->
+                    other.schema().equals(renamed.schema())
+                        && other.relationId() > function.relationId()
+                        && (hasDefaults(other) || hasDefaults(function))
+                        && hasDependents(other));
+    if (capturesCalls
+        || (overloads.size() > 1 && overloads.stream().anyMatch(this::hasDependents))) {
       throw SqlException.createUnsupported(
           "renaming one overload of function "
               + function.functionName()
               + " while definitions call it");
     }
+  }
+
+  private static boolean hasDefaults(FunctionDescriptor function) {
+    return function.parameters().stream().anyMatch(parameter -> parameter.defaultSql() != null);
+  }
+
+  private boolean hasDependents(RelationDescriptor function) {
+    return !context.catalog.listDependentIds(function.relationId()).isEmpty();
   }
 
   private static SqlException createDuplicateFailure(FunctionDescriptor function) {

@@ -1,10 +1,12 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.NameQualifier.CallTarget;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -17,6 +19,9 @@ import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.function.SetFunctions;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +65,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     if (candidates.isEmpty() && mayBeBuiltIn) {
       return null;
     }
+    context.textNormalizer.recordCall(call, CallTarget.BUILT_IN);
     if (Set.copyOf(call.argumentNames()).size() < call.argumentNames().size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
@@ -85,7 +91,15 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
                                         context.catalog, function.parameters().get(index)))
                             .toList()))
             .toList();
-    candidates = exactMatches.isEmpty() ? candidates : exactMatches;
+    if (!exactMatches.isEmpty()) {
+      // A stored call had one exact match. Others differ in their defaults, and were created later.
+      candidates =
+          context.textNormalizer.isStoredText()
+              ? List.of(
+                  Collections.min(
+                      exactMatches, Comparator.comparingLong(FunctionDescriptor::relationId)))
+              : exactMatches;
+    }
     List<List<SqlType>> signatures =
         candidates.stream()
             .map(
@@ -110,7 +124,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
       return null;
     }
     FunctionDescriptor function = candidates.get(index);
-    context.textNormalizer.recordCall(call, function);
+    context.textNormalizer.recordCall(call, createTarget(context, function, call, argumentOids));
     context.recordUse(function);
     List<Integer> parameterIndexes = mapArguments(function, call);
     List<Expression> values = new ArrayList<>();
@@ -132,6 +146,24 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
               new UserTypes(context).addChecks(context.coerce(value, type), parameter)));
     }
     return new FunctionInvocation(function, values);
+  }
+
+  private static CallTarget createTarget(
+      BindingContext context,
+      FunctionDescriptor function,
+      Term.FunctionCall call,
+      List<Integer> argumentOids) {
+    List<Integer> parameterIndexes = mapArguments(function, call);
+    Map<Integer, String> casts = new HashMap<>();
+    for (int index = 0; index < parameterIndexes.size(); index++) {
+      ColumnDescriptor parameter = function.parameters().get(parameterIndexes.get(index));
+      if (argumentOids.get(index) != DomainDescriptor.getDeclaredOid(context.catalog, parameter)
+          || call.arguments().get(index) instanceof Term.StringLiteral
+          || call.arguments().get(index) instanceof Term.NullLiteral) {
+        casts.put(index, ObjectReferences.formatDeclaredType(context.catalog, parameter));
+      }
+    }
+    return new CallTarget(ObjectReferences.Name.of(function).toSql(), casts);
   }
 
   /** Returns the index of the parameter of each argument; -1 for an unknown name. */

@@ -125,7 +125,8 @@ final class JsonCalls {
               call.filter(),
               call.over(),
               call.schema(),
-              call.argumentNames()));
+              call.argumentNames(),
+              call.offset()));
     }
     return formatObjectNames(expressions.bindTerm(term));
   }

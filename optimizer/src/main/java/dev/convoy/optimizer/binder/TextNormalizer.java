@@ -1,9 +1,9 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Streams;
 import dev.convoy.parser.NameQualifier;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
-import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceReferences;
@@ -16,10 +16,10 @@ import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -38,7 +38,12 @@ final class TextNormalizer {
           new EvaluationContext(
               "Asia/Kathmandu", Interval.MICROSECONDS_PER_DAY, Interval.MICROSECONDS_PER_DAY));
 
-  private record Repetition(Term.StringLiteral original, Term.StringLiteral copy) {}
+  private record Repetition(Term original, Term copy) {
+    <T> void forEachPair(Class<T> type, BiConsumer<T, T> action) {
+      Streams.forEachPair(
+          SyntaxTrees.streamNodes(original, type), SyntaxTrees.streamNodes(copy, type), action);
+    }
+  }
 
   private final EvaluationContext evaluation;
   private final List<Repetition> repetitions = new ArrayList<>();
@@ -62,10 +67,15 @@ final class TextNormalizer {
     binding.run();
     isRecording = false;
     for (Repetition repetition : repetitions) {
-      Constant value = replacements.get(repetition.original());
-      if (value != null && repetition.copy().start() < repetition.copy().end()) {
-        replacements.putIfAbsent(repetition.copy(), value);
-      }
+      repetition.forEachPair(Term.FunctionCall.class, names::copyCall);
+      repetition.forEachPair(
+          Term.StringLiteral.class,
+          (original, copy) -> {
+            Constant value = replacements.get(original);
+            if (value != null && copy.start() < copy.end()) {
+              replacements.putIfAbsent(copy, value);
+            }
+          });
     }
     List<NameQualifier.Edit> edits = new ArrayList<>(names.listEdits(sql));
     replacements.forEach(
@@ -96,10 +106,7 @@ final class TextNormalizer {
    */
   void recordRepetition(Term original, Term copy) {
     if (isRecording) {
-      Iterator<Term.StringLiteral> copies =
-          SyntaxTrees.streamNodes(copy, Term.StringLiteral.class).iterator();
-      SyntaxTrees.streamNodes(original, Term.StringLiteral.class)
-          .forEachOrdered(literal -> repetitions.add(new Repetition(literal, copies.next())));
+      repetitions.add(new Repetition(original, copy));
     }
   }
 
@@ -186,9 +193,9 @@ final class TextNormalizer {
     }
   }
 
-  void recordCall(Term.FunctionCall written, FunctionDescriptor function) {
+  void recordCall(Term.FunctionCall written, NameQualifier.CallTarget target) {
     if (isRecording) {
-      names.addCall(written, ObjectReferences.Name.of(function).toSql());
+      names.addCall(written, target);
     }
   }
 }

@@ -130,10 +130,35 @@ public sealed interface Term {
       @Nullable Term filter,
       @Nullable WindowDefinition over,
       @Nullable String schema,
-      List<String> argumentNames)
+      List<String> argumentNames,
+      TextOffset offset)
       implements Term {
     public FunctionCall(String name, List<Term> arguments) {
-      this(name, arguments, false, false, List.of(), false, null, null, null, List.of());
+      this(
+          name,
+          arguments,
+          false,
+          false,
+          List.of(),
+          false,
+          null,
+          null,
+          null,
+          List.of(),
+          new TextOffset(-1));
+    }
+  }
+
+  /** The index of a term's first code point, or -1. It does not affect the equality of terms. */
+  record TextOffset(int index) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof TextOffset;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
     }
   }
 }
