@@ -14,6 +14,7 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A key whose duplicates ON CONFLICT handles. {@code indexName} is null for the primary key. */
@@ -54,7 +55,20 @@ public record ConflictKey(@Nullable String indexName, List<Integer> ordinals) {
     if (hasTarget && keys.isEmpty()) {
       throw createMissingKeyFailure(target, name);
     }
+    if (hasTarget) {
+      keys.forEach(key -> key.reportReads(target));
+    }
     return keys;
+  }
+
+  /** A statement that names a key reads its columns. */
+  private void reportReads(TargetTable target) {
+    TableDescriptor table = target.descriptor();
+    IntConsumer listener =
+        target.context().readListener.findColumnListener(table.schema(), table.name(), null);
+    if (listener != null) {
+      ordinals.forEach(listener::accept);
+    }
   }
 
   private static SqlException createMissingKeyFailure(TargetTable target, @Nullable String name) {
