@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
@@ -409,6 +411,51 @@ class SubscriptionTest {
     alterSubscription(
         "CONNECTION 'postgresql://convoy@127.0.0.1:" + server.getPort() + "/postgres'");
     assertChangeArrives("INSERT INTO t VALUES (4)", "TABLE t");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO t VALUES (2), SELECT 1",
+    "SELECT pg_switch_wal(), INSERT INTO t VALUES (3)",
+    "INSERT INTO t VALUES (2), INSERT INTO t VALUES (3)"
+  })
+  void stopsAtRestoredSource(String lostSql, String newSql, @TempDir Path directory) throws Exception {
+    source.execute("CREATE TABLE t (id int)");
+    createSubscription();
+    assertChangeArrives("INSERT INTO t VALUES (1)");
+    restartSource("cp -a \"$1\" \"$2/data\"", directory);
+    alterSubscription("ENABLE");
+    assertChangeArrives(lostSql, "TABLE t");
+    restartSource("find \"$1\" -mindepth 1 -delete && cp -aT \"$2/data\" \"$1\"", directory);
+    source.execute(newSql);
+    source.execute("SELECT pg_switch_wal(); CHECKPOINT; SELECT pg_switch_wal()");
+    alterSubscription("ENABLE");
+    SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%restored%copy_all%'");
+    alterSubscription("REFRESH PUBLICATION WITH (copy_all = true)");
+    assertChangeArrives("INSERT INTO t VALUES (4)", "TABLE t");
+  }
+
+  /** Runs {@code script} on the source's data directory and {@code directory} while it is down. */
+  private void restartSource(String script, Path directory) throws Exception {
+    alterSubscription("DISABLE");
+    source.close();
+    server.kill();
+    CommandResult.run(Map.of(), List.of("sh", "-c", script, "sh", server.getDirectory().toString(), directory.toString()))
+        .getCheckedOutput();
+    server.start();
+    source = new SqlClient(server.connect());
+    source.execute("SET search_path = " + name);
+  }
+
+  @Test
+  void followsToastedRowIntoRowFilter() throws SQLException {
+    source.execute(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, %s);
+        ALTER PUBLICATION %s SET TABLE t WHERE (id > 1)"""
+            .formatted(LONG_TEXT, name));
+    createSubscription();
+    assertChangeArrives("UPDATE t SET id = 2", "TABLE t");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.schema;
 
 import dev.convoy.types.Tag;
+import java.util.List;
 
 /**
  * How far a subscription has applied its source's log. Each commit of a subscriber compares and
@@ -9,11 +10,20 @@ import dev.convoy.types.Tag;
  * @param nodeId the node of the subscriber; 0 before the first has started
  * @param fencingToken rises with each start of a subscriber, so that no earlier one can commit
  * @param lsn the tables have exactly the transactions whose commit records start below it
- * @param commitTimeMillis the source's time of the last of those, or of the copy; 0 before the copy
+ * @param lastCommit the last of those
  */
 @Tag("SubscriptionPosition")
-public record SubscriptionPosition(int nodeId, long fencingToken, long lsn, long commitTimeMillis) {
-  public static final SubscriptionPosition INITIAL = new SubscriptionPosition(0, 0, 0, 0);
+public record SubscriptionPosition(int nodeId, long fencingToken, long lsn, Commit lastCommit) {
+  public static final SubscriptionPosition INITIAL = new SubscriptionPosition(0, 0, 0, new Commit(0, 0, List.of()));
+
+  /**
+   * Identifies a commit in the source's log, or the snapshot of a copy.
+   *
+   * @param lsn the start of the commit record, or the last LSN that the snapshot includes
+   * @param publicationNames those of the stream that had the commit; empty for a snapshot
+   */
+  @Tag("SubscriptionCommit")
+  public record Commit(long lsn, long timeMillis, List<String> publicationNames) {}
 
   /** Returns {@code lsn} as PostgreSQL prints it. */
   public static String formatLsn(long lsn) {

@@ -88,6 +88,9 @@ final class ChangeApplier {
     Tuple newRow =
         change.newRow() == null ? null : change.newRow().selectValues(layout.fieldIndexes());
     if (newRow != null) {
+      if (change.oldRow() == null && !newRow.isComplete()) {
+        throw schema.requestCopy(layout.relationId(), "a row has entered its row filter without its TOAST values");
+      }
       allowNulls(layout, newRow);
     }
     changesByRelationId

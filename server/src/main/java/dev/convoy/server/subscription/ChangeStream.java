@@ -29,6 +29,7 @@ final class ChangeStream implements AutoCloseable {
 
   private final SourceConnection connection;
   private final PGReplicationStream stream;
+  private final List<String> publicationNames;
   private final int processId;
   private final Thread reader;
   private final BlockingQueue<List<SizedMessage>> chunks =
@@ -40,16 +41,27 @@ final class ChangeStream implements AutoCloseable {
 
   record SizedMessage(SourceMessage message, int byteCount) {}
 
-  /** Starts with the first transaction that committed at or above {@code startLsn}. */
-  ChangeStream(ReplicationSlot slot, long startLsn) {
-    slot.requireChangesFrom(startLsn);
+  /** Starts with the first transaction that committed at or above {@code appliedLsn}, and confirms that LSN. */
+  ChangeStream(ReplicationSlot slot, long appliedLsn) {
+    this(slot, appliedLsn, appliedLsn, appliedLsn);
+  }
+
+  /** Starts at {@code startLsn} or the slot's LSN, whichever is higher, and confirms nothing. */
+  static ChangeStream openReplay(ReplicationSlot slot, long appliedLsn, long startLsn) {
+    return new ChangeStream(slot, appliedLsn, startLsn, 0);
+  }
+
+  private ChangeStream(ReplicationSlot slot, long appliedLsn, long startLsn, long confirmedLsn) {
+    this.confirmedLsn = confirmedLsn;
+    publicationNames = slot.source().publicationNames();
+    slot.requireChangesFrom(appliedLsn);
     slot.terminateReader();
     connection = SourceConnection.open(slot.source(), true);
     try {
       processId = connection.getDriverConnection().getBackendPID();
       // The driver escapes no option.
       String publications =
-          slot.source().publicationNames().stream()
+          publicationNames.stream()
               .map(SourceConnection::quoteName)
               .collect(Collectors.joining(","))
               .replace("'", "''");
@@ -68,14 +80,18 @@ final class ChangeStream implements AutoCloseable {
               .withAutomaticFlush(false)
               .start();
       // Only now can nobody else advance or replace the slot.
-      slot.requireChangesFrom(startLsn);
+      slot.requireChangesFrom(appliedLsn);
+ sendStatus();
     } catch (SQLException | RuntimeException cause) {
       connection.close();
       throw SourceConnection.convertFailure(cause);
     }
-    confirmedLsn = startLsn;
-    reader = Thread.ofPlatform().daemon().name("subscription-reader").start(this::runReader);
+    reader = Thread.ofPlatform().daemon().name("subscription-reader").start(() -> runReader(startLsn));
   }
+
+  List<String> getPublicationNames() {
+ return publicationNames;
+ }
 
   int getProcessId() {
     return processId;
@@ -106,17 +122,17 @@ final class ChangeStream implements AutoCloseable {
     return currentChunk.next();
   }
 
-  private void runReader() {
+  private void runReader(long startLsn) {
     try (connection) {
-      readMessages();
+      readMessages(startLsn);
     } catch (SQLException | InterruptedException | RuntimeException | VirtualMachineError cause) {
       failure = SourceConnection.convertFailure(cause);
     }
   }
 
-  private void readMessages() throws SQLException, InterruptedException {
+  private void readMessages(long startLsn) throws SQLException, InterruptedException {
     boolean isInTransaction = false;
-    long queuedLsn = confirmedLsn;
+    long queuedLsn = startLsn;
     while (!Thread.interrupted()) {
       List<SizedMessage> chunk = new ArrayList<>();
       int chunkBytes = 0;
@@ -159,12 +175,16 @@ final class ChangeStream implements AutoCloseable {
 
   private void sendStatusIfDue() throws SQLException {
     if (statusAge.elapsed().compareTo(STATUS_INTERVAL) >= 0) {
-      LogSequenceNumber lsn = LogSequenceNumber.valueOf(confirmedLsn);
+sendStatus();
+}
+}
+
+private void sendStatus() throws SQLException {
+ LogSequenceNumber lsn = LogSequenceNumber.valueOf(confirmedLsn);
       stream.setFlushedLSN(lsn);
       stream.setAppliedLSN(lsn);
       stream.forceUpdateStatus();
       statusAge.reset().start();
-    }
   }
 
   @Override

@@ -31,13 +31,13 @@ final class PositionWriter {
   void claimSubscription(int nodeId) {
     commitPosition(
         new SubscriptionPosition(
-            nodeId, position.fencingToken() + 1, position.lsn(), position.commitTimeMillis()),
+            nodeId, position.fencingToken() + 1, position.lsn(), position.lastCommit()),
         _ -> {});
   }
 
-  void commitLsn(long lsn, long commitTimeMillis) {
+  void commitLsn(long lsn, SubscriptionPosition.Commit lastCommit) {
     commitPosition(
-        new SubscriptionPosition(position.nodeId(), position.fencingToken(), lsn, commitTimeMillis),
+        new SubscriptionPosition(position.nodeId(), position.fencingToken(), lsn, lastCommit),
         _ -> {});
   }
 

@@ -29,6 +29,10 @@ record ReplicationSlot(SourceConnection connection, Subscription.Source source) 
         .findFirst();
   }
 
+  long readConfirmedLsn() {
+    return readState().map(State::confirmedLsn).orElse(0L);
+  }
+
   boolean isPresent() {
     return readState().isPresent();
   }
@@ -129,7 +133,7 @@ record ReplicationSlot(SourceConnection connection, Subscription.Source source) 
     }
   }
 
-  private static SqlException createGapFailure(String cause) {
+  static SqlException createGapFailure(String cause) {
     return new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, Subscription.describeGap(cause));
   }

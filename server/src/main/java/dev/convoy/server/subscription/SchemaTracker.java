@@ -331,7 +331,7 @@ final class SchemaTracker {
     return Optional.empty();
   }
 
-  private CopyRequiredException requestCopy(long relationId, String reason) {
+  CopyRequiredException requestCopy(long relationId, String reason) {
     return new CopyRequiredException(
         Set.of(relationId), "table " + getSource(relationId).getLabel() + ": " + reason);
   }

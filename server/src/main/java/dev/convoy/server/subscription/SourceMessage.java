@@ -20,9 +20,9 @@ sealed interface SourceMessage {
   long EPOCH_MILLIS = 946_684_800_000L;
 
   /** {@code commitLsn} is the start of the commit record. */
-  record Begin(long commitLsn) implements SourceMessage {}
+  record Begin(long commitLsn, long timeMillis) implements SourceMessage {}
 
-  record Commit(long endLsn, long timeMillis) implements SourceMessage {}
+  record Commit(long endLsn) implements SourceMessage {}
 
   /** Comes between transactions. All that committed below {@code lsn} precede it. */
   record Keepalive(long lsn) implements SourceMessage {}
@@ -48,10 +48,10 @@ sealed interface SourceMessage {
   static @Nullable SourceMessage readFrom(ByteBuffer input) {
     byte kind = input.get();
     return switch (kind) {
-      case 'B' -> new Begin(input.getLong());
+      case 'B' -> new Begin(input.getLong(), EPOCH_MILLIS + input.getLong() / 1000);
       case 'C' -> {
         input.position(input.position() + 1 + Long.BYTES);
-        yield new Commit(input.getLong(), EPOCH_MILLIS + input.getLong() / 1000);
+        yield new Commit(input.getLong());
       }
       case 'R' -> readRelation(input);
       case 'I', 'U', 'D' -> readRowChange(kind, input);

@@ -13,14 +13,14 @@ final class StreamCursor {
   private final ChangeStream stream;
   private final ChangeApplier applier;
   private long lsn;
-  private long commitTimeMillis;
+  private SubscriptionPosition.Commit lastCommit;
   private long changeCount;
 
   StreamCursor(ChangeStream stream, ChangeApplier applier, SubscriptionPosition start) {
     this.stream = stream;
     this.applier = applier;
     lsn = start.lsn();
-    commitTimeMillis = start.commitTimeMillis();
+    lastCommit = start.lastCommit();
   }
 
   ChangeApplier getApplier() {
@@ -31,8 +31,8 @@ final class StreamCursor {
     return lsn;
   }
 
-  long getCommitTimeMillis() {
-    return commitTimeMillis;
+  SubscriptionPosition.Commit getLastCommit() {
+    return lastCommit;
   }
 
   /** Returns the number of row changes since the last call. */
@@ -68,6 +68,7 @@ final class StreamCursor {
         }
         case SourceMessage.Begin begin -> {
           commitLsn = begin.commitLsn();
+ lastCommit = new SubscriptionPosition.Commit(commitLsn, begin.timeMillis(), stream.getPublicationNames());
           Preconditions.checkState(
               commitLsn >= lsn,
               "the source has repeated the commit at %s after %s",
@@ -84,7 +85,6 @@ final class StreamCursor {
         case SourceMessage.Truncate truncate -> applier.truncateTables(truncate.oids(), commitLsn);
         case SourceMessage.Commit commit -> {
           lsn = commit.endLsn();
-          commitTimeMillis = commit.timeMillis();
           return;
         }
         case SourceMessage.Keepalive keepalive -> {

@@ -8,6 +8,7 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.cluster.schema.Subscription;
+import dev.convoy.cluster.schema.SubscriptionPosition;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.statement.KeyedTableWriter;
@@ -41,6 +42,7 @@ record SubscriberAttempt(
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
 
   void run() throws InterruptedException {
+    checkSourceHistory();
     if (subscription.needsCopy(session.readCatalog())) {
       copyTables();
     }
@@ -68,7 +70,7 @@ record SubscriberAttempt(
             positionAge.reset().start();
             progress.setIgnoredTables(cursor.getApplier().getSchema().listIgnoredTables());
             cursor.getApplier().writeChanges();
-            positions.commitLsn(cursor.getLsn(), cursor.getCommitTimeMillis());
+            positions.commitLsn(cursor.getLsn(), cursor.getLastCommit());
             stream.confirmLsn(cursor.getLsn());
           }
           progress.recordSuccess(cursor.removeChangeCount());
@@ -77,6 +79,14 @@ record SubscriberAttempt(
         }
       }
     }
+  }
+
+  /** The result holds for the whole attempt, since a restart of the source ends its connection. */
+  private void checkSourceHistory() throws InterruptedException {
+    Stopwatch sampleAge = Stopwatch.createUnstarted();
+    new SourceHistoryCheck(getSlot(), positions.getPosition(), stream -> sampleSource(stream, sampleAge))
+        .requireSameHistory(
+            Maps.filterValues(subscription.listTables(session.readCatalog()), table -> !table.needsCopy()).keySet());
   }
 
   /** Also detects a replication connection that has broken without an error. */
@@ -128,7 +138,7 @@ record SubscriberAttempt(
                 copied.put(relationId, current);
               });
       loadTables(copied, reader, snapshot);
-      positions.commitLsn(snapshot.lsn(), snapshotTimeMillis);
+      positions.commitLsn(snapshot.lsn(), new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()));
     }
   }
 

@@ -45,10 +45,10 @@ class PositionWriterTest {
         first.executeSql("INSERT INTO t VALUES (1)");
         PositionWriter current = new PositionWriter(second, SUBSCRIPTION, fenced.getPosition());
         current.claimSubscription(1);
-        assertThatThrownBy(() -> fenced.commitLsn(10, 0)).hasMessageContaining("concurrent change");
+        assertThatThrownBy(() -> fenced.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit())).hasMessageContaining("concurrent change");
         first.rollBack();
         second.executeSql("INSERT INTO t VALUES (2)");
-        current.commitLsn(10, 0);
+        current.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit());
 
         second.executeSql("INSERT INTO t VALUES (4)");
         first.changeCatalog(
@@ -56,7 +56,7 @@ class PositionWriterTest {
                 transaction.putEntry(
                     CatalogMap.SUBSCRIPTIONS, "s", SUBSCRIPTION.withFailure("stopped")));
         first.commit();
-        assertThatThrownBy(() -> current.commitLsn(20, 0))
+        assertThatThrownBy(() -> current.commitLsn(20, SubscriptionPosition.INITIAL.lastCommit()))
             .hasMessageContaining("concurrent change");
         assertThat(first.executeSql("SELECT sum(id) FROM t").getRow(0)).containsExactly(2L);
         assertThat(SUBSCRIPTION.getPosition(first.readCatalog()).lsn()).isEqualTo(10);
