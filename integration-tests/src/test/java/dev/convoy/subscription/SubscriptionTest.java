@@ -19,12 +19,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test subscribes to a schema of its own. */
@@ -419,7 +419,8 @@ class SubscriptionTest {
     "SELECT pg_switch_wal(), INSERT INTO t VALUES (3)",
     "INSERT INTO t VALUES (2), INSERT INTO t VALUES (3)"
   })
-  void stopsAtRestoredSource(String lostSql, String newSql, @TempDir Path directory) throws Exception {
+  void stopsAtRestoredSource(String lostSql, String newSql, @TempDir Path directory)
+      throws Exception {
     source.execute("CREATE TABLE t (id int)");
     createSubscription();
     assertChangeArrives("INSERT INTO t VALUES (1)");
@@ -430,7 +431,8 @@ class SubscriptionTest {
     source.execute(newSql);
     source.execute("SELECT pg_switch_wal(); CHECKPOINT; SELECT pg_switch_wal()");
     alterSubscription("ENABLE");
-    SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%restored%copy_all%'");
+    SourceServer.waitForState(
+        convoy, name, "state = 'failed' AND last_error LIKE '%restored%copy_all%'");
     alterSubscription("REFRESH PUBLICATION WITH (copy_all = true)");
     assertChangeArrives("INSERT INTO t VALUES (4)", "TABLE t");
   }
@@ -440,7 +442,10 @@ class SubscriptionTest {
     alterSubscription("DISABLE");
     source.close();
     server.kill();
-    CommandResult.run(Map.of(), List.of("sh", "-c", script, "sh", server.getDirectory().toString(), directory.toString()))
+    CommandResult.run(
+            Map.of(),
+            List.of(
+                "sh", "-c", script, "sh", server.getDirectory().toString(), directory.toString()))
         .getCheckedOutput();
     server.start();
     source = new SqlClient(server.connect());
@@ -456,6 +461,36 @@ class SubscriptionTest {
             .formatted(LONG_TEXT, name));
     createSubscription();
     assertChangeArrives("UPDATE t SET id = 2", "TABLE t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u",
+        "ALTER TYPE e RENAME VALUE 'a' TO 'x'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'x' TO 'b'"
+      })
+  void followsSwappedNames(String sql) throws SQLException {
+    source.execute(
+        "CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t AS SELECT 'a'::e AS v, 'b'::e AS w; CREATE TABLE u AS SELECT 'b'::e AS v");
+    createSubscription();
+    for (int swapCount = 0; swapCount < 2; swapCount++) {
+      assertChangeArrives(sql, "SELECT *, v < 'b' FROM t", "SELECT *, v < 'b' FROM u");
+    }
+  }
+
+  @Test
+  void copiesTableWhosePartitionExistedOnlyInBacklog() throws SQLException {
+    source.execute(
+        "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES IN (1)");
+    createSubscription();
+    alterSubscription("DISABLE");
+    source.execute("CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (1), (2)");
+    source.execute("ALTER TABLE t DETACH PARTITION high");
+    alterSubscription("ENABLE");
+    assertChangeArrives("INSERT INTO high VALUES (3)", "TABLE t");
+    assertThat(convoy.queryValue("SELECT copied_row_count FROM convoy.subscriptions"))
+        .as("streaming would apply a part of the first transaction")
+        .isEqualTo("1");
   }
 
   @Test

@@ -14,7 +14,8 @@ import java.util.List;
  */
 @Tag("SubscriptionPosition")
 public record SubscriptionPosition(int nodeId, long fencingToken, long lsn, Commit lastCommit) {
-  public static final SubscriptionPosition INITIAL = new SubscriptionPosition(0, 0, 0, new Commit(0, 0, List.of()));
+  public static final SubscriptionPosition INITIAL =
+      new SubscriptionPosition(0, 0, 0, new Commit(0, 0, List.of()));
 
   /**
    * Identifies a commit in the source's log, or the snapshot of a copy.

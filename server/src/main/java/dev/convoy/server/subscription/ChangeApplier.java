@@ -64,20 +64,20 @@ final class ChangeApplier {
     return schema;
   }
 
-  void describeRelation(SourceMessage.Relation relation, long commitLsn) {
+  void describeRelation(SourceMessage.Relation relation, SourceMessage.Begin transaction) {
     relationsByOid.put(relation.oid(), relation);
     layoutsByOid.remove(relation.oid());
     describedOid = relation.oid();
     // A partition is described even if its changes name its root.
-    var _ = findLayout(relation.oid(), commitLsn);
+    var _ = findLayout(relation.oid(), transaction);
   }
 
-  void addChange(SourceMessage.RowChange change, int byteCount, long commitLsn) {
+  void addChange(SourceMessage.RowChange change, int byteCount, SourceMessage.Begin transaction) {
     if (describedOid != 0) {
       schema.requireSameTable(change.oid(), describedOid);
       describedOid = 0;
     }
-    Layout layout = findLayout(change.oid(), commitLsn).orElse(null);
+    Layout layout = findLayout(change.oid(), transaction).orElse(null);
     if (layout == null) {
       return;
     }
@@ -89,7 +89,8 @@ final class ChangeApplier {
         change.newRow() == null ? null : change.newRow().selectValues(layout.fieldIndexes());
     if (newRow != null) {
       if (change.oldRow() == null && !newRow.isComplete()) {
-        throw schema.requestCopy(layout.relationId(), "a row has entered its row filter without its TOAST values");
+        throw schema.requestCopy(
+            layout.relationId(), "a row has entered its row filter without its TOAST values");
       }
       allowNulls(layout, newRow);
     }
@@ -120,11 +121,11 @@ final class ChangeApplier {
     }
   }
 
-  void truncateTables(List<Long> oids, long commitLsn) {
+  void truncateTables(List<Long> oids, SourceMessage.Begin transaction) {
     describedOid = 0;
     for (long relationId :
         oids.stream()
-            .flatMap(oid -> findLayout(oid, commitLsn).stream())
+            .flatMap(oid -> findLayout(oid, transaction).stream())
             .map(Layout::relationId)
             .distinct()
             .toList()) {
@@ -161,13 +162,13 @@ final class ChangeApplier {
     bufferedBytes = 0;
   }
 
-  private Optional<Layout> findLayout(long oid, long commitLsn) {
+  private Optional<Layout> findLayout(long oid, SourceMessage.Begin transaction) {
     Optional<Layout> layout = layoutsByOid.get(oid);
     if (layout == null) {
       SourceMessage.Relation relation = requireNonNull(relationsByOid.get(oid));
       layout =
           schema
-              .resolveRelation(relation, commitLsn)
+              .resolveRelation(relation, transaction)
               .map(relationId -> createLayout(relationId, relation));
       layoutsByOid.put(oid, layout);
     }

@@ -1,6 +1,7 @@
 package dev.convoy.server.subscription;
 
 import com.google.common.base.Stopwatch;
+import dev.convoy.cluster.schema.SubscriptionPosition;
 import dev.convoy.types.SqlException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -41,7 +42,10 @@ final class ChangeStream implements AutoCloseable {
 
   record SizedMessage(SourceMessage message, int byteCount) {}
 
-  /** Starts with the first transaction that committed at or above {@code appliedLsn}, and confirms that LSN. */
+  /**
+   * Starts with the first transaction that committed at or above {@code appliedLsn}, and confirms
+   * that LSN.
+   */
   ChangeStream(ReplicationSlot slot, long appliedLsn) {
     this(slot, appliedLsn, appliedLsn, appliedLsn);
   }
@@ -81,17 +85,18 @@ final class ChangeStream implements AutoCloseable {
               .start();
       // Only now can nobody else advance or replace the slot.
       slot.requireChangesFrom(appliedLsn);
- sendStatus();
+      sendStatus();
     } catch (SQLException | RuntimeException cause) {
       connection.close();
       throw SourceConnection.convertFailure(cause);
     }
-    reader = Thread.ofPlatform().daemon().name("subscription-reader").start(() -> runReader(startLsn));
+    reader =
+        Thread.ofPlatform().daemon().name("subscription-reader").start(() -> runReader(startLsn));
   }
 
-  List<String> getPublicationNames() {
- return publicationNames;
- }
+  SubscriptionPosition.Commit identifyCommit(SourceMessage.Begin begin) {
+    return new SubscriptionPosition.Commit(begin.commitLsn(), begin.timeMillis(), publicationNames);
+  }
 
   int getProcessId() {
     return processId;
@@ -175,16 +180,16 @@ final class ChangeStream implements AutoCloseable {
 
   private void sendStatusIfDue() throws SQLException {
     if (statusAge.elapsed().compareTo(STATUS_INTERVAL) >= 0) {
-sendStatus();
-}
-}
+      sendStatus();
+    }
+  }
 
-private void sendStatus() throws SQLException {
- LogSequenceNumber lsn = LogSequenceNumber.valueOf(confirmedLsn);
-      stream.setFlushedLSN(lsn);
-      stream.setAppliedLSN(lsn);
-      stream.forceUpdateStatus();
-      statusAge.reset().start();
+  private void sendStatus() throws SQLException {
+    LogSequenceNumber lsn = LogSequenceNumber.valueOf(confirmedLsn);
+    stream.setFlushedLSN(lsn);
+    stream.setAppliedLSN(lsn);
+    stream.forceUpdateStatus();
+    statusAge.reset().start();
   }
 
   @Override

@@ -8,9 +8,9 @@ import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +32,10 @@ record EnumWriter(SubscriberSession session, PublishedTable.EnumDefinition defin
       return;
     }
     List<String> labels = definition.labels();
-    List<Object> localLabels = new ArrayList<>(readLabels());
-    for (int index = 0; previous != null && index < labels.size(); index++) {
-      int previousIndex = previous.labelOids().indexOf(definition.labelOids().get(index));
-      if (previousIndex >= 0
-          && !localLabels.contains(labels.get(index))
-          && Collections.replaceAll(
-              localLabels, previous.labels().get(previousIndex), labels.get(index))) {
-        alterEnum("RENAME VALUE %s TO %s", previous.labels().get(previousIndex), labels.get(index));
-      }
+    if (previous != null && definition.hasRenamedLabel(previous)) {
+      renameLabels(previous);
     }
+    List<?> localLabels = readLabels();
     for (int index = 0; index < labels.size(); index++) {
       if (localLabels.contains(labels.get(index))) {
         continue;
@@ -54,13 +48,41 @@ record EnumWriter(SubscriberSession session, PublishedTable.EnumDefinition defin
         alterEnum("ADD VALUE %s BEFORE %s", labels.getFirst(), (String) localLabels.getFirst());
       }
     }
-    if (!readLabels().stream().filter(labels::contains).toList().equals(labels)) {
+    if (!hasLabels(labels)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "enum "
               + getName()
               + " has its labels in another order than on the source; rename or drop it");
     }
+  }
+
+  /** Two labels may have been exchanged, so each first gets a temporary name. */
+  private void renameLabels(PublishedTable.EnumDefinition previous) {
+    if (hasLabels(definition.labels())) {
+      return;
+    }
+    List<?> localLabels = readLabels();
+    List<String> reusableLabels = hasLabels(previous.labels()) ? previous.labels() : List.of();
+    Map<String, String> labelsByTemporaryName = new HashMap<>();
+    for (int index = 0; index < previous.labels().size(); index++) {
+      int newIndex = definition.labelOids().indexOf(previous.labelOids().get(index));
+      if (newIndex < 0 || !localLabels.contains(previous.labels().get(index))) {
+        continue;
+      }
+      String label = definition.labels().get(newIndex);
+      if (reusableLabels.contains(label) || !localLabels.contains(label)) {
+        String temporaryName = TableDefinitions.TEMPORARY_PREFIX + index;
+        alterEnum("RENAME VALUE %s TO %s", previous.labels().get(index), temporaryName);
+        labelsByTemporaryName.put(temporaryName, label);
+      }
+    }
+    labelsByTemporaryName.forEach((name, label) -> alterEnum("RENAME VALUE %s TO %s", name, label));
+  }
+
+  /** Returns whether the local enum has all {@code labels}, in their order. */
+  private boolean hasLabels(List<String> labels) {
+    return readLabels().stream().filter(labels::contains).toList().equals(labels);
   }
 
   private List<?> readLabels() {

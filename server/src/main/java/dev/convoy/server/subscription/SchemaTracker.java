@@ -99,7 +99,7 @@ final class SchemaTracker {
    * Gives the local table the columns of {@code relation}, and returns its id; nothing if it is not
    * followed.
    */
-  Optional<Long> resolveRelation(SourceMessage.Relation relation, long commitLsn) {
+  Optional<Long> resolveRelation(SourceMessage.Relation relation, SourceMessage.Begin transaction) {
     if (findRelationId(relation.oid()).isEmpty()) {
       Set<Long> partitionedIds =
           Maps.filterValues(
@@ -108,12 +108,13 @@ final class SchemaTracker {
       if (partitionedIds.isEmpty()) {
         return Optional.empty();
       }
-      if (!catalog.containsRelation(relation.oid())) {
-        throw new CopyRequiredException(
-            partitionedIds, "a dropped table may have been a partition");
-      }
       refreshObservation();
-    } else if (commitLsn >= observedLsn) {
+      if (findRelationId(relation.oid()).isEmpty()
+          && catalog.mayHaveBeenDetached(relation.oid(), transaction.transactionId())) {
+        throw new CopyRequiredException(
+            partitionedIds, "a changed table may have been a partition");
+      }
+    } else if (transaction.commitLsn() >= observedLsn) {
       refreshObservation();
     }
     Optional<Long> result = findRelationId(relation.oid());

@@ -248,8 +248,21 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
         .getFirst();
   }
 
-  boolean containsRelation(long oid) {
-    return !connection.queryTexts("SELECT 1 FROM pg_class WHERE oid = ?", oid).isEmpty();
+  /**
+   * Returns whether the relation may have been dropped or detached in or after {@code
+   * transactionId}. Either leaves none of its user columns' rows unchanged.
+   */
+  boolean mayHaveBeenDetached(long oid, long transactionId) {
+    return connection
+        .queryTexts(
+            """
+            SELECT 1 FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
+            WHERE attrelid = ? AND u.attnum > 0 AND NOT u.attisdropped AND s.attnum = -1
+              AND (age(u.xmin) > age(?::text::xid) OR u.xmin = s.xmin AND u.cmin = s.cmin)
+            """,
+            oid,
+            transactionId)
+        .isEmpty();
   }
 
   /** Returns the generated columns that {@code table} lacks. */

@@ -19,7 +19,10 @@ record SourceHistoryCheck(
     ReplicationSlot slot, SubscriptionPosition position, Consumer<ChangeStream> waitCheck) {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
-  /** Raises 55000 for another log, and requests a copy of {@code relationIds} if that is undecidable. */
+  /**
+   * Raises 55000 for another log, and requests a copy of {@code relationIds} if that is
+   * undecidable.
+   */
   void requireSameHistory(Set<Long> relationIds) throws InterruptedException {
     slot.requireChangesFrom(position.lsn());
     long confirmedLsn = slot.readConfirmedLsn();
@@ -29,22 +32,32 @@ record SourceHistoryCheck(
     SubscriptionPosition.Commit commit = position.lastCommit();
     if (confirmedLsn <= commit.lsn()) {
       if (commit.publicationNames().isEmpty()) {
-        throw new CopyRequiredException(relationIds, "the source has not recorded the end of the copy");
+        throw new CopyRequiredException(
+            relationIds, "the source has not recorded the end of the copy");
       }
       requireFirstCommit(
-          commit.publicationNames(), commit.lsn(), commit.lsn() + 1,
-          Optional.of(new SourceMessage.Begin(commit.lsn(), commit.timeMillis())));
+          commit.publicationNames(), commit.lsn(), commit.lsn() + 1, Optional.of(commit));
     }
-    requireFirstCommit(slot.source().publicationNames(), commit.lsn() + 1, position.lsn(), Optional.empty());
+    requireFirstCommit(
+        slot.source().publicationNames(), commit.lsn() + 1, position.lsn(), Optional.empty());
   }
 
   private void requireFirstCommit(
-      List<String> publicationNames, long startLsn, long endLsn, Optional<SourceMessage.Begin> expected)
+      List<String> publicationNames,
+      long startLsn,
+      long endLsn,
+      Optional<SubscriptionPosition.Commit> expected)
       throws InterruptedException {
     Subscription.Source source = slot.source();
     ReplicationSlot replayedSlot =
-        new ReplicationSlot(slot.connection(),
-            new Subscription.Source(source.connection(), source.databaseId(), publicationNames, source.slotName(), source.textColumnNames()));
+        new ReplicationSlot(
+            slot.connection(),
+            new Subscription.Source(
+                source.connection(),
+                source.databaseId(),
+                publicationNames,
+                source.slotName(),
+                source.textColumnNames()));
     try (ChangeStream stream = ChangeStream.openReplay(replayedSlot, position.lsn(), startLsn)) {
       if (!readFirstCommit(stream, endLsn).equals(expected)) {
         throw ReplicationSlot.createGapFailure(
@@ -54,13 +67,15 @@ record SourceHistoryCheck(
     }
   }
 
-  private Optional<SourceMessage.Begin> readFirstCommit(ChangeStream stream, long endLsn)
+  private Optional<SubscriptionPosition.Commit> readFirstCommit(ChangeStream stream, long endLsn)
       throws InterruptedException {
     while (true) {
       ChangeStream.SizedMessage next = stream.pollMessage(POLL_TIMEOUT);
       switch (next == null ? null : next.message()) {
         case SourceMessage.Begin begin -> {
-          return begin.commitLsn() < endLsn ? Optional.of(begin) : Optional.empty();
+          return begin.commitLsn() < endLsn
+              ? Optional.of(stream.identifyCommit(begin))
+              : Optional.empty();
         }
         case SourceMessage.Keepalive keepalive when keepalive.lsn() >= endLsn -> {
           return Optional.empty();

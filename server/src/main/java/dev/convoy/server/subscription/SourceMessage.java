@@ -20,7 +20,7 @@ sealed interface SourceMessage {
   long EPOCH_MILLIS = 946_684_800_000L;
 
   /** {@code commitLsn} is the start of the commit record. */
-  record Begin(long commitLsn, long timeMillis) implements SourceMessage {}
+  record Begin(long commitLsn, long timeMillis, long transactionId) implements SourceMessage {}
 
   record Commit(long endLsn) implements SourceMessage {}
 
@@ -48,7 +48,11 @@ sealed interface SourceMessage {
   static @Nullable SourceMessage readFrom(ByteBuffer input) {
     byte kind = input.get();
     return switch (kind) {
-      case 'B' -> new Begin(input.getLong(), EPOCH_MILLIS + input.getLong() / 1000);
+      case 'B' ->
+          new Begin(
+              input.getLong(),
+              EPOCH_MILLIS + input.getLong() / 1000,
+              Integer.toUnsignedLong(input.getInt()));
       case 'C' -> {
         input.position(input.position() + 1 + Long.BYTES);
         yield new Commit(input.getLong());

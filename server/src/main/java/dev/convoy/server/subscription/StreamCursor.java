@@ -1,5 +1,7 @@
 package dev.convoy.server.subscription;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Preconditions;
 import dev.convoy.cluster.schema.SubscriptionPosition;
 import java.time.Duration;
@@ -51,11 +53,11 @@ final class StreamCursor {
    */
   void applyTransaction(long endLsn, Duration timeout, Runnable waitCheck)
       throws InterruptedException {
-    long commitLsn = 0;
+    SourceMessage.Begin transaction = null;
     while (true) {
       ChangeStream.SizedMessage next = stream.pollMessage(timeout);
       if (next == null) {
-        if (commitLsn == 0) {
+        if (transaction == null) {
           return;
         }
         waitCheck.run();
@@ -67,22 +69,25 @@ final class StreamCursor {
           return;
         }
         case SourceMessage.Begin begin -> {
-          commitLsn = begin.commitLsn();
- lastCommit = new SubscriptionPosition.Commit(commitLsn, begin.timeMillis(), stream.getPublicationNames());
+          transaction = begin;
+          long commitLsn = begin.commitLsn();
+          lastCommit = stream.identifyCommit(begin);
           Preconditions.checkState(
               commitLsn >= lsn,
               "the source has repeated the commit at %s after %s",
               commitLsn,
               lsn);
         }
-        case SourceMessage.Relation relation -> applier.describeRelation(relation, commitLsn);
+        case SourceMessage.Relation relation ->
+            applier.describeRelation(relation, requireNonNull(transaction));
         case SourceMessage.RowChange change -> {
-          applier.addChange(change, next.byteCount(), commitLsn);
+          applier.addChange(change, next.byteCount(), requireNonNull(transaction));
           if (++changeCount % CHANGES_PER_CHECK == 0) {
             waitCheck.run();
           }
         }
-        case SourceMessage.Truncate truncate -> applier.truncateTables(truncate.oids(), commitLsn);
+        case SourceMessage.Truncate truncate ->
+            applier.truncateTables(truncate.oids(), requireNonNull(transaction));
         case SourceMessage.Commit commit -> {
           lsn = commit.endLsn();
           return;

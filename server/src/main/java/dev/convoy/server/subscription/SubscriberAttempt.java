@@ -84,9 +84,12 @@ record SubscriberAttempt(
   /** The result holds for the whole attempt, since a restart of the source ends its connection. */
   private void checkSourceHistory() throws InterruptedException {
     Stopwatch sampleAge = Stopwatch.createUnstarted();
-    new SourceHistoryCheck(getSlot(), positions.getPosition(), stream -> sampleSource(stream, sampleAge))
+    new SourceHistoryCheck(
+            getSlot(), positions.getPosition(), stream -> sampleSource(stream, sampleAge))
         .requireSameHistory(
-            Maps.filterValues(subscription.listTables(session.readCatalog()), table -> !table.needsCopy()).keySet());
+            Maps.filterValues(
+                    subscription.listTables(session.readCatalog()), table -> !table.needsCopy())
+                .keySet());
   }
 
   /** Also detects a replication connection that has broken without an error. */
@@ -138,7 +141,9 @@ record SubscriberAttempt(
                 copied.put(relationId, current);
               });
       loadTables(copied, reader, snapshot);
-      positions.commitLsn(snapshot.lsn(), new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()));
+      positions.commitLsn(
+          snapshot.lsn(),
+          new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()));
     }
   }
 

@@ -66,7 +66,9 @@ final class SubscriptionProgress {
     long lagMillis =
         Math.max(
             0,
-            now - Math.max(position.lastCommit().timeMillis(), applied == null ? 0 : applied.getValue()));
+            now
+                - Math.max(
+                    position.lastCommit().timeMillis(), applied == null ? 0 : applied.getValue()));
     if (applied != null && applied.equals(latest) && lagMillis < MAX_SAMPLE_AGE_MILLIS) {
       lagMillis = 0;
     }

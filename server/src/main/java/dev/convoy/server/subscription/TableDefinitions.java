@@ -29,13 +29,15 @@ import java.util.stream.Collectors;
  * exactly.
  */
 record TableDefinitions(SubscriberSession session, Subscription.Source source) {
+  static final String TEMPORARY_PREFIX = "convoy_renamed_";
+
   static String formatName(String schema, String name) {
     return SourceConnection.quoteName(schema) + "." + SourceConnection.quoteName(name);
   }
 
   /** Creates the table or checks the existing one, and returns its relation id. */
   long prepareTable(PublishedTable published) {
-    CatalogContents.Name name = new CatalogContents.Name(published.schema(), published.name());
+    CatalogContents.Name name = getName(published);
     String sqlName = formatName(published.schema(), published.name());
     if (!session.readCatalog().containsRelation(name)) {
       List<String> elements = new ArrayList<>();
@@ -122,25 +124,46 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
     return type.equals(required) || TypeCoercion.isWidening(required, type);
   }
 
-  /** Follows a rename, unless the user has given the local table a name of its own. */
+  /**
+   * Follows a rename, unless the user has given the local table a name of its own. A table that
+   * still has the new name gets a temporary one until its own rename is followed.
+   */
   void renameTable(long relationId, PublishedTable previous, PublishedTable current) {
-    if (!CatalogContents.Name.of(getTable(relationId))
-        .equals(new CatalogContents.Name(previous.schema(), previous.name()))) {
+    CatalogContents.Name newName = getName(current);
+    TableDescriptor table = getTable(relationId);
+    CatalogContents.Name localName = CatalogContents.Name.of(table);
+    if (localName.equals(newName)
+        || !(localName.equals(getName(previous))
+            || table.name().equals(TEMPORARY_PREFIX + relationId))) {
       return;
     }
-    if (!previous.name().equals(current.name())) {
-      session.executeSql(
-          "ALTER TABLE %s RENAME TO %s"
-              .formatted(
-                  formatName(previous.schema(), previous.name()),
-                  SourceConnection.quoteName(current.name())));
-    }
-    if (!previous.schema().equals(current.schema())) {
+    CatalogContents contents = session.readCatalog();
+    var tables = contents.getMap(CatalogMap.SUBSCRIBED_TABLES);
+    String subscriptionName = requireNonNull(tables.get(relationId)).subscriptionName();
+    tables.forEach(
+        (otherId, other) -> {
+          if (other.subscriptionName().equals(subscriptionName)
+              && getName(other.source()).equals(newName)
+              && CatalogContents.Name.of(getTable(otherId)).equals(newName)) {
+            executeAlteration(otherId, "RENAME TO " + TEMPORARY_PREFIX + otherId);
+          }
+        });
+    if (!table.schema().equals(current.schema())) {
       String schema = SourceConnection.quoteName(current.schema());
       session.executeSql("CREATE SCHEMA IF NOT EXISTS " + schema);
-      session.executeSql(
-          "ALTER TABLE " + formatName(previous.schema(), current.name()) + " SET SCHEMA " + schema);
+      executeAlteration(relationId, "RENAME TO convoy_moved_" + relationId);
+      executeAlteration(relationId, "SET SCHEMA " + schema);
     }
+    executeAlteration(relationId, "RENAME TO " + SourceConnection.quoteName(current.name()));
+  }
+
+  private static CatalogContents.Name getName(PublishedTable table) {
+    return new CatalogContents.Name(table.schema(), table.name());
+  }
+
+  private void executeAlteration(long relationId, String action) {
+    TableDescriptor table = getTable(relationId);
+    session.executeSql("ALTER TABLE " + formatName(table.schema(), table.name()) + " " + action);
   }
 
   /** The table must have the columns of {@code previous}. */
@@ -159,11 +182,8 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
   }
 
   void dropNotNull(long relationId, String columnName) {
-    TableDescriptor table = getTable(relationId);
-    session.executeSql(
-        "ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL"
-            .formatted(
-                formatName(table.schema(), table.name()), SourceConnection.quoteName(columnName)));
+    executeAlteration(
+        relationId, "ALTER COLUMN " + SourceConnection.quoteName(columnName) + " DROP NOT NULL");
   }
 
   void truncateTable(long relationId) {
@@ -178,10 +198,7 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
       PublishedTable current,
       Map<String, String> initialValues) {
     TableDescriptor table = getTable(relationId);
-    Consumer<String> alter =
-        action ->
-            session.executeSql(
-                "ALTER TABLE " + formatName(table.schema(), table.name()) + " " + action);
+    Consumer<String> alter = action -> executeAlteration(relationId, action);
     updateEnums(relationId, previous, current);
     boolean replacesKey =
         !previous.keyNumbers().equals(current.keyNumbers())
@@ -206,8 +223,8 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
       if (newName == null) {
         alter.accept("DROP COLUMN " + name);
       } else if (!newName.equals(name)) {
-        alter.accept("RENAME COLUMN " + name + " TO convoy_renamed_" + attribute.number());
-        renames.add("RENAME COLUMN convoy_renamed_" + attribute.number() + " TO " + newName);
+        alter.accept("RENAME COLUMN " + name + " TO " + TEMPORARY_PREFIX + attribute.number());
+        renames.add("RENAME COLUMN " + TEMPORARY_PREFIX + attribute.number() + " TO " + newName);
       }
     }
     renames.forEach(alter);

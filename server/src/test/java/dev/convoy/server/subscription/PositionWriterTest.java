@@ -45,7 +45,8 @@ class PositionWriterTest {
         first.executeSql("INSERT INTO t VALUES (1)");
         PositionWriter current = new PositionWriter(second, SUBSCRIPTION, fenced.getPosition());
         current.claimSubscription(1);
-        assertThatThrownBy(() -> fenced.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit())).hasMessageContaining("concurrent change");
+        assertThatThrownBy(() -> fenced.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit()))
+            .hasMessageContaining("concurrent change");
         first.rollBack();
         second.executeSql("INSERT INTO t VALUES (2)");
         current.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit());
