@@ -448,4 +448,24 @@ class OrderedOperatorsTest {
                     input, LAYOUT, ORDER, TestContexts.createStandalone(1, directory))))
         .isEqualTo(rows.stream().sorted(COMPARATOR).toList());
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 45})
+  void topRowsAcceptLargeBatchAfterSmallOne(int count) {
+    List<List<Object>> rows = createRows(5000, 3);
+    BatchSource input =
+        Concatenation.of(
+            List.of(createSource(rows.subList(0, 3)), createSource(rows.subList(3, rows.size()))));
+    assertThat(
+            readRows(
+                TopRowsOperator.create(
+                    input,
+                    LAYOUT,
+                    List.of(),
+                    ORDER,
+                    count,
+                    TestContexts.createStandalone(1 << 30, directory))))
+        .containsExactlyInAnyOrderElementsOf(
+            rows.stream().sorted(COMPARATOR).limit(count).toList());
+  }
 }
