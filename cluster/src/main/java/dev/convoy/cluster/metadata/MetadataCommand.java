@@ -95,6 +95,8 @@ public sealed interface MetadataCommand {
    * @param minClusterVersion the version of a new log, else 4, which needs no finalization. It
    *     takes effect first. An entry of its own before this one would count as part of the previous
    *     term's history.
+   * @param knownTopology the newest that the leader's node has seen, if its shard map is newer than
+   *     the log's. An accepted loss continues with that map.
    */
   @Tag("BeginTerm")
   record BeginTerm(
@@ -102,7 +104,8 @@ public sealed interface MetadataCommand {
       long termId,
       long acceptedEra,
       @Appended @Nullable Long registrationNumber,
-      @Appended @Nullable ClusterVersion minClusterVersion)
+      @Appended @Nullable ClusterVersion minClusterVersion,
+      @Appended @Nullable Topology knownTopology)
       implements MetadataCommand {}
 
   /**

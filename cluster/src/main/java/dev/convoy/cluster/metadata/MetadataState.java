@@ -225,6 +225,10 @@ public final class MetadataState implements ReplicatedState {
       epochs.listLiveEpochs().forEach(epochs::expire);
       commits.commitChanges(LostColumns.planBoundary(catalog.allocateTableId()));
     }
+    Topology knownTopology = command.knownTopology();
+    if (knownTopology != null) {
+      resharding.restoreLostSwitch(knownTopology, index);
+    }
     acceptLoss(getShardMap().listGroupIds(), true);
   }
 

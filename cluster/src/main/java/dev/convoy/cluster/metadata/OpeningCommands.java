@@ -26,12 +26,16 @@ final class OpeningCommands {
       LongSupplier randomIds) {
     ClusterKnowledge knowledge = history.getKnowledge();
     Topology topology = state.findTopology();
+    Topology known = history.getTopology();
+    boolean lacksSwitch =
+        topology != null
+            && known.hasNewerShardMapThan(topology)
+            && hasSurvivingShard(known, topology, knowledge);
     List<MetadataCommand> commands = new ArrayList<>();
     // No earlier build can run beside this one, so version 4 waits for no finalization.
     ClusterVersion minVersion = ClusterVersion.V4;
     if (topology == null) {
       // After an accepted loss of the whole log, the shards stay where they are.
-      Topology known = history.getTopology();
       minVersion = known.version() > 0 ? ClusterVersion.MIN_SUPPORTED : ClusterVersion.LATEST;
       commands.add(
           new MetadataCommand.Initialize(known.version() > 0 ? known : initialTopology.get()));
@@ -43,7 +47,8 @@ final class OpeningCommands {
               randomIds.getAsLong(),
               knowledge.metadataFloor().acceptedEra(),
               knowledge.getRegistrationNumber(),
-              minVersion));
+              minVersion,
+              lacksSwitch ? known : null));
     }
     List<Integer> loggedIds = topology == null ? List.of() : topology.retiredNodeIds();
     knowledge.retiredIds().stream()
@@ -51,5 +56,19 @@ final class OpeningCommands {
         .sorted()
         .forEach(nodeId -> commands.add(new MetadataCommand.AbandonNode(nodeId)));
     return commands;
+  }
+
+  /**
+   * The surviving metadata members of {@code logged} have missed the switch, and keep the old
+   * shards.
+   */
+  private static boolean hasSurvivingShard(
+      Topology known, Topology logged, ClusterKnowledge knowledge) {
+    return known.listCurrentGroupIds().stream()
+        .flatMap(groupId -> known.getGroup(groupId).nodeIds().stream())
+        .anyMatch(
+            nodeId ->
+                !knowledge.retiredIds().contains(nodeId)
+                    && !logged.metadataGroup().nodeIds().contains(nodeId));
   }
 }

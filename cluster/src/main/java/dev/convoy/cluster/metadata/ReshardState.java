@@ -194,6 +194,33 @@ final class ReshardState {
   }
 
   /**
+   * Switches to the map of {@code known}, if lost entries had done so. Its shards have all rows,
+   * and those of the logged map may be deleted. Call before {@link #acceptLoss}.
+   */
+  void restoreLostSwitch(Topology known, long index) {
+    if (known.hasNewerShardMapThan(topology.getTopology())) {
+      ShardMap loggedMap = getLayout().current();
+      restoreProgress(
+          new ReshardProgress(
+              loggedMap,
+              known.getLayout().current(),
+              Map.of(),
+              0,
+              null,
+              Set.of(),
+              ReshardStatus.State.FINISHED,
+              null));
+      publishTopology(topology.getTopology().withShardsOf(known), index);
+      publishLayout(
+          getLayout()
+              .releaseTarget()
+              .releaseRetiredMaps(Long.MAX_VALUE)
+              .forgetReleasedMap(loggedMap),
+          index);
+    }
+  }
+
+  /**
    * Releases every map but the current one, since each may disagree with what remains after a loss.
    * Returns those of {@code groupIds} that still exist.
    */

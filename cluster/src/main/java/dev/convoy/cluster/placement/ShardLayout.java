@@ -99,6 +99,12 @@ public record ShardLayout(
         Stream.concat(released.stream(), Stream.ofNullable(target)).toList());
   }
 
+  /** The nodes that still have files of {@code map} keep them. */
+  public ShardLayout forgetReleasedMap(ShardMap map) {
+    return new ShardLayout(
+        retired, current, target, released.stream().filter(other -> !other.equals(map)).toList());
+  }
+
   /** Releases the retired maps that no snapshot at or above {@code horizon} reads. */
   public ShardLayout releaseRetiredMaps(long horizon) {
     return new ShardLayout(

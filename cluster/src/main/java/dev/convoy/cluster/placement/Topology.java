@@ -197,6 +197,21 @@ public record Topology(
     return withShards(newLayout, newLayout.listGroupIds().stream().map(this::getGroup));
   }
 
+  public boolean hasNewerShardMapThan(Topology other) {
+    return getLayout().current().version() > other.getLayout().current().version();
+  }
+
+  /** Takes the shard maps of {@code other} with their members, and adds its further nodes. */
+  public Topology withShardsOf(Topology other) {
+    Topology result = withShards(other.getLayout(), other.shards.stream());
+    for (NodeDescriptor node : other.nodes) {
+      if (findNode(node.nodeId()).isEmpty()) {
+        result = result.withNode(node);
+      }
+    }
+    return result;
+  }
+
   private Topology withShards(ShardLayout newLayout, Stream<ReplicaSet> groups) {
     return new Topology(
         version + 1,

@@ -59,7 +59,7 @@ final class LegacyReplayTest {
     for (MetadataState replica : List.of(state, restored)) {
       var _ =
           replica.apply(
-              new MetadataCommand.BeginTerm(7, 99, 0, 0L, ClusterVersion.V4),
+              new MetadataCommand.BeginTerm(7, 99, 0, 0L, ClusterVersion.V4, null),
               new LogPosition(position.term() + 1, position.index() + 1));
     }
     assertThat(encodeCatalog(copyState(restored, directory)))

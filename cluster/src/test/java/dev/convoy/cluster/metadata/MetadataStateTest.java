@@ -206,7 +206,7 @@ final class MetadataStateTest {
   void reusesNoNumberOfALostEra() {
     long lostCount = 50_000;
     state.apply(
-        new MetadataCommand.BeginTerm(1, 1, 1, lostCount, ClusterVersion.V4),
+        new MetadataCommand.BeginTerm(1, 1, 1, lostCount, ClusterVersion.V4, null),
         new LogPosition(Eras.getFirstTerm(1), ++index));
     assertThat(Epochs.getRegistrationNumber(register(8))).isGreaterThan(lostCount);
     for (MetadataCommand command :
@@ -219,7 +219,7 @@ final class MetadataStateTest {
   @Test
   void replaysANewEraOfAnEarlierReleaseWithItsNumbers() {
     state.apply(
-        new MetadataCommand.BeginTerm(1, 1, 1, null, null),
+        new MetadataCommand.BeginTerm(1, 1, 1, null, null, null),
         new LogPosition(Eras.getFirstTerm(1), ++index));
     assertThat(apply(new MetadataCommand.AllocateTableId()))
         .isEqualTo(new MetadataReply.AllocatedId(10_001));

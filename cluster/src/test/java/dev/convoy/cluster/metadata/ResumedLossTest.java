@@ -31,7 +31,7 @@ final class ResumedLossTest {
             List.of(
                 new MetadataCommand.ShardProgress(
                     0, new LogPosition(1, 1), state.getVersion(), 0))));
-    applyCommand(new MetadataCommand.BeginTerm(1, 1, 0, 0L, ClusterVersion.V4));
+    applyCommand(new MetadataCommand.BeginTerm(1, 1, 0, 0L, ClusterVersion.V4, null));
 
     long lossVersion = state.findDueEntry(1, 0, false).orElseThrow().loss().version();
     PendingLoss expected = new PendingLoss(lossVersion, 0, false, false);

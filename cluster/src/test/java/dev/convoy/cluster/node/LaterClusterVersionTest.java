@@ -28,7 +28,7 @@ final class LaterClusterVersionTest {
       var _ =
           cluster
               .createMetadataClient()
-              .execute(new MetadataCommand.BeginTerm(1, 1, 0, 0L, LATER_VERSION));
+              .execute(new MetadataCommand.BeginTerm(1, 1, 0, 0L, LATER_VERSION, null));
       assertFatalFailure(cluster);
 
       cluster.stop(1);

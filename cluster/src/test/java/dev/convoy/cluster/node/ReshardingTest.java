@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -147,6 +148,40 @@ final class ReshardingTest {
             }
           });
       assertThat(accounts.read(1)).hasSizeBetween(1, 99);
+    }
+  }
+
+  @Test
+  void keepsTheNewShardsIfTheMetadataLosesTheSwitch() throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, 2, 2, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 100);
+      cluster.stop(1);
+      cluster.backUpDisk(1);
+      cluster.start(1);
+      cluster.waitUntilUp();
+      reshard(cluster, 3);
+      accounts.commitInsert(1, 100, 120);
+      long version = Accounts.create(cluster, "forgotten").commitInsert(1, 0, 40);
+      waitUntilOnlyGroups(cluster, 2, List.of(2, 3, 4));
+      TestCluster.waitUntil(
+          "all shards have resolved version " + version,
+          () ->
+              IntStream.range(2, 5)
+                  .allMatch(
+                      groupId -> cluster.getStore(2, groupId).getResolvedVersion() >= version));
+      cluster.stop(1);
+      cluster.restoreDisk(1);
+      cluster.start(1);
+      cluster.acceptDataLoss(2);
+
+      LossResult result = LossResult.awaitRecovery(cluster);
+      assertThat(result.damagedNames()).isEmpty();
+      assertThat(result.keysBySourceName())
+          .isEqualTo(Map.of("forgotten", LongStream.range(0, 40).boxed().toList()));
+      reshard(cluster, 2);
+      assertThat(accounts.read(1)).hasSize(120);
     }
   }
 
