@@ -137,6 +137,7 @@
 - [An import keeps PostgreSQL's answers, or is refused](transfer/import_keeps_answers.md)
 - [Parallel backup](transfer/parallel_backup.md)
 - [Restoring old backups whole](transfer/restoring_old_backups_whole.md)
+- [Gaps in a subscription's stream](transfer/subscription_gaps.md)
 - [Subscriptions](transfer/subscriptions.md)
 
 ## Testing

@@ -11,14 +11,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 
 /** A PostgreSQL server with logical replication. */
-final class SourceServer {
+public final class SourceServer {
   private SourceServer() {}
 
   /**
    * Skips the test for version 18 unless CONVOY_POSTGRES18 names an installation, as bin/test
    * arranges.
    */
-  static ReferenceServer start(int version) throws IOException {
+  public static ReferenceServer start(int version) throws IOException {
     String installation = System.getenv("CONVOY_POSTGRES18");
     org.junit.jupiter.api.Assumptions.assumeTrue(
         version != 18 || installation != null, "CONVOY_POSTGRES18 is not set");
@@ -27,14 +27,14 @@ final class SourceServer {
         "-c wal_level=logical -c shared_buffers=128MB -c work_mem=16MB -c max_connections=50");
   }
 
-  static String formatCreate(String name, ReferenceServer source) {
+  public static String formatCreate(String name, ReferenceServer source) {
     return "CREATE SUBSCRIPTION %s CONNECTION 'host=127.0.0.1 port=%d user=convoy dbname=postgres' PUBLICATION %1$s"
         .formatted(name, source.getPort());
   }
 
   /** Waits for the source's commits, and compares the rows of {@code queries}. */
-  static void assertSameRows(SqlClient source, SqlClient convoy, String name, String... queries)
-      throws SQLException {
+  public static void assertSameRows(
+      SqlClient source, SqlClient convoy, String name, String... queries) throws SQLException {
     try {
       convoy.execute("SET statement_timeout = '60s'");
       convoy.execute(
@@ -50,7 +50,7 @@ final class SourceServer {
     }
   }
 
-  static void waitForState(SqlClient convoy, String name, String condition)
+  public static void waitForState(SqlClient convoy, String name, String condition)
       throws SQLException, InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (convoy

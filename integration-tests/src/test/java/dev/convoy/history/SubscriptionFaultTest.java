@@ -1,18 +1,19 @@
-package dev.convoy.subscription;
+package dev.convoy.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
-import dev.convoy.testing.CommandResult;
+import dev.convoy.subscription.SourceServer;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
-import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.PortRange;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -20,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,10 +49,19 @@ class SubscriptionFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {15, 18})
-  void showsPrefixThroughFailures(int version) throws Exception {
+  void showsPrefixThroughFailures(int version, @TempDir Path directory) throws Exception {
     try (ReferenceServer source = SourceServer.start(version);
-        TestCluster cluster = new TestCluster(NODE_COUNT, 4);
+        PortRange ports = PortRange.reserve();
+        FaultyCluster cluster =
+            new FaultyCluster(
+                directory,
+                new FaultyCluster.Layout(List.of("all", "all", "all"), 4, Duration.ofHours(1)),
+                ports.getFirstPort(),
+                false,
+                "--warm-up-rounds",
+                "0");
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT)).isEmpty();
       try (SqlClient client = new SqlClient(source.connect())) {
         client.execute(
             """
@@ -65,7 +76,7 @@ class SubscriptionFaultTest {
         tasks.add(
             executor.submit(
                 () -> repeatOperation(source::connect, SubscriptionFaultTest::runTransfer)));
-        try (SqlClient client = new SqlClient(cluster.connect(1))) {
+        try (SqlClient client = new SqlClient(openConnection(cluster, 1))) {
           client.execute(SourceServer.formatCreate("bank", source));
           SourceServer.waitForState(client, "bank", "node_id IS NOT NULL");
         }
@@ -76,19 +87,23 @@ class SubscriptionFaultTest {
                         executor.submit(
                             () ->
                                 repeatOperation(
-                                    () -> cluster.connect(nodeId), this::checkInvariant))));
-        restartNode(cluster, getSubscriberId(cluster), tasks);
+                                    () -> openConnection(cluster, nodeId), this::checkInvariant))));
+        killDuringCopy(cluster, tasks);
         for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-          restartNode(cluster, nodeId, tasks);
+          cluster.killNodes(List.of(nodeId));
+          restartAfterProgress(cluster, nodeId, tasks);
         }
-        String processId = Long.toString(cluster.getProcess(getSubscriberId(cluster)).pid());
-        CommandResult.run(Map.of(), List.of("kill", "-STOP", processId)).getCheckedOutput();
+        int pausedId = getSubscriberId(cluster);
+        cluster.signalNode(pausedId, "STOP");
         try {
           waitForProgress(tasks);
         } finally {
-          CommandResult.run(Map.of(), List.of("kill", "-CONT", processId)).getCheckedOutput();
+          cluster.signalNode(pausedId, "CONT");
         }
         waitForProgress(tasks);
+        partitionSubscriber(cluster, true, true, tasks);
+        partitionSubscriber(cluster, true, false, tasks);
+        partitionSubscriber(cluster, false, true, tasks);
         source.kill();
         source.start();
         waitForProgress(tasks);
@@ -99,22 +114,60 @@ class SubscriptionFaultTest {
         task.get();
       }
       try (SqlClient expected = new SqlClient(source.connect());
-          SqlClient actual = new SqlClient(cluster.connect(1))) {
+          SqlClient actual = new SqlClient(openConnection(cluster, 1))) {
         SourceServer.assertSameRows(
             expected, actual, "bank", "TABLE accounts", "TABLE counter", "TABLE transfers");
       }
     }
   }
 
-  private void restartNode(TestCluster cluster, int nodeId, List<Future<?>> tasks)
-      throws Exception {
-    cluster.getProcess(nodeId).destroyForcibly();
-    waitForProgress(tasks);
-    cluster.startNodes();
+  private void killDuringCopy(FaultyCluster cluster, List<Future<?>> tasks) throws Exception {
+    int nodeId = getSubscriberId(cluster);
+    try (SqlClient survivor = new SqlClient(openConnection(cluster, nodeId % NODE_COUNT + 1))) {
+      SourceServer.waitForState(survivor, "bank", "copied_row_count > 0");
+      cluster.killNodes(List.of(nodeId));
+      assertThat(survivor.queryValue("SELECT count(*) FROM accounts"))
+          .as("the rows committed before the kill")
+          .isEqualTo("0");
+    }
+    restartAfterProgress(cluster, nodeId, tasks);
   }
 
-  private static int getSubscriberId(TestCluster cluster) throws SQLException {
-    try (SqlClient client = new SqlClient(cluster.connect(1))) {
+  /** The node still reaches the source, and its blocked messages arrive after the partition. */
+  private void partitionSubscriber(
+      FaultyCluster cluster, boolean blocksOutgoing, boolean blocksIncoming, List<Future<?>> tasks)
+      throws Exception {
+    assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT)).isEmpty();
+    int nodeId = getSubscriberId(cluster);
+    cluster
+        .getProxy()
+        .blockLinks(
+            (senderId, receiverId) ->
+                (blocksOutgoing && senderId == nodeId) || (blocksIncoming && receiverId == nodeId));
+    try {
+      waitForProgress(tasks);
+    } finally {
+      cluster.getProxy().healLinks();
+    }
+    waitForProgress(tasks);
+  }
+
+  private void restartAfterProgress(FaultyCluster cluster, int nodeId, List<Future<?>> tasks)
+      throws Exception {
+    waitForProgress(tasks);
+    cluster.startNode(nodeId);
+    assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT)).isEmpty();
+  }
+
+  private static Connection openConnection(FaultyCluster cluster, int nodeId) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:"
+            + cluster.getPorts(nodeId).sqlPort()
+            + "/convoy?user=convoy");
+  }
+
+  private static int getSubscriberId(FaultyCluster cluster) throws SQLException {
+    try (SqlClient client = new SqlClient(openConnection(cluster, 1))) {
       return Integer.parseInt(client.queryValue("SELECT node_id FROM convoy.subscriptions"));
     }
   }
