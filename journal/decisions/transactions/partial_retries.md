@@ -32,6 +32,15 @@ Indicative only: form `batch`, 64 connections, 40,000 rows a second offered, 1,0
 
 Without overload, virtual threads took 82 to 90 µs in both builds. The changes were not measured apart.
 
+The target share of conflicts was varied in one overloaded cluster with 100,000 shipments a day, in three alternating windows of 7 s each. The product uses 0.4.
+More concurrency thus gains little; shorter transactions would.
+
+| Target | Commits a second |
+|---|---|
+| 0.3 | 32; 36; 31 |
+| 0.45 | 32; 39; 31 |
+| 0.6 | 26; 28; 27 |
+
 ## What failed
 
 The first version started at 8 for each node, and doubled its limit whenever no transaction had ended for a while. It could not tell slow from idle. On cold nodes of two cores with 20,000 shipments a day,

@@ -17,7 +17,7 @@ final class WriteAdmission {
   private static final double INITIAL_LIMIT = 3;
 
   private static final double MIN_LIMIT = 0.125;
-  private static final double TARGET_CONFLICT_FRACTION = 0.3;
+  private static final double TARGET_CONFLICT_FRACTION = 0.4;
 
   /** A pause can leave a contended row unused, so it needs more conflicts than a queue does. */
   private static final double PAUSING_CONFLICT_FRACTION = 0.55;
