@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PGobject;
@@ -150,5 +152,67 @@ final class UserTypeTest {
           .containsExactly("held", "done");
       client.assertFails("23514", "INSERT INTO crates VALUES ('new', NULL, 2)");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--directory", "--repository"})
+  void restoresATableBesideItsChangedEnumAndSequence(String option, @TempDir Path directory)
+      throws Exception {
+    client.execute(
+        "CREATE SEQUENCE yard.numbers; GRANT USAGE ON yard.numbers TO PUBLIC; SELECT setval('yard.numbers', 50); ALTER TABLE crates ALTER label SET DEFAULT nextval('yard.numbers')");
+    Path backup = directory.resolve("backup");
+    TransferCommands.runCommand(cluster, "backup", option, backup).getCheckedOutput();
+    client.execute(
+        "ALTER TABLE crates SET SCHEMA yard; REVOKE ALL ON yard.numbers FROM PUBLIC; ALTER TYPE yard.stage ADD VALUE 'lost' BEFORE 'held'; SELECT setval('yard.numbers', 49)");
+    assertThatThrownBy(
+            TransferCommands.runCommand(cluster, "restore", option, backup, "--table", "crates")
+                ::getCheckedOutput)
+        .hasMessageContaining("sequence yard.numbers exists, but is incompatible");
+    // The backup's sort key of 'done' now belongs to another label.
+    client.execute(
+        "SELECT setval('yard.numbers', 900); ALTER TYPE yard.stage RENAME VALUE 'done' TO 'sent'; ALTER TYPE yard.stage ADD VALUE 'done'");
+    assertThatThrownBy(
+            TransferCommands.runCommand(cluster, "restore", option, backup, "--table", "crates")
+                ::getCheckedOutput)
+        .hasMessageContaining("type yard.stage exists, but is incompatible");
+    client.execute(
+        "ALTER TYPE yard.stage RENAME VALUE 'done' TO 'paid'; ALTER TYPE yard.stage RENAME VALUE 'sent' TO 'done'");
+    TransferCommands.runCommand(cluster, "restore", option, backup, "--table", "crates")
+        .getCheckedOutput();
+    client.execute("INSERT INTO crates VALUES ('lost')");
+    assertThat(client.queryRows("SELECT stage, coalesce(label, '-') FROM crates ORDER BY 1"))
+        .containsExactly("lost|901", "held|ü", "done|-");
+    assertThat(
+            client.queryRows(
+                "SELECT 1 FROM convoy.definitions WHERE name = 'numbers' AND definition ILIKE '%TO PUBLIC%'"))
+        .isEmpty();
+    client.execute("DROP TABLE crates");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--directory", "--repository"})
+  void restoresTheCallersOfAnInvalidFunction(String option, @TempDir Path directory)
+      throws Exception {
+    client.execute(
+        """
+        CREATE FUNCTION yard.count_crates() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM crates';
+        CREATE FUNCTION yard.list_crates() RETURNS TABLE (s yard.stage, l text) LANGUAGE sql AS 'SELECT stage, label FROM crates';
+        CREATE VIEW counts AS SELECT yard.count_crates() AS n;
+        CREATE MATERIALIZED VIEW report AS SELECT * FROM counts, yard.list_crates() WHERE s = 'held';
+        CREATE FUNCTION yard.get_one() RETURNS integer RETURN 1; CREATE FUNCTION yard.get_limit() RETURNS integer RETURN yard.get_one();
+        CREATE DOMAIN yard.amount AS integer DEFAULT yard.get_limit() CHECK (VALUE >= yard.get_limit());
+        CREATE TABLE orders (n integer DEFAULT yard.get_limit());
+        ALTER TABLE crates RENAME TO boxes; ALTER FUNCTION yard.get_one RENAME TO get_unit""");
+    Path backup = directory.resolve("backup");
+    TransferCommands.runCommand(cluster, "backup", option, backup).getCheckedOutput();
+    TransferCommands.clearCluster(client);
+    TransferCommands.runCommand(cluster, "restore", option, backup).getCheckedOutput();
+    assertThat(client.queryRows("TABLE report")).containsExactly("2|held|ü");
+    client.execute("SET check_function_bodies = off");
+    client.assertFails("42P01", "CREATE MATERIALIZED VIEW filled AS TABLE counts");
+    client.execute(
+        "ALTER TABLE boxes RENAME TO crates; ALTER FUNCTION yard.get_unit RENAME TO get_one; DELETE FROM crates WHERE stage = 'done'; REFRESH MATERIALIZED VIEW report; INSERT INTO orders DEFAULT VALUES");
+    assertThat(client.queryRows("SELECT *, 1::yard.amount FROM report, orders"))
+        .containsExactly("1|held|ü|1|1");
   }
 }

@@ -96,6 +96,30 @@ public final class Binder {
   }
 
   /**
+   * Binds a definition that evaluates nothing by the signatures of the functions that it calls,
+   * whose bodies may be invalid. Returns nothing for any other statement.
+   */
+  public Optional<BoundStatement> bindWithoutBodies(
+      Statement.Bindable statement, ReadListener readListener) {
+    if (!(statement instanceof Statement.CreateView
+        || statement instanceof Statement.CreateTable
+        || statement instanceof Statement.CreateDomain
+        || statement instanceof Statement.AlterDomain
+        || (statement instanceof Statement.CreateMaterializedView view
+            && !view.table().withData()))) {
+      return Optional.empty();
+    }
+    BindingContext context = createContext(Parameters.createValues(List.of()));
+    context.readListener = readListener;
+    context.skipsFunctionBodies = true;
+    return Optional.of(bindStatement(context, statement))
+        .filter(
+            bound ->
+                !(bound instanceof BoundStatement.AlterDomain alter)
+                    || alter.validations().isEmpty());
+  }
+
+  /**
    * Infers the parameter types that are UNKNOWN in {@code declaredTypes} or missing from it, and
    * the result types.
    */

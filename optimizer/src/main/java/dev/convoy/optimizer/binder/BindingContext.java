@@ -128,6 +128,9 @@ final class BindingContext {
   /** The user's functions that are being inlined, the innermost last. */
   final List<FunctionDescriptor> enclosingFunctions = new ArrayList<>();
 
+  /** Whether each of the user's functions yields NULLs. Such a plan must not be run. */
+  boolean skipsFunctionBodies;
+
   /** The declarations of the columns and casts that have a domain, by identity. */
   final IdentityHashMap<Expression, ColumnDescriptor> domainValues = new IdentityHashMap<>(0);
 

@@ -65,7 +65,7 @@ record FunctionInliner(Scope scope) {
       throw SqlException.createUnsupported(
           "calling " + function.functionName() + ", which returns several columns, outside FROM");
     }
-    Query query = SqlParser.parseQuery(function.body().querySql());
+    Query query = parseBody(function);
     Term term = function.returnsSet() ? null : findPlainTerm(query);
     Expression value =
         bindBody(
@@ -161,10 +161,15 @@ record FunctionInliner(Scope scope) {
             : bindValue(call);
   }
 
+  private Query parseBody(FunctionDescriptor function) {
+    return SqlParser.parseQuery(
+        scope.context().skipsFunctionBodies
+            ? "SELECT NULL" + ", NULL".repeat(function.results().size() - 1)
+            : function.body().querySql());
+  }
+
   private Relation bindTable(FunctionInvocation call) {
-    return bindBody(
-        call,
-        body -> bindRows(call, body, SqlParser.parseQuery(call.function().body().querySql())));
+    return bindBody(call, body -> bindRows(call, body, parseBody(call.function())));
   }
 
   private Relation bindRows(FunctionInvocation call, Scope body, Query query) {

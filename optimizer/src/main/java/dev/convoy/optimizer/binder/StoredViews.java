@@ -259,7 +259,7 @@ public final class StoredViews {
     }
   }
 
-  static boolean isTransient(SqlException failure) {
+  public static boolean isTransient(SqlException failure) {
     return TRANSIENT_ERROR_CLASSES.contains(failure.getState().getCode().substring(0, 2));
   }
 }

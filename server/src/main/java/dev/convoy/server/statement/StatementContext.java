@@ -10,6 +10,7 @@ import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -26,6 +27,7 @@ import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.server.system.SystemContext;
 import dev.convoy.server.system.SystemFunctions;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.time.EvaluationContext;
@@ -119,19 +121,27 @@ public record StatementContext(
             readNames.add(new CatalogContents.Name(schema, name));
           }
         };
-    BoundStatement bound =
-        callBinding(
-            () ->
-                new Binder(
-                        getCatalog(),
-                        getSearchPath(),
-                        evaluation,
-                        OwnerFunctions.selectFunctions(this, statement))
-                    .bind(
-                        statement,
-                        parameters,
-                        listener,
-                        PolicySelector.createFor(this, statement)));
+    Binder binder =
+        new Binder(
+            getCatalog(),
+            getSearchPath(),
+            evaluation,
+            OwnerFunctions.selectFunctions(this, statement));
+    BoundStatement bound;
+    try {
+      bound =
+          callBinding(
+              () ->
+                  binder.bind(
+                      statement, parameters, listener, PolicySelector.createFor(this, statement)));
+    } catch (SqlException failure) {
+      if (settings().isEnabled(Setting.CHECK_FUNCTION_BODIES) || StoredViews.isTransient(failure)) {
+        throw failure;
+      }
+      bound =
+          callBinding(() -> binder.bindWithoutBodies(statement, listener))
+              .orElseThrow(() -> failure);
+    }
     checkChanges(statement, parameters, bound);
     return bound;
   }

@@ -16,9 +16,11 @@ import dev.convoy.types.format.ObjectKeys;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -56,6 +58,9 @@ final class DefinitionRestorer {
   private final List<BackupManifest.Definition> definitions;
   private final List<String> tableNames;
   private final List<String> omissions = new ArrayList<>();
+
+  /** These objects of the cluster keep their owner, privileges and comment. */
+  private final Set<String> reusedLabels = new HashSet<>();
 
   DefinitionRestorer(List<BackupManifest.Definition> definitions, List<String> tableNames) {
     this.definitions = definitions;
@@ -162,8 +167,11 @@ final class DefinitionRestorer {
     }
 
     if (!tableNames.isEmpty()
-        && definition.isTypeOrFunction()
-        && containsDefinition(client, definition)) {
+        && isShared(definition)
+        && SharedObjects.isReusable(client, definition)) {
+      reusedLabels.add(definition.table());
+    }
+    if (reusedLabels.contains(definition.table())) {
       return;
     }
     Matcher relation = CREATE_RELATION.matcher(definition.sql());
@@ -201,6 +209,18 @@ final class DefinitionRestorer {
     } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
       resetPrivileges(client, getQualifiedName(relation), defaults);
     }
+  }
+
+  /** A sequence that a restored table owns is part of that table. */
+  private boolean isShared(BackupManifest.Definition object) {
+    if (!object.kind().equals("sequence")) {
+      return object.isTypeOrFunction();
+    }
+    TableLabel label = TableLabel.parse(object.table());
+    String prefix =
+        "ALTER SEQUENCE " + SchemaFormatter.qualifyName(label.schema(), label.name()) + " ";
+    return listSelected("serial").stream()
+        .noneMatch(ownership -> ownership.sql().startsWith(prefix));
   }
 
   private static String getQualifiedName(Matcher relation) {

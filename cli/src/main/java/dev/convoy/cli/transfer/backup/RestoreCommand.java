@@ -104,7 +104,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Client client = Client.connectWithFixedSettings(connection, hostIndex);
     client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
     client.changeSettingIfAllowed("convoy.allow_large_rows = on");
-    client.execute("SET convoy.restore_materialized_views = on");
+    client.execute("SET convoy.restore_materialized_views = on; SET check_function_bodies = off");
     return client;
   }
 

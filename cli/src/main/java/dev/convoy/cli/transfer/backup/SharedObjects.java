@@ -1,0 +1,86 @@
+package dev.convoy.cli.transfer.backup;
+
+import com.google.common.collect.Streams;
+import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.TableLabel;
+import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.EnumType;
+import dev.convoy.types.SqlState;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Decides whether a restored table can use the cluster's type, function or sequence. */
+final class SharedObjects {
+  private static final Pattern SEQUENCE_POSITION =
+      Pattern.compile(
+          "(?s).* INCREMENT (?<sign>-?)\\d.*, (?<value>-?\\d+), (?<called>true|false)\\)");
+
+  private SharedObjects() {}
+
+  /**
+   * Returns false if the cluster lacks the object, and raises 42710 if it has an incompatible one.
+   */
+  static boolean isReusable(Client client, BackupManifest.Definition stored) throws SQLException {
+    TableLabel label = TableLabel.parse(stored.table());
+    List<List<String>> rows =
+        client.queryRows(
+            "SELECT definition FROM convoy.definitions WHERE kind = %s AND schema_name = %s AND name = %s"
+                .formatted(
+                    SchemaFormatter.quoteLiteral(stored.kind()),
+                    SchemaFormatter.quoteLiteral(label.schema()),
+                    SchemaFormatter.quoteLiteral(label.name())));
+    if (!rows.isEmpty() && !isCompatible(stored, rows.getFirst().getFirst())) {
+      throw new SQLException(
+          "%s %s exists, but is incompatible with that of the backup; rename it, or move it to another schema. The backup has: %s"
+              .formatted(stored.kind(), label, stored.sql()),
+          SqlState.DUPLICATE_OBJECT.getCode());
+    }
+    return !rows.isEmpty();
+  }
+
+  private static boolean isCompatible(BackupManifest.Definition stored, String currentSql) {
+    return currentSql.equals(stored.sql())
+        || switch (stored.kind()) {
+          case "type" -> parseEnumValues(currentSql).containsAll(parseEnumValues(stored.sql()));
+          case "sequence" -> hasReachedPosition(currentSql, stored.sql());
+          default -> false;
+        };
+  }
+
+  /** Pairs each label with its sort key, which is what a repository's files store. */
+  private static Set<Map.Entry<String, Long>> parseEnumValues(String sql) {
+    Statement.CreateEnum create =
+        (Statement.CreateEnum) SqlParser.parseStatements(sql).getFirst().statement();
+    List<Long> sortKeys =
+        create.options().isEmpty()
+            ? EnumType.listInitialKeys(create.labels().size())
+            : create.options().getFirst().values().stream().map(Long::valueOf).toList();
+    return Streams.zip(create.labels().stream(), sortKeys.stream(), Map::entry)
+        .collect(Collectors.toSet());
+  }
+
+  /** A sequence at an earlier position would repeat the values of the restored rows. */
+  private static boolean hasReachedPosition(String currentSql, String storedSql) {
+    Matcher current = SEQUENCE_POSITION.matcher(currentSql);
+    Matcher stored = SEQUENCE_POSITION.matcher(storedSql);
+    if (!current.matches()
+        || !stored.matches()
+        || !current.group("sign").equals(stored.group("sign"))) {
+      return false;
+    }
+    int order =
+        Long.compare(Long.parseLong(current.group("value")), Long.parseLong(stored.group("value")));
+    return order == 0
+        ? Boolean.parseBoolean(current.group("called"))
+            || !Boolean.parseBoolean(stored.group("called"))
+        : (order > 0) == stored.group("sign").isEmpty();
+  }
+}
