@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The waits of a write end long before the timeouts of 60 s. */
 final class WriteWaitTest {
@@ -93,8 +95,9 @@ final class WriteWaitTest {
     assertThat(olderCommit).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
   }
 
-  @Test
-  void endsWaitForReservationAtLockTimeout() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsWaitForReservationAtLockTimeout(boolean isRangeDelete) {
     cluster = new TestCluster(directory, 1, 1, 1);
     Accounts accounts = Accounts.create(cluster, "accounts");
     accounts.commitInsert(1, 0, 2);
@@ -103,27 +106,16 @@ final class WriteWaitTest {
         RowReservation reservation = cluster.getNode(1).reserveRows(accounts.table())) {
       reservation.addRows(FlatVector.of(SqlType.BIGINT, List.of(0L)));
       reservation.publish(holder);
-      // An earlier write to the table does not exempt the transaction.
-      accounts.addToBalance(writer, 1, 5);
+      if (!isRangeDelete) {
+        // An earlier write to the table does not exempt the transaction.
+        accounts.addToBalance(writer, 1, 5);
+      }
       writer.setLockTimeout(Duration.ofMillis(200));
-      assertThat(start(() -> accounts.addToBalance(writer, 0, 5)))
-          .succeedsWithin(TIMEOUT)
-          .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
-    }
-  }
-
-  @Test
-  void delaysRangeDeleteBesideReservation() {
-    cluster = new TestCluster(directory, 1, 1, 1);
-    Accounts accounts = Accounts.create(cluster, "accounts");
-    accounts.commitInsert(1, 0, 2);
-    try (Transaction holder = accounts.begin(1);
-        Transaction writer = accounts.begin(1);
-        RowReservation reservation = cluster.getNode(1).reserveRows(accounts.table())) {
-      reservation.addRows(FlatVector.of(SqlType.BIGINT, List.of(0L)));
-      reservation.publish(holder);
-      writer.setLockTimeout(Duration.ofMillis(200));
-      assertThat(start(() -> writer.tryDeleteRange(accounts.table(), 0, 0, 1)))
+      assertThat(
+              start(
+                  isRangeDelete
+                      ? () -> writer.tryDeleteRange(accounts.table(), 0, 0, 1)
+                      : () -> accounts.addToBalance(writer, 0, 5)))
           .succeedsWithin(TIMEOUT)
           .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
     }
