@@ -37,7 +37,9 @@ final class LogWriter {
   private final SharedLog sharedLog;
   private final Queue<Work> proposals = new ConcurrentLinkedQueue<>();
   private final Queue<Work> diskOperations = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final Queue<Append> unsyncedAppends = new ConcurrentLinkedQueue<>();
+private final AtomicBoolean isSyncing = new AtomicBoolean();
+private final AtomicBoolean isScheduled = new AtomicBoolean();
 
   private record Work(JRaftNode node, EventQueue queue) {}
 
@@ -74,30 +76,27 @@ final class LogWriter {
             () ->
                 ScopedValue.where(PROPOSING_WRITER, this)
                     .run(() -> takeAll(proposals).forEach(this::appendProposals)));
-    List<Append> appends = new ArrayList<>();
+    
     List<Work> operations = takeAll(diskOperations);
     for (Work work : operations) {
       List<Object> events = work.queue().peekEvents();
       RaftLog.SharedAppend append = prepareAppend(work.node(), events);
       if (append != null) {
-        appends.add(new Append(work, events, append));
+        unsyncedAppends.add(new Append(work, events, append));
       } else if (operations.size() == 1 && work.node().isOnlyGroupOfWriter()) {
         work.queue().handleEvents(events);
       } else {
         blockingExecutor.execute(work.queue()::handleEvents);
       }
     }
-    if (!appends.isEmpty()) {
-      syncAppends(appends);
-    }
+    // Rounds overlap on a slow disk. Their appends then share the next sync.
+if (!unsyncedAppends.isEmpty() && !isSyncing.getAndSet(true)) { syncAppends(takeAll(unsyncedAppends)); }
   }
 
-  private static List<Work> takeAll(Queue<Work> queue) {
-    List<Work> taken = new ArrayList<>();
-    for (Work work = queue.poll(); work != null; work = queue.poll()) {
-      taken.add(work);
-    }
-    return taken;
+  private static <T> List<T> takeAll(Queue<T> queue) {
+List<T> taken = new ArrayList<>();
+for (T element = queue.poll(); element != null; element = queue.poll()) { taken.add(element); }
+return taken;
   }
 
   private void appendProposals(Work work) {
@@ -133,10 +132,15 @@ final class LogWriter {
   }
 
   private void syncAppends(List<Append> appends) {
-    boolean isSynced =
+    boolean isSynced;
+try { isSynced = appends.isEmpty() ||
         sharedLog.tryAppend(
             appends.stream().map(shared -> shared.append().getWrite()).toList(),
             () -> appends.forEach(shared -> shared.append().writeToCache()));
+} finally {
+isSyncing.set(false);
+if (!unsyncedAppends.isEmpty()) { scheduleRound(); }
+}
     new WriteBatch()
         .flushWith(
             () -> {
