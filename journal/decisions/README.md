@@ -73,6 +73,7 @@
 - [Disk errors](recovery/disk_errors.md)
 - [A memory limit that cannot block a new leader](recovery/log_memory_limit_and_new_leaders.md)
 - [Repairing a log entry by entry](recovery/log_repair_by_term_and_index.md)
+- [Copying a snapshot from all peers](recovery/parallel_snapshot_copy.md)
 - [Preserve unattributed rows, and mark damaged tables](recovery/preserved_rows_and_damaged_tables.md)
 - [Raft under overload, and the cost of writes](recovery/raft_overload.md)
 - [Raft storage and the recovery gate](recovery/raft_storage_and_recovery.md)
@@ -85,6 +86,7 @@
 - [Threads, packets and syncs that all shards share](cluster/cheap_shards.md)
 - [The first minute, and pauses on one-core machines](cluster/cold_start.md)
 - [Comparing the shard logs of 0.1.0 directories](cluster/comparing_shard_logs_of_first_release.md)
+- [Restarts and failover under the live load](cluster/failover_under_live_load.md)
 - [Fitting the memory budgets into the heap](cluster/heap_shares.md)
 - [The metadata leader at 200 nodes](cluster/metadata_leader.md)
 - [Operating a cluster under the dashboard load](cluster/operation_under_load.md)

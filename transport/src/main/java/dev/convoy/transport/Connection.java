@@ -43,7 +43,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final long MAX_QUEUED_BYTES = 1 << 20;
-  
+
   private static final CompletableFuture<Void> WRITABLE = CompletableFuture.allOf();
 
   private final Listener listener;
@@ -318,7 +318,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             close(String.valueOf(written.cause()));
           }
         };
-    
+
     for (ByteBuf frame : frames.subList(0, frames.size() - 1)) {
       target.write(frame).addListener(failureListener);
     }

@@ -96,10 +96,10 @@ final class ConnectionPool implements AutoCloseable {
       return operation.run(getConnection(slot));
     } catch (SQLException failure) {
       if (slot.connection != null && "57P03".equals(failure.getSQLState())) {
-// The host may be cut off from its cluster.
-slot.connection.close();
-}
-if (slot.connection != null && slot.connection.isClosed()) {
+        // The host may be cut off from its cluster.
+        slot.connection.close();
+      }
+      if (slot.connection != null && slot.connection.isClosed()) {
         hostFailureTimes.put(slot.hostIndex % cluster.getHostCount(), System.nanoTime());
         throw new java.sql.SQLRecoverableException(
             failure.getMessage(), failure.getSQLState(), failure);

@@ -38,8 +38,8 @@ final class LogWriter {
   private final Queue<Work> proposals = new ConcurrentLinkedQueue<>();
   private final Queue<Work> diskOperations = new ConcurrentLinkedQueue<>();
   private final Queue<Append> unsyncedAppends = new ConcurrentLinkedQueue<>();
-private final AtomicBoolean isSyncing = new AtomicBoolean();
-private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final AtomicBoolean isSyncing = new AtomicBoolean();
+  private final AtomicBoolean isScheduled = new AtomicBoolean();
 
   private record Work(JRaftNode node, EventQueue queue) {}
 
@@ -76,7 +76,7 @@ private final AtomicBoolean isScheduled = new AtomicBoolean();
             () ->
                 ScopedValue.where(PROPOSING_WRITER, this)
                     .run(() -> takeAll(proposals).forEach(this::appendProposals)));
-    
+
     List<Work> operations = takeAll(diskOperations);
     for (Work work : operations) {
       List<Object> events = work.queue().peekEvents();
@@ -90,13 +90,17 @@ private final AtomicBoolean isScheduled = new AtomicBoolean();
       }
     }
     // Rounds overlap on a slow disk. Their appends then share the next sync.
-if (!unsyncedAppends.isEmpty() && !isSyncing.getAndSet(true)) { syncAppends(takeAll(unsyncedAppends)); }
+    if (!unsyncedAppends.isEmpty() && !isSyncing.getAndSet(true)) {
+      syncAppends(takeAll(unsyncedAppends));
+    }
   }
 
   private static <T> List<T> takeAll(Queue<T> queue) {
-List<T> taken = new ArrayList<>();
-for (T element = queue.poll(); element != null; element = queue.poll()) { taken.add(element); }
-return taken;
+    List<T> taken = new ArrayList<>();
+    for (T element = queue.poll(); element != null; element = queue.poll()) {
+      taken.add(element);
+    }
+    return taken;
   }
 
   private void appendProposals(Work work) {
@@ -133,14 +137,18 @@ return taken;
 
   private void syncAppends(List<Append> appends) {
     boolean isSynced;
-try { isSynced = appends.isEmpty() ||
-        sharedLog.tryAppend(
-            appends.stream().map(shared -> shared.append().getWrite()).toList(),
-            () -> appends.forEach(shared -> shared.append().writeToCache()));
-} finally {
-isSyncing.set(false);
-if (!unsyncedAppends.isEmpty()) { scheduleRound(); }
-}
+    try {
+      isSynced =
+          appends.isEmpty()
+              || sharedLog.tryAppend(
+                  appends.stream().map(shared -> shared.append().getWrite()).toList(),
+                  () -> appends.forEach(shared -> shared.append().writeToCache()));
+    } finally {
+      isSyncing.set(false);
+      if (!unsyncedAppends.isEmpty()) {
+        scheduleRound();
+      }
+    }
     new WriteBatch()
         .flushWith(
             () -> {
