@@ -182,8 +182,13 @@ public final class CatalogContents {
         new TreeSet<>(indexEntries.getIds(SecondaryIndex.VIEWS_BY_DEPENDENCY, relationId));
     if (findRelation(relationId).orElse(null) instanceof RelationDescriptor.TypeOrFunction object) {
       getMap(CatalogMap.RELATIONS).values().stream()
-          // Unlike its text, the edges of a view tell the overloads of a function apart.
+          // Unlike its text, the edges of a view or body tell the overloads of a function apart.
           .filter(user -> user.findQuery().isEmpty() || !(object instanceof FunctionDescriptor))
+          .map(
+              user ->
+                  user instanceof FunctionDescriptor caller && object instanceof FunctionDescriptor
+                      ? caller.withBody("", null)
+                      : user)
           .filter(user -> ObjectReferences.of(user).containsObject(object))
           .forEach(user -> ids.add(user.relationId()));
     }

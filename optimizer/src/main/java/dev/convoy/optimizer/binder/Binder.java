@@ -220,13 +220,7 @@ public final class Binder {
   public void checkBody(FunctionDescriptor function) {
     BindingContext context = createContext(Parameters.createValues(List.of()));
     new FunctionInliner(Scope.createRoot(context))
-        .checkBody(
-            new FunctionInvocation(
-                function,
-                function.parameters().stream()
-                    .<Expression>map(
-                        parameter -> context.ids.createColumn(parameter.name(), parameter.type()))
-                    .toList()));
+        .checkBody(FunctionInvocation.createWithColumns(context, function));
   }
 
   /** Returns the ALTER statement that DROP with CASCADE implies for a remaining table or domain. */
@@ -289,8 +283,10 @@ public final class Binder {
   private static BoundStatement bindStatement(
       BindingContext context, Statement.Bindable statement) {
     try {
+      VolatileReads volatileReads = VolatileReads.startCollecting(context);
       BoundStatement bound = dispatchStatement(context, statement);
       context.columnReads.reportReads();
+      volatileReads.checkStatement(statement, bound);
       return bound;
     } catch (SqlException failure) {
       throw TypeResolver.classifyRowType(failure, context);

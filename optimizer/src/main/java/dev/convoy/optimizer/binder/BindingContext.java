@@ -204,9 +204,21 @@ final class BindingContext {
 
   /** Returns the current schema and name of the table or view that {@code name} denotes. */
   Optional<QualifiedName> resolveName(QualifiedName name) {
-    return enclosingView == null
-        ? searchPath.findSchema(catalog, name).map(schema -> new QualifiedName(schema, name.name()))
-        : new ViewNames(catalog, enclosingView).resolveName(name);
+    return findStoredNames()
+        .map(names -> names.resolveName(name))
+        .orElseGet(
+            () ->
+                searchPath
+                    .findSchema(catalog, name)
+                    .map(schema -> new QualifiedName(schema, name.name())));
+  }
+
+  /** Returns the names of the view or function body that is being bound, if they are fixed. */
+  Optional<ViewNames> findStoredNames() {
+    return textNormalizer
+        .findBoundBody()
+        .or(() -> Optional.ofNullable(enclosingView))
+        .map(text -> new ViewNames(catalog, text));
   }
 
   /** A table, view or primary key hides the indexes of its name in the later schemas. */

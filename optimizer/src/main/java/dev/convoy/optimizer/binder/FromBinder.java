@@ -130,8 +130,9 @@ final class FromBinder {
       return source;
     }
     String schema =
-        Optional.ofNullable(context.enclosingView)
-            .flatMap(view -> new ViewNames(context.catalog, view).findReference(name))
+        context
+            .findStoredNames()
+            .flatMap(names -> names.findReference(name))
             .map(RelationReference::schema)
             .orElseGet(() -> context.catalog.resolveSchema(currentName.getSchema()));
     return new Source(
@@ -308,9 +309,10 @@ final class FromBinder {
             ? relation
             : context.viewDependencies.addReference(
                 context.resolveName(name).orElseThrow(), relation);
-    return context.enclosingView == null
-        ? recorded
-        : new ViewNames(context.catalog, context.enclosingView).restoreColumns(name, recorded);
+    return context
+        .findStoredNames()
+        .map(names -> names.restoreColumns(name, recorded))
+        .orElse(recorded);
   }
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {

@@ -54,7 +54,11 @@ record FunctionBinder(BindingContext context) {
                 create.isStrict(),
                 create.volatility(),
                 schemas,
-                create.hasStandardBody() || create.searchPath() != null));
+                create.hasStandardBody() || create.searchPath() != null,
+                null));
+    if (create.hasStandardBody()) {
+      function = tryNormalizeBody(function);
+    }
     if (!(context.catalog.findRelation(function.schema(), function.name()).orElse(null)
         instanceof FunctionDescriptor previous)) {
       return new BoundStatement.CreateObject(function);
@@ -64,6 +68,35 @@ record FunctionBinder(BindingContext context) {
     }
     checkReplacement(previous, function);
     return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
+  }
+
+  /**
+   * A body that is invalid or reads a temporary table stays bound by name. An error is raised
+   * later, unless check_function_bodies is off.
+   */
+  private FunctionDescriptor tryNormalizeBody(FunctionDescriptor function) {
+    Scope scope =
+        Scope.createRoot(
+            new BindingContext(
+                context.catalog,
+                context.factory.getEvaluationContext(),
+                context.functions,
+                Parameters.createValues(List.of())));
+    scope.context().skipsFunctionBodies = true;
+    scope.context().readListener =
+        (schema, name, view) -> {
+          // Each call checks the privileges on relations, but not those on types and functions.
+          if (context.catalog.findRelation(schema, name).orElse(null)
+              instanceof RelationDescriptor.TypeOrFunction) {
+            context.readListener.handleRead(schema, name, view);
+          }
+        };
+    return StoredViews.tryBinding(() -> new FunctionInliner(scope).normalizeBody(function))
+        .filter(
+            _ ->
+                scope.context().dependencies.stream()
+                    .noneMatch(name -> name.getSchema().startsWith(QualifiedName.TEMPORARY_SCHEMA)))
+        .orElse(function);
   }
 
   private static void checkStatement(String sql, int parameterCount) {

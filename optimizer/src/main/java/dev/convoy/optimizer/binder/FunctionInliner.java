@@ -72,7 +72,7 @@ record FunctionInliner(Scope scope) {
             call,
             body -> {
               if (term != null) {
-                return convertResult(function, body.enterClause(Clause.VALUES).bindTerm(term), 0);
+                return bindPlainTerm(function, body, term);
               }
               Relation rows = bindRows(call, body, query);
               return function.returnsSet()
@@ -166,6 +166,36 @@ record FunctionInliner(Scope scope) {
         scope.context().skipsFunctionBodies
             ? "SELECT NULL" + ", NULL".repeat(function.results().size() - 1)
             : function.body().querySql());
+  }
+
+  /** Returns {@code function} with a body whose names keep the meaning that they have now. */
+  FunctionDescriptor normalizeBody(FunctionDescriptor function) {
+    BindingContext context = scope.context();
+    FunctionInvocation call = FunctionInvocation.createWithColumns(context, function);
+    Query query = SqlParser.parseQuery(function.body().querySql());
+    return bindBody(
+        call,
+        body -> {
+          ViewDependencies dependencies = ViewDependencies.startCollecting(context, null);
+          String sql =
+              context.textNormalizer.makeAbsolute(
+                  function.body().querySql(),
+                  () -> {
+                    Term term = function.returnsSet() ? null : findPlainTerm(query);
+                    Object _ =
+                        term == null
+                            ? bindRows(call, body, query)
+                            : bindPlainTerm(function, body, term);
+                  });
+          return function.withBody(
+              sql,
+              new FunctionDescriptor.Binding(
+                  dependencies.listReferences(), dependencies.listDependencies()));
+        });
+  }
+
+  private Expression bindPlainTerm(FunctionDescriptor function, Scope body, Term term) {
+    return convertResult(function, body.enterClause(Clause.VALUES).bindTerm(term), 0);
   }
 
   private Relation bindTable(FunctionInvocation call) {
@@ -288,6 +318,7 @@ record FunctionInliner(Scope scope) {
                 context.deferredValues.bindIsolated(
                     () ->
                         context.textNormalizer.bindFunctionBody(
+                            function.findBoundBody().orElse(null),
                             () ->
                                 binding.apply(
                                     Scope.createFunctionBody(context, call.arguments())))));

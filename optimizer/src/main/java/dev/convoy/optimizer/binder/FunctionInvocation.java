@@ -32,6 +32,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A resolved call of a user's function, with one argument for each parameter. */
 record FunctionInvocation(FunctionDescriptor function, List<Expression> arguments) {
+  /** Returns a call whose arguments are new columns. */
+  static FunctionInvocation createWithColumns(BindingContext context, FunctionDescriptor function) {
+    return new FunctionInvocation(
+        function,
+        function.parameters().stream()
+            .<Expression>map(
+                parameter -> context.ids.createColumn(parameter.name(), parameter.type()))
+            .toList());
+  }
+
   /** Returns the overloads that {@code call} may denote, in the order of the search path. */
   static List<FunctionDescriptor> listCandidates(BindingContext context, Term.FunctionCall call) {
     return call.schema() == null && context.textNormalizer.isStoredText()

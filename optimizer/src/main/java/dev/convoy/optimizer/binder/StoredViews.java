@@ -2,8 +2,10 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.DependencyGraph;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
@@ -140,11 +142,22 @@ public final class StoredViews {
     return new ViewFormatter(new ViewNames(catalog, view), searchPath).formatQuery();
   }
 
+  /** As {@link #formatQuery}, under the search path of the function that has {@code body}. */
+  public static String formatBody(Catalog catalog, ViewDescriptor body) {
+    return new ViewFormatter(new ViewNames(catalog, body), new SearchPath(body.searchedSchemas()))
+        .formatQuery();
+  }
+
   /** Raises 0A000 if a view could not be printed, and so backed up, once {@code relation} grows. */
   void checkAddedColumn(RelationDescriptor relation) {
     new DependencyGraph(catalog)
         .findRelations(catalog.listDependentIds(relation.relationId())).stream()
-            .flatMap(dependent -> dependent.findQuery().stream())
+            .flatMap(
+                dependent ->
+                    (dependent instanceof FunctionDescriptor function
+                            ? function.findBoundBody()
+                            : dependent.findQuery())
+                        .stream())
             .map(view -> new ViewFormatter(new ViewNames(catalog, view), SearchPath.DEFAULT))
             .forEach(formatter -> formatter.checkAddedColumn(relation.relationId()));
   }
@@ -210,7 +223,8 @@ public final class StoredViews {
       new DependencyGraph(catalog)
           .findRelations(listDependencyIds(object))
           .forEach(dependency -> addAfterDependencies(dependency, visitedIds, sorted));
-      List<RelationDescriptor> used = ObjectReferences.of(object).listObjects(catalog);
+      List<RelationDescriptor> used =
+          ObjectReferences.of(removePolicies(object)).listObjects(catalog);
       Stream.of(
               catalog.findRelation(ObjectKind.NO_SCHEMA, object.schema()).stream().toList(),
               used,
@@ -221,6 +235,14 @@ public final class StoredViews {
           .forEach(dependency -> addAfterDependencies(dependency, visitedIds, sorted));
       sorted.add(object);
     }
+  }
+
+  /** Policies are created after all objects, and their functions may read their own table. */
+  private static RelationDescriptor removePolicies(RelationDescriptor object) {
+    return object instanceof RelationDescriptor.Table table
+        ? table.withConstraints(
+            RowSecurity.of(table).withPolicies(Stream.of()).replaceIn(table.constraints()))
+        : object;
   }
 
   /** Includes the relations that the functions of a view read, to which it has no edges. */
@@ -248,7 +270,7 @@ public final class StoredViews {
     return values.stream().map(Expression::type).toList();
   }
 
-  private static <T> Optional<T> tryBinding(Supplier<T> binding) {
+  static <T> Optional<T> tryBinding(Supplier<T> binding) {
     try {
       return Optional.of(binding.get());
     } catch (SqlException failure) {

@@ -7,6 +7,7 @@ import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Constant;
@@ -18,9 +19,11 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes the date and time literals of SQL that is stored as text: a view or a column default. A
@@ -52,6 +55,7 @@ final class TextNormalizer {
       new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
   private boolean isRecording;
   private boolean isStoredText;
+  private @Nullable ViewDescriptor boundBody;
   private NameQualifier names = new NameQualifier();
 
   TextNormalizer(EvaluationContext evaluation) {
@@ -115,20 +119,28 @@ final class TextNormalizer {
    * reads.
    */
   <T> T bindOtherText(Supplier<T> binding) {
-    return bindText(true, binding);
+    return bindText(true, null, binding);
   }
 
-  /** As {@link #bindOtherText}, but the text is not normalized. */
-  <T> T bindFunctionBody(Supplier<T> binding) {
-    return bindText(false, binding);
+  /** As {@link #bindOtherText}, but the text is normalized only if there is a {@code body}. */
+  <T> T bindFunctionBody(@Nullable ViewDescriptor body, Supplier<T> binding) {
+    return bindText(body != null, body, binding);
   }
 
-  private <T> T bindText(boolean isNormalized, Supplier<T> binding) {
+  /** Returns the current text if it is a function body whose names are bound by id. */
+  Optional<ViewDescriptor> findBoundBody() {
+    return Optional.ofNullable(boundBody);
+  }
+
+  private <T> T bindText(boolean isNormalized, @Nullable ViewDescriptor body, Supplier<T> binding) {
+    ViewDescriptor outerBody = boundBody;
+    boundBody = body;
     boolean wasRecording = isRecording;
     isRecording = false;
     boolean wasStoredText = isStoredText;
     isStoredText = isNormalized;
     T result = binding.get();
+    boundBody = outerBody;
     isStoredText = wasStoredText;
     isRecording = wasRecording;
     return result;

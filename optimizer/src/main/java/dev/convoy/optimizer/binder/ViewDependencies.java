@@ -15,10 +15,11 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the relations and columns that the query of a view names itself. */
+/** Collects the relations and columns that the query of a view or function names itself. */
 final class ViewDependencies {
   private final BindingContext context;
   private final @Nullable ViewDescriptor view;
+  private final int functionDepth;
   private final List<Reference> references = new ArrayList<>();
   private final Set<Long> objectIds = new TreeSet<>();
 
@@ -31,6 +32,7 @@ final class ViewDependencies {
   private ViewDependencies(BindingContext context, @Nullable ViewDescriptor view) {
     this.context = context;
     this.view = view;
+    functionDepth = context.enclosingFunctions.size();
   }
 
   /**
@@ -50,7 +52,8 @@ final class ViewDependencies {
   }
 
   private boolean isOwnText() {
-    return context.enclosingFunctions.isEmpty() && Objects.equals(view, context.enclosingView);
+    return context.enclosingFunctions.size() == functionDepth
+        && Objects.equals(view, context.enclosingView);
   }
 
   /** For a regclass literal. */

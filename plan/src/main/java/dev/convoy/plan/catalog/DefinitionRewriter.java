@@ -5,8 +5,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps each column and each stored expression or view query of a definition. It omits the body of a
- * function, which is bound by name at each call.
+ * Maps each column and each stored expression or view query of a definition. It omits a function
+ * body that is bound by name at each call.
  */
 public record DefinitionRewriter(
     UnaryOperator<ColumnDescriptor> columnMapper, UnaryOperator<String> textMapper) {
@@ -41,7 +41,14 @@ public record DefinitionRewriter(
               rewriteColumns(function.parameters()),
               rewriteColumns(function.results()),
               function.returnsSet(),
-              function.body());
+              function
+                  .findBoundBody()
+                  .map(
+                      body ->
+                          function.withBody(
+                              textMapper.apply(body.querySql()), function.body().binding()))
+                  .orElse(function)
+                  .body());
     };
   }
 

@@ -4,7 +4,9 @@ import dev.convoy.types.ObjectKind;
 import dev.convoy.types.Tag;
 import dev.convoy.types.format.PostgresTypes;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL function, which is inlined at each call.
@@ -29,6 +31,7 @@ public record FunctionDescriptor(
    *     inlined query instead.
    * @param searchedSchemas the search path of the definition. Unless {@code hasFixedPath}, the
    *     caller's path precedes it.
+   * @param binding null if the text is bound by name at each call; otherwise it is normalized
    */
   @Tag("FunctionBody")
   public record Body(
@@ -36,7 +39,49 @@ public record FunctionDescriptor(
       boolean isStrict,
       String volatility,
       List<String> searchedSchemas,
-      boolean hasFixedPath) {}
+      boolean hasFixedPath,
+      @Nullable Binding binding) {}
+
+  /** What the names in a body denote, as for the query of a view. */
+  @Tag("FunctionBinding")
+  public record Binding(List<RelationReference> references, List<Dependency> dependencies) {}
+
+  public FunctionDescriptor withBody(String querySql, @Nullable Binding binding) {
+    return new FunctionDescriptor(
+        relationId,
+        schema,
+        functionName,
+        parameters,
+        results,
+        returnsSet,
+        new Body(
+            querySql,
+            body.isStrict(),
+            body.volatility(),
+            body.searchedSchemas(),
+            body.hasFixedPath(),
+            binding));
+  }
+
+  /** Returns the body in the form of a view's query, unless it is bound by name at each call. */
+  public Optional<ViewDescriptor> findBoundBody() {
+    return Optional.ofNullable(body.binding())
+        .map(
+            binding ->
+                new ViewDescriptor(
+                    schema,
+                    name(),
+                    List.of(),
+                    body.querySql(),
+                    body.searchedSchemas(),
+                    binding.references(),
+                    false));
+  }
+
+  @Override
+  public List<Dependency> dependencies() {
+    return body.binding() == null ? List.of() : body.binding().dependencies();
+  }
 
   /** Returns a name that differs between overloads, and that renaming a type does not change. */
   @Override

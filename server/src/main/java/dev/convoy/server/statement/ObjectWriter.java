@@ -76,6 +76,9 @@ public record ObjectWriter(StatementContext context) {
   }
 
   private void checkBody(RelationDescriptor object) {
+    if (object instanceof FunctionDescriptor) {
+      new SchemaPreconditions(context).prepareRead(object.dependencies());
+    }
     if (object instanceof FunctionDescriptor function
         && context.settings().isEnabled(Setting.CHECK_FUNCTION_BODIES)) {
       context.createBinder().checkBody(function);

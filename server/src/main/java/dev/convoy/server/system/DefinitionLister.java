@@ -61,7 +61,10 @@ final class DefinitionLister {
                 .sorted(
                     Comparator.comparing(
                             (RelationDescriptor object) -> object.findQuery().isPresent())
-                        .thenComparing(RelationDescriptor.Table.class::isInstance))
+                        .thenComparing(RelationDescriptor.Table.class::isInstance)
+                        .thenComparing(
+                            object ->
+                                object.findQuery().isEmpty() && !object.dependencies().isEmpty()))
                 .toList());
     objects.forEach(this::addObject);
     if (context.authorizer().isSuperuser()) {

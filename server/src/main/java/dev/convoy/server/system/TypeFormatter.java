@@ -1,6 +1,7 @@
 package dev.convoy.server.system;
 
 import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DomainDescriptor;
@@ -72,7 +73,7 @@ record TypeFormatter(Catalog catalog) {
 
   String formatFunction(FunctionDescriptor function, String command) {
     FunctionDescriptor.Body body = function.body();
-    return "%s FUNCTION %s(%s) RETURNS %s LANGUAGE sql %s%s%s AS %s"
+    return "%s FUNCTION %s(%s) RETURNS %s LANGUAGE sql %s%s%s %s"
         .formatted(
             command,
             ObjectReferences.Name.of(function).toSql(),
@@ -89,7 +90,10 @@ record TypeFormatter(Catalog catalog) {
                         : body.searchedSchemas().stream()
                             .map(SchemaFormatter::quoteLiteral)
                             .collect(Collectors.joining(", "))),
-            SchemaFormatter.quoteLiteral(body.querySql()));
+            function
+                .findBoundBody()
+                .map(query -> "BEGIN ATOMIC " + StoredViews.formatBody(catalog, query) + "; END")
+                .orElseGet(() -> "AS " + SchemaFormatter.quoteLiteral(body.querySql())));
   }
 
   String formatArguments(FunctionDescriptor function, boolean includesDefaults) {
