@@ -1,28 +1,13 @@
 #!/usr/bin/env bash
-# Runs the live load on a new local cluster of three nodes. The nodes and the driver each get a quarter of the cores.
-# The arguments go to "convoy bench freight run"; "--" starts another run on the same data. Needs Linux.
-#   SHIPMENTS_PER_DAY (1000000), SHARDS (12), MEMORY (24g per node), PORT (5544), SCRATCH (a new temporary directory),
-#   SERVER (the launcher of the nodes; this checkout's), RESHARD (a shard count to change to after each warm-up)
+# Runs the live load on a new local cluster (see start-cluster.sh).
+# The arguments go to "convoy bench freight run"; "--" starts another run on the same data.
+#   SHIPMENTS_PER_DAY (1000000), RESHARD (a shard count to change to after each warm-up)
 set -euo pipefail
 
-convoy=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")/bin/convoy
-server=${SERVER:-$convoy}
-port=${PORT:-5544}
-scratch=$(mktemp -d "${SCRATCH:-${TMPDIR:-/tmp}}/convoy-live.XXXXXX")
+# shellcheck source=bench/start-cluster.sh
+source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/start-cluster.sh"
 freight=(--days 45 --shipments-per-day "${SHIPMENTS_PER_DAY:-1000000}" --results "$scratch/results"
   --hosts "127.0.0.1:$port,127.0.0.1:$((port + 3)),127.0.0.1:$((port + 6))")
-mapfile -t cores < <(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
-core_count=$((${#cores[@]} / 4))
-((core_count > 0)) || { echo "convoy: this benchmark needs 4 cores, and has ${#cores[@]}" >&2 && exit 2; }
-
-clean_up() {
-  "$server" cluster stop --directory "$scratch/cluster" >/dev/null
-  rm -rf "$scratch"
-}
-trap clean_up EXIT
-
-list_cores_of_quarter() { (IFS=, && echo "${cores[*]:$1 * core_count:core_count}"); }
-
 get_node_cpu_ticks() { for pid in "${node_pids[@]}"; do cat "/proc/$pid/stat" || true; done | awk '{ ticks += $14 + $15 } END { print ticks }'; }
 
 measure_resharding() {
@@ -53,22 +38,7 @@ add_node_cpu() {
   done
 }
 
-"$server" cluster start --directory "$scratch/cluster" --nodes 3 --shards "${SHARDS:-12}" --port "$port" \
-  --memory "${MEMORY:-24g}" --cores "$core_count" >/dev/null
-mapfile -t node_pids < <("$server" cluster status --directory "$scratch/cluster" --json | grep -oE '"pid": *[0-9]+' | grep -oE '[0-9]+')
-for index in "${!node_pids[@]}"; do
-  taskset --all-tasks --cpu-list --pid "$(list_cores_of_quarter "$index")" "${node_pids[index]}" >/dev/null
-done
 run_driver=(taskset --cpu-list "$(list_cores_of_quarter 3)" "$convoy" bench freight)
 "${run_driver[@]}" load "${freight[@]}" --indexes 2>&1 | tail -n 1
-options=()
-status=0
-for argument in "$@" --; do
-  if [[ $argument == -- ]]; then
-    "${run_driver[@]}" run "${freight[@]}" --scratch "$scratch" "${options[@]}" | add_node_cpu || status=$?
-    options=()
-  else
-    options+=("$argument")
-  fi
-done
-((status == 0))
+run_load() { "${run_driver[@]}" run "${freight[@]}" --scratch "$scratch" "$@" | add_node_cpu; }
+run_each_load "$@"
