@@ -44,6 +44,8 @@ public final class StatementTrace {
   private volatile long durationNanos = -1;
   private volatile long rowCount;
   private volatile int retryCount;
+  private boolean isRetryable;
+  private List<String> duplicateMessages = List.of();
   private volatile @Nullable Long snapshotVersion;
   private volatile @Nullable Long commitVersion;
   private volatile SqlState state = SqlState.SUCCESSFUL_COMPLETION;
@@ -132,6 +134,24 @@ public final class StatementTrace {
 
   public int getRetryCount() {
     return retryCount;
+  }
+
+  public void setRetryable(boolean isRetryable) {
+    this.isRetryable = isRetryable;
+  }
+
+  /** Returns whether the server repeats the statement after a write conflict. */
+  public boolean isRetryable() {
+    return isRetryable;
+  }
+
+  public void addDuplicateMessage(String message) {
+    duplicateMessages = Stream.concat(duplicateMessages.stream(), Stream.of(message)).toList();
+  }
+
+  /** Returns the messages of the unique violations after which the statement was repeated. */
+  public List<String> getDuplicateMessages() {
+    return duplicateMessages;
   }
 
   public void addTableWaitNanos(long nanos) {

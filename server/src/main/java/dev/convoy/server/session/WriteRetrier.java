@@ -61,6 +61,7 @@ final class WriteRetrier {
 
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
 
+    trace.setRetryable(canRetry);
     long lockWaitNanos = 0;
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.types.ErrorDetail;
@@ -7,6 +8,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -24,6 +26,8 @@ record UpsertChecks(
    * large statement would never pass beside steady updates of the rows that it skips.
    */
   private static final int MAX_CHECKED_RETRY_COUNT = 1;
+
+  private static final int MAX_DUPLICATE_RETRY_COUNT = 16;
 
   /** Returns the rows of {@code batch} that are written, and queues the check of the others. */
   Batch removeSkippedRows(Batch batch) {
@@ -54,11 +58,30 @@ record UpsertChecks(
       context.transaction().flush();
       return rowCount;
     } catch (SqlException failure) {
-      if (failure.getState() == SqlState.UNIQUE_VIOLATION && isOfConflictKey(failure)) {
+      if (failure.getState() == SqlState.UNIQUE_VIOLATION && (isOfConflictKey(failure) || tryRecordPossibleConflict(failure))) {
         throw SqlException.createConcurrentUpdate(failure);
       }
       throw failure;
     }
+  }
+
+  /**
+   * Shards check the keys in parallel, so a row that was inserted after the snapshot may have a
+   * conflict key as well as the key of {@code duplicate}. Returns whether only a retry can tell.
+   */
+  private boolean tryRecordPossibleConflict(SqlException duplicate) {
+    String message = Objects.requireNonNull(duplicate.getMessage());
+    List<String> earlierMessages = context.trace().getDuplicateMessages();
+    if (!context.trace().isRetryable() || earlierMessages.contains(message) || earlierMessages.size() == MAX_DUPLICATE_RETRY_COUNT) {
+      return false;
+    }
+    try (Snapshot latest = context.node().cluster().acquireSnapshot()) {
+      if (latest.getTableVersion(write.table().tableId()) <= context.snapshot().getVersion()) {
+        return false;
+      }
+    }
+    context.trace().addDuplicateMessage(message);
+    return true;
   }
 
   private boolean isOfConflictKey(SqlException duplicate) {
