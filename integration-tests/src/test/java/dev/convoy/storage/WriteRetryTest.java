@@ -37,7 +37,12 @@ class WriteRetryTest {
         SqlClient second = new SqlClient(cluster.connect(2))) {
       String table = "upserts_by_" + arbiter;
       first.execute("CREATE TABLE " + table + " (id int PRIMARY KEY, code int UNIQUE, total int)");
-      String upsert = "INSERT INTO " + table + " AS t VALUES (%d, %d, 1) ON CONFLICT (" + arbiter + ") DO UPDATE SET total = t.total + 1";
+      String upsert =
+          "INSERT INTO "
+              + table
+              + " AS t VALUES (%d, %d, 1) ON CONFLICT ("
+              + arbiter
+              + ") DO UPDATE SET total = t.total + 1";
       for (int id = 1; id <= 16; id++) {
         first.execute("BEGIN; " + upsert.formatted(id, -id));
         Future<Long> blocked = startStatement(second, upsert.formatted(id, -id));
@@ -48,10 +53,15 @@ class WriteRetryTest {
       assertThat(first.queryValue("SELECT sum(total) FROM " + table)).isEqualTo("32");
 
       first.execute("BEGIN; " + upsert.formatted(0, 0));
-      Future<Long> duplicate = startStatement(second, arbiter.equals("id") ? upsert.formatted(99, 0) : upsert.formatted(0, 99));
+      Future<Long> duplicate =
+          startStatement(
+              second, arbiter.equals("id") ? upsert.formatted(99, 0) : upsert.formatted(0, 99));
       Thread.sleep(200);
       first.execute("COMMIT");
-      assertThat(duplicate).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("duplicate key");
+      assertThat(duplicate)
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("duplicate key");
       first.execute("DROP TABLE " + table);
     }
   }

@@ -199,10 +199,9 @@ final class ReshardState {
    */
   void restoreLostSwitch(Topology known, long index) {
     if (known.hasNewerShardMapThan(topology.getTopology())) {
-      ShardMap loggedMap = getLayout().current();
       restoreProgress(
           new ReshardProgress(
-              loggedMap,
+              getLayout().current(),
               known.getLayout().current(),
               Map.of(),
               0,
@@ -211,12 +210,7 @@ final class ReshardState {
               ReshardStatus.State.FINISHED,
               null));
       publishTopology(topology.getTopology().withShardsOf(known), index);
-      publishLayout(
-          getLayout()
-              .releaseTarget()
-              .releaseRetiredMaps(Long.MAX_VALUE)
-              .forgetReleasedMap(loggedMap),
-          index);
+      publishLayout(getLayout().releaseTarget().releaseRetiredMaps(Long.MAX_VALUE), index);
     }
   }
 
@@ -225,6 +219,8 @@ final class ReshardState {
    * Returns those of {@code groupIds} that still exist.
    */
   List<Integer> acceptLoss(List<Integer> groupIds, long index) {
+    // A node that has missed the switch may have the last copy of some rows.
+    publishLayout(getLayout().forgetReplacedMaps(), index);
     if (getLayout().target() != null) {
       cancelResharding("an operator accepted a loss of data", index);
     }

@@ -6,6 +6,7 @@ import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.membership.TopologyHolder;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.MetadataState;
+import dev.convoy.cluster.placement.ShardLayout;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.RaftHost;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
 final class LocalReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
+  /** If an accepted loss has ended a recovery, its topology arrives in this time. */
+  private static final Duration DELETION_DELAY = Duration.ofSeconds(10);
+
   private final int localNodeId;
   private final RaftHost host;
   private final TopologyHolder latestTopology;
@@ -53,6 +57,7 @@ final class LocalReplicas {
   /** The time since each group's leader first confirmed that the replica has moved away. */
   private final Map<Integer, Stopwatch> timesSinceMove = new HashMap<>();
 
+  private long deletionNanos = System.nanoTime();
   private volatile Supplier<Duration> oldestQueryAge = () -> Duration.ZERO;
 
   LocalReplicas(
@@ -92,10 +97,10 @@ final class LocalReplicas {
     hostedIds.forEach(opener::accept);
     hostedIds.forEach(timesSinceMove::remove);
 
-    if (isTopologySaved) {
-      deleteReleasedReplicas(topology);
-    }
     boolean isReconciled = replicas.keySet().containsAll(hostedIds);
+    if (isTopologySaved) {
+      isReconciled &= tryDeleteReleasedReplicas(topology);
+    }
     for (int groupId : topology.listGroupIds()) {
       if (hostedIds.contains(groupId)
           || closedReplicas.containsKey(groupId)
@@ -125,17 +130,35 @@ final class LocalReplicas {
     }
   }
 
-  /** No snapshot reads these, so they need no confirmation by a leader. */
-  private void deleteReleasedReplicas(Topology topology) {
-    for (ShardMap map : topology.getLayout().released()) {
-      for (int groupId : map.listGroupIds()) {
-        closedReplicas.remove(groupId);
-        if (replicas.containsKey(groupId) || host.hasFiles(groupId)) {
-          closeReplica(groupId);
-          deleteReplica(groupId, null);
-        }
+  /**
+   * No snapshot reads these. But until the current shards run here, those that they have replaced
+   * may be the last copy of their rows. Returns whether all are deleted.
+   */
+  private boolean tryDeleteReleasedReplicas(Topology topology) {
+    closedReplicas.keySet().removeIf(groupId -> !topology.hasGroup(groupId));
+    replicas.keySet().stream()
+        .filter(groupId -> !topology.hasGroup(groupId))
+        .toList()
+        .forEach(this::closeReplica);
+    ShardLayout layout = topology.getLayout();
+    boolean isRecovering =
+        topology.listHostedGroupIds(localNodeId).stream()
+            .filter(layout.current()::containsGroup)
+            .anyMatch(groupId -> findRunning(groupId).isEmpty());
+    boolean isComplete = true;
+    for (ShardMap map : layout.released()) {
+      List<Integer> storedIds = map.listGroupIds().stream().filter(host::hasFiles).toList();
+      boolean mayBeLastCopy = !storedIds.isEmpty() && layout.precedesCurrentMap(map);
+      if (mayBeLastCopy && isRecovering) {
+        deletionNanos = System.nanoTime() + DELETION_DELAY.toNanos();
+      }
+      if (mayBeLastCopy && System.nanoTime() - deletionNanos < 0) {
+        isComplete = false;
+      } else {
+        storedIds.forEach(groupId -> deleteReplica(groupId, null));
       }
     }
+    return isComplete;
   }
 
   private boolean isUnassigned(int groupId) {

@@ -99,10 +99,17 @@ public record ShardLayout(
         Stream.concat(released.stream(), Stream.ofNullable(target)).toList());
   }
 
-  /** The nodes that still have files of {@code map} keep them. */
-  public ShardLayout forgetReleasedMap(ShardMap map) {
+  /** The nodes that still have files of a released map before the current one keep them. */
+  public ShardLayout forgetReplacedMaps() {
     return new ShardLayout(
-        retired, current, target, released.stream().filter(other -> !other.equals(map)).toList());
+        retired,
+        current,
+        target,
+        released.stream().filter(map -> !precedesCurrentMap(map)).toList());
+  }
+
+  public boolean precedesCurrentMap(ShardMap map) {
+    return map.version() < current.version();
   }
 
   /** Releases the retired maps that no snapshot at or above {@code horizon} reads. */

@@ -185,6 +185,28 @@ final class ReshardingTest {
     }
   }
 
+  @Test
+  void keepsTheOldShardsOfTheOnlySurvivor() throws InterruptedException {
+    try (TestCluster cluster =
+        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      Accounts.create(cluster, "accounts").commitInsert(1, 0, 100);
+      cluster.stop(4);
+      reshard(cluster, 2);
+      waitUntilOnlyGroups(cluster, 2, List.of(1, 2));
+      cluster.stop(2, 3);
+      cluster.start(4);
+      var _ = cluster.getNode(1).abandonNode(2);
+      var _ = cluster.getNode(1).abandonNode(3);
+      TestCluster.waitUntil(
+          "both replicas have found the loss", () -> cluster.countLostReplicas(4) == 2);
+      cluster.acceptDataLoss(1);
+      var _ = LossResult.awaitRecovery(cluster);
+      // Longer than LocalReplicas.DELETION_DELAY.
+      Thread.sleep(11_000);
+      waitUntilOnlyGroups(cluster, 4, List.of(0, 1, 2));
+    }
+  }
+
   /** Returns an index whose build takes minutes, and delays the switch. */
   private static IndexDescriptor startBlockedResharding(TestCluster cluster, int shardCount) {
     IndexDescriptor index =

@@ -58,7 +58,8 @@ record UpsertChecks(
       context.transaction().flush();
       return rowCount;
     } catch (SqlException failure) {
-      if (failure.getState() == SqlState.UNIQUE_VIOLATION && (isOfConflictKey(failure) || tryRecordPossibleConflict(failure))) {
+      if (failure.getState() == SqlState.UNIQUE_VIOLATION
+          && (isOfConflictKey(failure) || tryRecordPossibleConflict(failure))) {
         throw SqlException.createConcurrentUpdate(failure);
       }
       throw failure;
@@ -72,7 +73,9 @@ record UpsertChecks(
   private boolean tryRecordPossibleConflict(SqlException duplicate) {
     String message = Objects.requireNonNull(duplicate.getMessage());
     List<String> earlierMessages = context.trace().getDuplicateMessages();
-    if (!context.trace().isRetryable() || earlierMessages.contains(message) || earlierMessages.size() == MAX_DUPLICATE_RETRY_COUNT) {
+    if (!context.trace().isRetryable()
+        || earlierMessages.contains(message)
+        || earlierMessages.size() == MAX_DUPLICATE_RETRY_COUNT) {
       return false;
     }
     try (Snapshot latest = context.node().cluster().acquireSnapshot()) {
