@@ -35,7 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Marks the damaged tables, fills the recovered tables, and ends each {@link PendingLoss}. */
-public record LossRecovery(Gateway gateway, ShardClient shards) {
+public record LossRecovery(
+    Gateway gateway, ShardClient shards, ReplacedShardRecovery replacedShards) {
   private static final Logger LOG = LoggerFactory.getLogger(LossRecovery.class);
 
   /** Blocks. After a failure, another call continues. */
@@ -55,7 +56,9 @@ public record LossRecovery(Gateway gateway, ShardClient shards) {
               (transaction, snapshot) ->
                   new ReplicatedTableRepair(gateway, transaction, snapshot).repairTable(tableId));
     }
-    if (!losses.isEmpty() && tryCopyRows(latest, new ShardInventories(shards, losses))) {
+    if (!losses.isEmpty()
+        && tryCopyRows(latest, new ShardInventories(shards, losses))
+        && !replacedShards.isPendingOnAnyNode()) {
       finishLosses(losses);
     }
   }

@@ -1,6 +1,8 @@
 package dev.convoy.cluster.loss;
 
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.RecoveredRows;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -17,12 +19,21 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
 final class RecoveredTableWriter {
 
   private final Transaction transaction;
-  private final ShardScanner source;
+  private final Gateway gateway;
+  private final Snapshot snapshot;
+  private final ShardSource source;
   private final SortedSet<Integer> nonEmptyShardIds = new TreeSet<>();
   private @Nullable TableDescriptor target;
   private long rowCount;
 
   RecoveredTableWriter(Transaction transaction, ShardScanner source) {
+    this(transaction, source.gateway(), source.snapshot(), source);
+  }
+
+  RecoveredTableWriter(
+      Transaction transaction, Gateway gateway, Snapshot snapshot, ShardSource source) {
+    this.gateway = gateway;
+    this.snapshot = snapshot;
     this.transaction = transaction;
     this.source = source;
   }
@@ -44,7 +55,7 @@ final class RecoveredTableWriter {
               reason,
               source.table().tableId(),
               List.copyOf(nonEmptyShardIds),
-              source.snapshot().getVersion(),
+              snapshot.getVersion(),
               rowCount));
     }
   }
@@ -55,7 +66,7 @@ final class RecoveredTableWriter {
     }
     if (target == null) {
       TableDescriptor table = RecoveredColumns.removeConstraints(source.table());
-      String name = "recovered_rows_" + source.gateway().allocateTableId();
+      String name = "recovered_rows_" + gateway.allocateTableId();
       target =
           transaction.createTable(
               new TableDescriptor(

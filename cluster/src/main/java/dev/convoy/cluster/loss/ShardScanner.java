@@ -1,7 +1,5 @@
 package dev.convoy.cluster.loss;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
@@ -11,52 +9,24 @@ import dev.convoy.cluster.index.RemoteScanService;
 import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /** Reads {@code table} from single shards, whether or not the catalog has it. */
-record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table) {
-  /**
-   * Adds the ids of a replicated table's rows to {@code rowIds}, and omits the rows that it had.
-   */
-  void readRows(int groupId, Roaring64Bitmap rowIds, Consumer<Batch> consumer) {
-    int[] ordinals = IntStream.range(0, table.columns().size()).toArray();
-    if (table.distribution() != TableDistribution.REPLICATED) {
-      startScan(groupId, Constant.TRUE, ordinals).readRows(consumer);
-      return;
-    }
-    startScan(
-            groupId,
-            Constant.TRUE,
-            Ints.concat(ordinals, new int[] {TableDescriptor.ROW_ID_ORDINAL}))
-        .readRows(
-            rows -> {
-              int[] selection = new int[rows.getRowCount()];
-              int count = 0;
-              for (int row = 0; row < rows.getRowCount(); row++) {
-                long rowId = (Long) requireNonNull(rows.getVector(ordinals.length).getValue(row));
-                if (!rowIds.contains(rowId)) {
-                  rowIds.addLong(rowId);
-                  selection[count++] = row;
-                }
-              }
-              BatchBuilder output = new BatchBuilder(table.getColumnTypes());
-              output.appendSelected(rows.selectColumns(ordinals), selection, 0, count);
-              consumer.accept(output.toBatch());
-            });
+record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table)
+    implements ShardSource {
+  @Override
+  public void readColumns(int groupId, int[] ordinals, Consumer<Batch> consumer) {
+    startScan(groupId, Constant.TRUE, ordinals).readRows(consumer);
   }
 
   List<Integer> listShardIds() {

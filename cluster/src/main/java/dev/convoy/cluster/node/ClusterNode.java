@@ -26,6 +26,7 @@ import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.RemoteScanService;
 import dev.convoy.cluster.loss.LossRecovery;
+import dev.convoy.cluster.loss.ReplacedShardRecovery;
 import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.membership.PeerStateExchange;
@@ -50,6 +51,7 @@ import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.KeyLookupService;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.cluster.shard.ShardState;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
@@ -109,6 +111,7 @@ public final class ClusterNode implements Cluster {
   private final IndexBuilder indexBuilder;
   private final BackupService backups;
   private final Resharder resharder;
+  private final ReplacedShardRecovery replacedShards;
   private final int nodeId;
   private final Stopwatch uptime = Stopwatch.createStarted();
   private volatile ClusterHealth clusterHealth = ClusterHealth.UNKNOWN;
@@ -206,6 +209,15 @@ public final class ClusterNode implements Cluster {
     commands = new RecoveryCommands(transport, exchange, peers, metadata);
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
+    replacedShards =
+        new ReplacedShardRecovery(
+            transport,
+            gateway,
+            topology,
+            host,
+            groupId ->
+                ShardState.createFactory(
+                    groupId, compactionExecutor, () -> false, shardService.getDiskSpace()));
     statistics = new StatisticsCollector(gateway, metadata, shards, encodingExecutor);
     backups =
         new BackupService(
@@ -329,6 +341,7 @@ public final class ClusterNode implements Cluster {
                     .findLeadingReplica()
                     .map(leader -> leader.getState().getContents())));
     threads.repeat("losses", COMPACTION_INTERVAL, shardService::verifyLosses);
+    threads.repeat("replaced-shards", COMPACTION_INTERVAL, replacedShards::recoverRows);
     threads.repeat(
         "index",
         COMPACTION_INTERVAL,
@@ -346,7 +359,7 @@ public final class ClusterNode implements Cluster {
         COMPACTION_INTERVAL,
         state -> {
           if (!state.hasUnloggedLoss()) {
-            new LossRecovery(gateway, shards).recoverRows();
+            new LossRecovery(gateway, shards, replacedShards).recoverRows();
           }
         });
     repeatOnMetadataLeader(

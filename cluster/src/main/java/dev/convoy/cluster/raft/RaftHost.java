@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -206,6 +207,40 @@ public final class RaftHost implements AutoCloseable {
       replica.awaitClosed();
       replicas.remove(groupId);
     }
+  }
+
+  /**
+   * Returns the state after all entries of a closed replica, committed or not. Throws 57P03 if it
+   * is open.
+   */
+  public <S extends ReplicatedState> S replayReplica(
+      int groupId, ReplicatedState.Factory<S> factory) throws IOException {
+    if (replicas.containsKey(groupId)) {
+      throw Futures.createUnavailable(getGroupName(groupId) + " is still open");
+    }
+    sharedLog.checkpoint();
+    StoredReplica stored = new StoredReplica(getGroupDirectory(groupId));
+    S state = factory.createState(getGroupDirectory(groupId).resolve("work"), () -> {});
+    try {
+      Optional<Path> snapshot = stored.findSnapshot();
+      if (snapshot.isPresent()) {
+        state.restore(snapshot.get());
+      }
+      stored.readCommands(state::apply);
+      return state;
+    } catch (IOException | RuntimeException failure) {
+      state.close();
+      throw failure;
+    }
+  }
+
+  /** Moves the files of a closed replica to the returned directory, which nothing reads. */
+  public Path archiveReplica(int groupId) throws IOException {
+    sharedLog.checkpoint();
+    Path archive = directory.resolve(getGroupName(groupId) + ".recovered");
+    Files.move(getGroupDirectory(groupId), archive, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncPath(directory);
+    return archive;
   }
 
   /** Deletes the files of a closed replica. Call after {@link #saveSuccessors}. */

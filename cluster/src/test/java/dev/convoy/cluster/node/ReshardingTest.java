@@ -186,11 +186,23 @@ final class ReshardingTest {
   }
 
   @Test
-  void keepsTheOldShardsOfTheOnlySurvivor() throws InterruptedException {
+  void recoversTheOldShardsOfTheOnlySurvivor() {
     try (TestCluster cluster =
         new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
-      Accounts.create(cluster, "accounts").commitInsert(1, 0, 100);
-      cluster.stop(4);
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      long rowCount = accounts.insertUntilLogsAreTruncated(4, 0);
+      Accounts.create(cluster, "rates", TableDistribution.REPLICATED).commitInsert(1, 0, 10);
+      try (Transaction undecided = accounts.begin(1);
+          Transaction deleter = accounts.begin(1)) {
+        accounts.insert(undecided, rowCount, rowCount + 5, _ -> 1);
+        undecided.flush();
+        var _ = accounts.delete(deleter, 0);
+        long version = deleter.commit().orElseThrow();
+        TestCluster.waitUntil(
+            "node 4 has resolved version " + version,
+            () -> cluster.getStore(4, 0).getResolvedVersion() >= version);
+        cluster.stop(4);
+      }
       reshard(cluster, 2);
       waitUntilOnlyGroups(cluster, 2, List.of(1, 2));
       cluster.stop(2, 3);
@@ -200,10 +212,15 @@ final class ReshardingTest {
       TestCluster.waitUntil(
           "both replicas have found the loss", () -> cluster.countLostReplicas(4) == 2);
       cluster.acceptDataLoss(1);
-      var _ = LossResult.awaitRecovery(cluster);
-      // Longer than LocalReplicas.DELETION_DELAY.
-      Thread.sleep(11_000);
-      waitUntilOnlyGroups(cluster, 4, List.of(0, 1, 2));
+      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
+          .isEqualTo(
+              Map.of(
+                  "accounts",
+                  LongStream.range(1, rowCount + 5).boxed().toList(),
+                  "rates",
+                  LongStream.range(0, 10).boxed().toList()));
+      waitUntilOnlyGroups(cluster, 4, List.of(1, 2));
+      assertThat(cluster.getDirectory(4).resolve("replicas/shard-0.recovered")).isDirectory();
     }
   }
 
