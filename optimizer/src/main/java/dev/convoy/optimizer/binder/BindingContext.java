@@ -108,6 +108,9 @@ final class BindingContext {
   /** How many calls with a side effect have been bound. */
   int sideEffectCount;
 
+  /** Whether a call of nextval, currval or setval has been bound. */
+  boolean hasSequenceCall;
+
   /** How many regclass literals have named a user's relation so far. */
   int relationLiteralCount;
 

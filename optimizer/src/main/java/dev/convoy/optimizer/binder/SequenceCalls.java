@@ -34,6 +34,7 @@ record SequenceCalls(BindingContext context) {
   }
 
   List<Expression> bindArguments(ExpressionBinder expressions, List<Term> arguments) {
+    context.hasSequenceCall = true;
     Expression name =
         findLiteral(arguments.getFirst())
             .<Expression>map(text -> new Constant(SqlType.TEXT, formatName(resolveName(text))))

@@ -51,14 +51,14 @@ final class SideEffects {
   /** Returns the plan of a statement in a form from which the optimizer removes no call. */
   static PlanNode enforceCalls(BindingContext context, PlanNode plan) {
     if (context.sideEffectCount == 0) {
-      return plan;
+      return UnreadSequenceCalls.enforceCalls(context, plan);
     }
     SideEffects effects = new SideEffects(context);
     PlanNode enforced = effects.rewriteNode(plan);
     if (effects.callCount != context.sideEffectCount) {
       throw createFailure("in an expression that is dropped or repeated");
     }
-    return enforced;
+    return UnreadSequenceCalls.enforceCalls(context, enforced);
   }
 
   /** Returns the conjuncts of {@code predicate}. Those with a call are guarded by the others. */
@@ -151,6 +151,10 @@ final class SideEffects {
           case Aggregate _, Values _ -> node.getOutputColumns();
           default -> List.of();
         };
+    return readResults(context, node, results);
+  }
+
+  static PlanNode readResults(BindingContext context, PlanNode node, List<Column> results) {
     if (results.isEmpty()) {
       return node;
     }
