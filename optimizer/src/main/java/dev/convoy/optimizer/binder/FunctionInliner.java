@@ -83,7 +83,40 @@ record FunctionInliner(Scope scope) {
                       .getFirst();
             });
     Expression guard = context.factory.foldConstants(call.createGuard());
-    return guard.equals(Constant.TRUE) ? value : PlanBuilder.createGuarded(guard, value);
+    Expression result =
+        guard.equals(Constant.TRUE) ? value : PlanBuilder.createGuarded(guard, value);
+    List<Expression> required = listRequiredArguments(call, term, value);
+    return required.isEmpty() || guard.equals(Constant.FALSE)
+        ? result
+        : PlanBuilder.createGuarded(SideEffects.createReadCondition(context, required), result);
+  }
+
+  /**
+   * Returns the arguments that may call a sequence, if they must be evaluated even where {@code
+   * value} does not read them. PostgreSQL does so unless it inlines the body: a plain {@code term}
+   * that has no subquery and repeats no volatile argument.
+   */
+  private List<Expression> listRequiredArguments(
+      FunctionInvocation call, @Nullable Term term, Expression value) {
+    BindingContext context = scope.context();
+    if (!context.hasSequenceCall) {
+      return List.of();
+    }
+    List<Expression> arguments =
+        call.arguments().stream().filter(context.deferredValues::containsVolatileValue).toList();
+    return term == null
+            || SyntaxTrees.streamNodes(term, Query.class).findAny().isPresent()
+            || arguments.stream().anyMatch(argument -> countOccurrences(value, argument) > 1)
+        ? arguments
+        : List.of();
+  }
+
+  private static int countOccurrences(Expression value, Expression argument) {
+    return value.equals(argument)
+        ? 1
+        : value.getOperands().stream()
+            .mapToInt(operand -> countOccurrences(operand, argument))
+            .sum();
   }
 
   /**

@@ -158,12 +158,15 @@ final class SideEffects {
     if (results.isEmpty()) {
       return node;
     }
-    return new Filter(
-        node,
-        context.factory.createComparison(
-            ComparisonOperator.GREATER_OR_EQUAL,
-            context.factory.createCall("concat", List.<Expression>copyOf(results)),
-            new Constant(SqlType.TEXT, "")));
+    return new Filter(node, createReadCondition(context, List.copyOf(results)));
+  }
+
+  /** Returns a condition that is always true, and reads {@code values}. */
+  static Expression createReadCondition(BindingContext context, List<Expression> values) {
+    return context.factory.createComparison(
+        ComparisonOperator.GREATER_OR_EQUAL,
+        context.factory.createCall("concat", values),
+        new Constant(SqlType.TEXT, ""));
   }
 
   private static int countCalls(Expression value) {
