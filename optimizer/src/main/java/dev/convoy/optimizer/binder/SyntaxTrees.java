@@ -59,7 +59,7 @@ final class SyntaxTrees {
 
   private static List<?> listChildren(@Nullable Object node) {
     return switch (node) {
-      case Term.StringLiteral _ -> List.of();
+      case Term.StringLiteral _, Term.TextOffset _ -> List.of();
       case List<?> items -> items;
       case Map<?, ?> entries -> List.copyOf(entries.values());
       case Record record ->
