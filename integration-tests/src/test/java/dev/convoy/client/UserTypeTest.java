@@ -215,4 +215,36 @@ final class UserTypeTest {
     assertThat(client.queryRows("SELECT *, 1::yard.amount FROM report, orders"))
         .containsExactly("1|held|ü|1|1");
   }
+
+  @Test
+  void restoresTheRowsOfADomainWithAnInvalidCheck(@TempDir Path directory) throws Exception {
+    client.execute(
+        """
+        CREATE FUNCTION yard.get_one() RETURNS integer RETURN 1;
+        CREATE FUNCTION yard.get_limit() RETURNS integer LANGUAGE sql AS 'SELECT yard.get_one()';
+        CREATE DOMAIN yard.amount AS integer CHECK ((VALUE >= yard.get_limit()) IS TRUE) CHECK (VALUE < 9);
+        CREATE DOMAIN yard.mass AS yard.amount;
+        CREATE TABLE orders (w yard.mass UNIQUE, a yard.amount[], n integer); INSERT INTO orders VALUES (2, '{3}');
+        CREATE ROLE clerk; GRANT INSERT ON orders TO clerk;
+        ALTER FUNCTION yard.get_one RENAME TO get_unit""");
+    TransferCommands.runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
+    TransferCommands.clearCluster(client);
+    TransferCommands.runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    assertThat(client.queryRows("SELECT w, a FROM orders")).containsExactly("2|{3}");
+
+    assertCopyFails(4, "function yard.get_one() does not exist");
+    client.execute("SET check_function_bodies = off");
+    assertCopyFails(9, "violates check constraint");
+    client.execute("SET ROLE clerk");
+    assertCopyFails(4, "must be owner");
+    client.execute("RESET ROLE; ALTER FUNCTION yard.get_unit RENAME TO get_one");
+    assertCopyFails(0, "violates check constraint");
+  }
+
+  private void assertCopyFails(int weight, String expectedMessage) throws Exception {
+    CopyManager copies = client.connection().unwrap(PGConnection.class).getCopyAPI();
+    assertThatThrownBy(
+            () -> copies.copyIn("COPY orders (w) FROM STDIN", new StringReader(weight + "\n")))
+        .hasMessageContaining(expectedMessage);
+  }
 }

@@ -30,6 +30,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -197,9 +198,31 @@ public final class Binder {
         checks, expressions.row(), checks.stream().map(expressions::bindViolation).toList());
   }
 
+  /** Returns the checks of the domain of {@code column}, and of its bases, that no longer bind. */
+  public List<TableConstraint.Check> listInvalidChecks(ColumnDescriptor column) {
+    DomainDescriptor domain = DomainDescriptor.findDomain(catalog, column).orElse(null);
+    if (domain == null) {
+      return List.of();
+    }
+    List<TableConstraint.Check> invalidChecks = new ArrayList<>(listInvalidChecks(domain.value()));
+    for (TableConstraint.Check check : domain.checks()) {
+      try {
+        var _ = bindChecks(domain.createValueTable(), List.of(check));
+      } catch (SqlException failure) {
+        if (StoredViews.isTransient(failure)) {
+          throw failure;
+        }
+        invalidChecks.add(check);
+      }
+    }
+    return invalidChecks;
+  }
+
   /** Returns a check for each column of {@code table} whose domain has constraints. */
-  public List<DomainCheck> bindDomainChecks(TableDescriptor table) {
+  public List<DomainCheck> bindDomainChecks(
+      TableDescriptor table, List<TableConstraint.Check> skippedChecks) {
     BindingContext context = createContext(Parameters.createValues(List.of()));
+    context.skippedDomainChecks = skippedChecks;
     UserTypes types = new UserTypes(context);
     return table.columns().stream()
         .filter(types::hasConstraints)

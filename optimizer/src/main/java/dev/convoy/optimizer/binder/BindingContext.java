@@ -8,6 +8,7 @@ import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -133,6 +134,8 @@ final class BindingContext {
 
   /** Whether each of the user's functions yields NULLs. Such a plan must not be run. */
   boolean skipsFunctionBodies;
+
+  List<TableConstraint.Check> skippedDomainChecks = List.of();
 
   /** The declarations of the columns and casts that have a domain, by identity. */
   final IdentityHashMap<Expression, ColumnDescriptor> domainValues = new IdentityHashMap<>(0);

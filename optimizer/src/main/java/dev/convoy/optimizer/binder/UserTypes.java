@@ -161,6 +161,9 @@ record UserTypes(BindingContext context) {
     }
     RowExpressions expressions = new RowExpressions(context, domain.createValueTable());
     for (TableConstraint.Check check : domain.checks()) {
+      if (context.skippedDomainChecks.contains(check)) {
+        continue;
+      }
       Expression violation =
           Expressions.substitute(
               expressions.bindViolation(check),

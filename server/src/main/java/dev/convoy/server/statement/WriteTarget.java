@@ -2,6 +2,8 @@ package dev.convoy.server.statement;
 
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.security.Securable;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.types.vector.Batch;
 import java.util.List;
 import java.util.OptionalLong;
@@ -30,10 +32,32 @@ sealed class WriteTarget permits ResidentTarget {
     enforcer = checks.isEmpty() ? null : new CheckEnforcer(context, table, checks);
     if (table.columns().stream().anyMatch(column -> column.domainId() != null)) {
       domainEnforcers =
-          context.createBinder().bindDomainChecks(table).stream()
+          context.createBinder().bindDomainChecks(table, listSkippedDomainChecks()).stream()
               .map(check -> new DomainEnforcer(check, context.evaluation()))
               .toList();
     }
+  }
+
+  /** A restore must load the rows of a domain whose check calls a function with an invalid body. */
+  private List<TableConstraint.Check> listSkippedDomainChecks() {
+    if (context.settings().isEnabled(Setting.CHECK_FUNCTION_BODIES)) {
+      return List.of();
+    }
+    List<TableConstraint.Check> checks =
+        table.columns().stream()
+            .map(context.createBinder()::listInvalidChecks)
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    for (TableConstraint.Check check : checks) {
+      context
+          .getCatalog()
+          .findRelation(table.schema(), table.name())
+          .map(Securable::of)
+          .ifPresent(context.authorizer()::checkOwner);
+      context.sendNotice("domain constraint \"" + check.name() + "\" is invalid, skipping");
+    }
+    return checks;
   }
 
   void enforceChecks(Batch rows) {
