@@ -160,3 +160,4 @@
 - [Projection to 40 TB with indexes](benchmark/projection.md)
 - [Figures of release 0.1.0](benchmark/release_0_1_0_figures.md)
 - [The second 2 TB acceptance with indexes](benchmark/second_acceptance.md)
+- [The live load on a second schema](benchmark/second_schema.md)
