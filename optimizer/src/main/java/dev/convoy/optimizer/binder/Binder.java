@@ -321,11 +321,14 @@ public final class Binder {
     return switch (statement) {
       case Statement.Select select -> bindQuery(context, select.query());
       case Statement.Insert insert ->
-          new WriteBinder(context, insert.with(), insert.target()).bindInsert(insert);
+          new InsertBinder(new WriteBinder(context, insert.with(), insert.target()))
+              .bindInsert(insert);
       case Statement.Update update ->
-          new WriteBinder(context, update.with(), update.target()).bindUpdate(update);
+          new UpdateBinder(new WriteBinder(context, update.with(), update.target()))
+              .bindUpdate(update);
       case Statement.Delete delete ->
-          new WriteBinder(context, delete.with(), delete.target()).bindDelete(delete);
+          new UpdateBinder(new WriteBinder(context, delete.with(), delete.target()))
+              .bindDelete(delete);
       case Statement.Merge merge -> new MergeBinder(context, merge).bindMerge();
       case Statement.CopyFrom copy -> bindCopyFrom(context, copy);
       case Statement.CopyTo copy ->

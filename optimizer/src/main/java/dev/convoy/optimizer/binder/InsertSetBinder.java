@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * must differ.
  */
 final class InsertSetBinder extends WriteSetBinder {
+  private final InsertBinder inserts = new InsertBinder(writes);
   // Each row ends with the index of its statement.
   private final List<List<Expression>> rows = new ArrayList<>();
   private List<Integer> ordinals = List.of();
@@ -34,7 +35,7 @@ final class InsertSetBinder extends WriteSetBinder {
   private int[] generatedIndexes = {};
   private final boolean hasActionParameter;
   // If so, the action of each row. It reads the next two in place of the columns of the join.
-  private final List<WriteBinder.ConflictAction> actions = new ArrayList<>();
+  private final List<ConflictBinder.Action> actions = new ArrayList<>();
   private final List<Column> existingRow;
   private final List<Column> proposedRow;
 
@@ -62,7 +63,7 @@ final class InsertSetBinder extends WriteSetBinder {
     int columnCount = QueryBinder.getColumnCount(values);
     if (rows.isEmpty()) {
       ordinals =
-          WriteBinder.selectOrdinals(
+          InsertBinder.selectOrdinals(
               form.columnNames(), writes.target.getOrdinals(form.columnNames()), columnCount);
       generatedIndexes =
           IntStream.range(0, columnCount)
@@ -79,7 +80,7 @@ final class InsertSetBinder extends WriteSetBinder {
           return Membership.REFUSED;
         }
       }
-      List<Expression> row = writes.bindValueRow(terms, ordinals);
+      List<Expression> row = inserts.bindValueRow(terms, ordinals);
       if (!isSelfContained(row)) {
         return Membership.REFUSED;
       }
@@ -99,8 +100,9 @@ final class InsertSetBinder extends WriteSetBinder {
   }
 
   private boolean tryAddAction(int rowCount) {
-    WriteBinder.ConflictAction action =
-        writes.bindConflictAction(requireNonNull(form.onConflict()), existingRow, proposedRow);
+    ConflictBinder.Action action =
+        ConflictBinder.bindAction(
+            writes, requireNonNull(form.onConflict()), existingRow, proposedRow);
     boolean isValid =
         isSelfContained(action.updatedRow()) && isSelfContained(List.of(action.condition()));
     if (isValid) {
@@ -128,20 +130,19 @@ final class InsertSetBinder extends WriteSetBinder {
     return areKeysNew ? Membership.ADDED : Membership.DEFERRED;
   }
 
-  private BiFunction<List<Column>, List<Column>, WriteBinder.ConflictAction> mergeActions(
+  private BiFunction<List<Column>, List<Column>, ConflictBinder.Action> mergeActions(
       StatementValues values) {
     List<Expression> updatedRow =
-        values.mergeRows(actions.stream().map(WriteBinder.ConflictAction::updatedRow).toList());
+        values.mergeRows(actions.stream().map(ConflictBinder.Action::updatedRow).toList());
     Expression condition =
-        values.mergeExpressions(
-            actions.stream().map(WriteBinder.ConflictAction::condition).toList());
+        values.mergeExpressions(actions.stream().map(ConflictBinder.Action::condition).toList());
     return (joinedExistingRow, joinedProposedRow) -> {
       Map<Column, Expression> joinedColumns = new HashMap<>();
       for (int ordinal = 0; ordinal < existingRow.size(); ordinal++) {
         joinedColumns.put(existingRow.get(ordinal), joinedExistingRow.get(ordinal));
         joinedColumns.put(proposedRow.get(ordinal), joinedProposedRow.get(ordinal));
       }
-      return new WriteBinder.ConflictAction(
+      return new ConflictBinder.Action(
           updatedRow.stream().map(value -> Expressions.substitute(value, joinedColumns)).toList(),
           Expressions.substitute(condition, joinedColumns));
     };
@@ -158,7 +159,7 @@ final class InsertSetBinder extends WriteSetBinder {
             index -> values.addColumn(sourceColumns.get(index), row -> rows.get(row).get(index)));
     var actionBinder = hasActionParameter ? mergeActions(values) : null;
     Values source = values.createPlan();
-    return writes.bindInsert(
+    return inserts.bindInsert(
         new Relation(
             source,
             List.of(),

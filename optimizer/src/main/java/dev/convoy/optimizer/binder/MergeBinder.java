@@ -227,7 +227,7 @@ final class MergeBinder {
   private List<Expression> bindInsertedRow(MergeClause.Insert insert, Scope scope) {
     TargetTable target = writes.target;
     List<Integer> ordinals =
-        WriteBinder.selectOrdinals(
+        InsertBinder.selectOrdinals(
             insert.columnNames(), target.getOrdinals(insert.columnNames()), insert.values().size());
     ExpressionBinder expressions = scope.enterClause(Clause.VALUES);
     return target.completeInsertedRow(

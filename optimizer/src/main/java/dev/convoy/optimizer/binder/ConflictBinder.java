@@ -1,0 +1,353 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.SelectItem;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.RowPolicy.Command;
+import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.evaluation.DeferredErrors;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.WindowCall;
+import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds ON CONFLICT as joins of the proposed rows with the existing ones. */
+final class ConflictBinder {
+  private static final int MAX_INSPECTED_ROW_COUNT = 16;
+
+  private final WriteBinder writes;
+  private final BindingContext context;
+  private final TableDescriptor table;
+  private final Statement.OnConflict onConflict;
+  private final List<ConflictKey> conflictKeys;
+
+  ConflictBinder(
+      WriteBinder writes, Statement.OnConflict onConflict, List<ConflictKey> conflictKeys) {
+    this.writes = writes;
+    this.onConflict = onConflict;
+    this.conflictKeys = conflictKeys;
+    context = writes.context;
+    table = writes.table;
+  }
+
+  /**
+   * {@code builder} computes {@code row} from {@code source}. An {@code actionBinder} replaces
+   * {@link #bindAction}.
+   */
+  BoundStatement.Write bindInsert(
+      Relation source,
+      PlanBuilder builder,
+      List<Column> row,
+      List<SelectItem> returning,
+      @Nullable BiFunction<List<Column>, List<Column>, Action> actionBinder) {
+    if (onConflict.assignments().isEmpty() && conflictKeys.getLast().indexName() != null) {
+      return bindSkippingInsert(returning, builder, row, source.order());
+    }
+    return bindUpsert(
+        returning,
+        builder,
+        row,
+        source.order(),
+        conflictKeys.getFirst().indexName() == null && hasDistinctConstantKeys(source),
+        actionBinder != null
+            ? actionBinder
+            : (existingRow, proposedRow) ->
+                bindAction(writes, onConflict, existingRow, proposedRow));
+  }
+
+  /**
+   * The query also returns the skipped rows, so that their shards can check that they still exist.
+   */
+  private BoundStatement.Write bindUpsert(
+      List<SelectItem> returning,
+      PlanBuilder builder,
+      List<Column> proposedRow,
+      List<SortKey> order,
+      boolean hasDistinctKeys,
+      BiFunction<List<Column>, List<Column>, Action> actionBinder) {
+    List<Column> violations = computeViolations(builder, proposedRow);
+    Scan existing = FromBinder.createScan(context, table, true);
+    ConflictKey conflictKey = conflictKeys.getFirst();
+    List<Column> key = conflictKey.selectColumns(proposedRow);
+    Expression isSameKey = conflictKey.createMatch(proposedRow, writes.getRow(existing));
+    boolean updatesRows = !onConflict.assignments().isEmpty();
+    if (!updatesRows && !hasDistinctKeys) {
+      // A duplicate that violates a constraint must not be discarded.
+      List<SortKey> checkedOrder =
+          ImmutableLists.concatenate(
+              violations.stream().map(check -> new SortKey(check, false, false)).toList(), order);
+      builder.setPlan(
+          new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), checkedOrder, 1));
+    }
+    boolean hasUniqueKey =
+        hasDistinctKeys || context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
+    builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
+    Expression isNew = new IsNull(existing.columns().getLast());
+    boolean checksUpdates = updatesRows && writes.policies.isActive();
+    List<Command> commands = List.of(Command.UPDATE, Command.SELECT);
+    List<Column> existingRow =
+        checksUpdates
+            ? maskHiddenRow(builder, writes.getRow(existing), commands)
+            : writes.getRow(existing);
+    Action action = actionBinder.apply(existingRow, proposedRow);
+    List<Expression> updatedRow = action.updatedRow();
+    Expression condition =
+        !updatesRows
+            ? isNew
+            : onConflict.where() == null
+                ? Constant.TRUE
+                : new Case(List.of(isNew, Constant.TRUE, action.condition()));
+    if (checksUpdates) {
+      condition =
+          new Coalesce(
+              List.of(
+                  writes.policies.bindCheck(
+                      new Not(isNew), writes.getRow(existing), commands, false),
+                  condition));
+    }
+    Expression writeTest =
+        hasUniqueKey || !updatesRows
+            ? condition
+            : rejectSecondWrite(builder, key, order, condition, violations);
+    Column isWritten =
+        builder.computeColumn(
+            new Coalesce(
+                Stream.concat(violations.stream(), Stream.of(writeTest, Constant.FALSE)).toList()));
+    Expression keepsProposedRow =
+        new Or(Stream.concat(Stream.of(isNew, new Not(isWritten)), violations.stream()).toList());
+    List<Column> row =
+        updatesRows
+            ? writes.computeRow(
+                builder,
+                IntStream.range(0, updatedRow.size())
+                    .<Expression>mapToObj(
+                        index ->
+                            new Case(
+                                List.of(
+                                    keepsProposedRow,
+                                    proposedRow.get(index),
+                                    updatedRow.get(index))))
+                    .toList())
+            : proposedRow;
+    if (checksUpdates) {
+      row =
+          writes.addChecks(
+              builder,
+              row,
+              writes.policies.bindCheck(
+                  new And(List.of(new Not(isNew), isWritten)), row, commands, true));
+    }
+    return writes.createWrite(
+        BoundStatement.WriteKind.INSERT,
+        builder,
+        updatesRows ? writes.getRowAddress(existing, true) : writes.getRowKey(existing),
+        row,
+        writes.createNamespace(writes.targetName, row),
+        returning,
+        new WriteBinder.Conflicts(isWritten, conflictKeys, false, List.of()),
+        writes.listKeyOrdinals().stream()
+            .allMatch(
+                ordinal ->
+                    updatedRow.get(ordinal).equals(existingRow.get(ordinal))
+                        || (conflictKey.ordinals().contains(ordinal)
+                            && updatedRow.get(ordinal).equals(proposedRow.get(ordinal)))));
+  }
+
+  /**
+   * Binds DO NOTHING for unique indexes. Whether a row repeats a written one depends on the outcome
+   * of all earlier rows, so the executor decides that.
+   */
+  private BoundStatement.Write bindSkippingInsert(
+      List<SelectItem> returning, PlanBuilder builder, List<Column> row, List<SortKey> order) {
+    List<Expression> writeTests = new ArrayList<>(computeViolations(builder, row));
+    List<Expression> address = List.of();
+    for (ConflictKey key : conflictKeys) {
+      Scan existing = FromBinder.createScan(context, table, true);
+      builder.setPlan(
+          new Join(
+              JoinKind.LEFT,
+              builder.getPlan(),
+              existing,
+              key.createMatch(row, writes.getRow(existing)),
+              null));
+      List<Expression> earlier = address;
+      List<Expression> found = writes.getRowKey(existing);
+      address =
+          earlier.isEmpty()
+              ? found
+              : IntStream.range(0, found.size())
+                  .<Expression>mapToObj(
+                      index ->
+                          new Case(
+                              List.of(
+                                  new IsNull(found.getFirst()),
+                                  earlier.get(index),
+                                  found.get(index))))
+                  .toList();
+    }
+    writeTests.add(new IsNull(address.getFirst()));
+    writeTests.add(Constant.FALSE);
+    return writes.createWrite(
+        BoundStatement.WriteKind.INSERT,
+        builder,
+        address,
+        row,
+        writes.createNamespace(writes.targetName, row),
+        returning,
+        new WriteBinder.Conflicts(
+            builder.computeColumn(new Coalesce(writeTests)), conflictKeys, true, order),
+        true);
+  }
+
+  /**
+   * As in PostgreSQL, NOT NULL and CHECK hold for a proposed row even if it is not inserted.
+   * Returns at most one column, which is TRUE for a row that violates one, and else NULL. Such a
+   * row is written as proposed, and so raises 23502 or 23514.
+   */
+  private List<Column> computeViolations(PlanBuilder builder, List<Column> row) {
+    // Testing the vectors of a long VALUES list is faster than inspecting its constants.
+    Set<Column> nonNullColumns =
+        builder.getPlan() instanceof Values values && values.rows().size() > MAX_INSPECTED_ROW_COUNT
+            ? Set.of()
+            : context.properties.getNonNullColumns(builder.getPlan());
+    boolean canSourceFail = containsFailure(builder.getPlan());
+    List<Expression> checks = new ArrayList<>();
+    for (int ordinal = 0; ordinal < row.size(); ordinal++) {
+      ColumnDescriptor column = table.columns().get(ordinal);
+      if (!column.isNullable() && !nonNullColumns.contains(row.get(ordinal))) {
+        checks.add(new IsNull(row.get(ordinal)));
+      } else if (canSourceFail) {
+        // Reads the value, so that its error is raised even if the row is not inserted.
+        checks.add(new Case(List.of(new IsNull(row.get(ordinal)), Constant.FALSE, Constant.FALSE)));
+      }
+    }
+    context
+        .catalog
+        .listConstraints(table, TableConstraint.Check.class)
+        .forEach(check -> checks.add(new RowExpressions(context, table, row).bindViolation(check)));
+    return checks.isEmpty()
+        ? List.of()
+        : List.of(
+            builder.computeColumn(
+                PlanBuilder.createGuarded(
+                    checks.size() == 1 ? checks.getFirst() : new Or(List.copyOf(checks)),
+                    Constant.TRUE)));
+  }
+
+  private static boolean containsFailure(PlanNode plan) {
+    return NodeExpressions.getExpressions(plan).stream().anyMatch(ExpressionFailures::needsGuard)
+        || plan.getInputs().stream().anyMatch(ConflictBinder::containsFailure);
+  }
+
+  private boolean hasDistinctConstantKeys(Relation source) {
+    if (!(source.plan() instanceof Values values)) {
+      return false;
+    }
+    List<Integer> indexes =
+        table.primaryKey().stream()
+            .map(ordinal -> values.columns().indexOf(source.values().get(ordinal)))
+            .toList();
+    PrimaryKeySet keys = new PrimaryKeySet(context, table);
+    return !indexes.contains(-1)
+        && values.rows().stream()
+            .allMatch(row -> keys.tryAddKey(indexes.stream().map(row::get).toList()));
+  }
+
+  /**
+   * Returns {@code isWritten} as a value that raises 21000, as PostgreSQL does, for a proposed row
+   * that follows a written one with the same key. Among rows that {@code order} does not
+   * distinguish, the written ones come last.
+   */
+  private Expression rejectSecondWrite(
+      PlanBuilder builder,
+      List<Column> key,
+      List<SortKey> order,
+      Expression isWritten,
+      List<Column> violations) {
+    List<Expression> conditions = new ArrayList<>(violations.stream().map(IsNull::new).toList());
+    if (conflictKeys.getFirst().indexName() != null) {
+      key.forEach(column -> conditions.add(new Not(new IsNull(column))));
+    }
+    Expression isValid = Expressions.createConjunction(conditions);
+    Column written =
+        builder.computeColumn(
+            new Coalesce(List.of(PlanBuilder.createGuarded(isValid, isWritten), Constant.FALSE)));
+    Column followsWrite = context.ids.createColumn("follows_write", SqlType.BOOLEAN);
+    builder.setPlan(
+        new Window(
+            builder.getPlan(),
+            key.stream().distinct().toList(),
+            isWritten.equals(Constant.TRUE)
+                ? List.of()
+                : Stream.concat(order.stream(), Stream.of(new SortKey(written, false, false)))
+                    .toList(),
+            List.of(
+                new WindowCall(followsWrite, "lag", List.of(written), null, WindowFrame.DEFAULT))));
+    return new Coalesce(
+        List.of(
+            DeferredErrors.createRaise(
+                followsWrite,
+                SqlState.CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect a row of \""
+                    + table.name()
+                    + "\" a second time"),
+            conflictKeys.getFirst().indexName() == null
+                ? written
+                : new Or(List.of(written, new Not(isValid)))));
+  }
+
+  /** The SET and WHERE clauses of ON CONFLICT. */
+  record Action(List<Expression> updatedRow, Expression condition) {}
+
+  static Action bindAction(
+      WriteBinder writes,
+      Statement.OnConflict onConflict,
+      List<Column> existingRow,
+      List<Column> proposedRow) {
+    Scope conflictScope =
+        writes.scope.withNamespace(
+            writes
+                .createNamespace(writes.targetName, existingRow)
+                .concatenate(writes.createNamespace("excluded", proposedRow)));
+    return new Action(
+        writes.target.bindAssignments(conflictScope, onConflict.assignments(), existingRow),
+        conflictScope.enterClause(Clause.WHERE).bindCondition("WHERE", onConflict.where()));
+  }
+
+  /** Returns a copy of {@code row} that is all NULL unless {@code commands} may access it. */
+  private List<Column> maskHiddenRow(
+      PlanBuilder builder, List<Column> row, List<Command> commands) {
+    Column isVisible = builder.computeColumn(writes.policies.bindCondition(row, commands, false));
+    return writes.computeRow(
+        builder, row.stream().map(column -> PlanBuilder.createGuarded(isVisible, column)).toList());
+  }
+}
