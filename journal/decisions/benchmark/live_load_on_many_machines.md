@@ -41,3 +41,14 @@ traffic passes a tunnel that uses the same core. Loading 47 GB of CSV took 166 s
 | The metadata leader's zone loses power, and restarts after 30 s | 1.8 s | 1.9 s; 1.0 to 1.4 s | 2.4 to 11 s, from 40 s after the restart until the run ended 70 s later |
 
 Afterwards the checksums of both tables and both indexes matched the logged changes, and 76 sampled answers of all 19 templates equalled DuckDB's.
+
+## Questions for the full size
+
+The first run had a quarter of the machines and a fortieth of the rows. It leaves these questions:
+
+1. Does the cost of a batch or a portal query grow when each of the 192 replicas has its own machine, and 197 nodes read the commit log?
+2. Do lookups by key stay cheap when a replica's 7 GB exceed its page cache? Do latency and bytes for each row stay level for 30 minutes?
+3. What do a zone's cut and the replacement of a machine do at the full rates? Which node limits the next doubling?
+
+The target itself is the smallest cluster that answers them: 192 data nodes, 5 metadata nodes and one driver, with further machines only during the load.
+The commands first ran on 29 local processes, and the size on one replica (`--one-in 64`).
