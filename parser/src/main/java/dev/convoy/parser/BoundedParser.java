@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.types.Cancellation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import org.antlr.v4.runtime.BailErrorStrategy;
@@ -50,6 +53,23 @@ final class BoundedParser extends PostgresParser {
         throw SyntaxErrors.createFailure(tokens, token).withPosition(token.getStartIndex() + 1);
       }
     }
+  }
+
+  /** Returns the rule nodes of {@code tree} in preorder. */
+  static List<ParserRuleContext> listNodes(ParserRuleContext tree) {
+    List<ParserRuleContext> nodes = new ArrayList<>();
+    // Not recursive: a chain of operators makes a tree as deep as the chain is long.
+    Deque<ParserRuleContext> stack = new ArrayDeque<>(List.of(tree));
+    while (!stack.isEmpty()) {
+      ParserRuleContext node = stack.pop();
+      nodes.add(node);
+      for (int i = node.getChildCount() - 1; i >= 0; i--) {
+        if (node.getChild(i) instanceof ParserRuleContext child) {
+          stack.push(child);
+        }
+      }
+    }
+    return nodes;
   }
 
   @Override

@@ -4,9 +4,7 @@ import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -75,18 +73,10 @@ final class SchemaQualifiers {
       Function<ParserRuleContext, @Nullable ParserRuleContext> qualifierFinder,
       Set<String> validNames) {
     List<ParserRuleContext> qualifiers = new ArrayList<>();
-    // Not recursive: a chain of operators makes a tree as deep as the chain is long.
-    Deque<ParserRuleContext> stack = new ArrayDeque<>(List.of(tree));
-    while (!stack.isEmpty()) {
-      ParserRuleContext node = stack.pop();
+    for (ParserRuleContext node : BoundedParser.listNodes(tree)) {
       ParserRuleContext qualifier = qualifierFinder.apply(node);
       if (qualifier != null && !validNames.contains(Lexemes.getName(qualifier))) {
         qualifiers.add(qualifier);
-      }
-      for (int i = node.getChildCount() - 1; i >= 0; i--) {
-        if (node.getChild(i) instanceof ParserRuleContext child) {
-          stack.push(child);
-        }
       }
     }
     return qualifiers;

@@ -53,6 +53,7 @@ public final class SqlParser {
       if (isNewText) {
         NumberSuffixes.rejectSuffixes(tokens);
         SchemaQualifiers.checkSchemas(context);
+        AmbiguousOperands.rejectOperands(BoundedParser.listNodes(context));
       }
       statements.add(
           new ParsedStatement(
@@ -182,7 +183,7 @@ public final class SqlParser {
         _ -> SchemaQualifiers.DATABASE_NAME);
   }
 
-  private static <T extends ParserRuleContext> String replaceNodes(
+  static <T extends ParserRuleContext> String replaceNodes(
       String sql, Function<ParserRuleContext, List<T>> finder, Function<T, String> replacer) {
     ParserRuleContext tree =
         BoundedParser.parse(

@@ -80,6 +80,9 @@ public final class BackupMigration {
                     userObjects.stream().noneMatch(definition::namesObject)
                         ? upgradeSchemas(definition)
                         : definition)
+            .map(
+                definition ->
+                    definition.withSql(DefinitionUpgrade.upgradeOperands(definition.sql())))
             .map(RoleUpgrade::omitReservedRole)
             .toList();
     return new BackupManifest(

@@ -5,6 +5,7 @@ import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
+import dev.convoy.parser.AmbiguousOperands;
 import dev.convoy.parser.NameLists;
 import dev.convoy.parser.NumberSuffixes;
 import dev.convoy.parser.SqlParser;
@@ -13,6 +14,7 @@ import dev.convoy.types.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -92,13 +94,20 @@ final class DefinitionUpgrade {
 
   /** See {@link SqlParser#replaceInvalidSchemas} and {@link NumberSuffixes#separateSuffixes}. */
   static String upgradeSchemas(String sql) {
+    return upgradeStatements(
+        sql,
+        statement -> NumberSuffixes.separateSuffixes(SqlParser.replaceInvalidSchemas(statement)));
+  }
+
+  /** See {@link AmbiguousOperands#parenthesizeOperands}. */
+  static String upgradeOperands(String sql) {
+    return upgradeStatements(sql, AmbiguousOperands::parenthesizeOperands);
+  }
+
+  private static String upgradeStatements(String sql, UnaryOperator<String> upgrader) {
     List<String> statements = SqlText.splitStatements(sql);
     try {
-      List<String> upgraded =
-          statements.stream()
-              .map(SqlParser::replaceInvalidSchemas)
-              .map(NumberSuffixes::separateSuffixes)
-              .toList();
+      List<String> upgraded = statements.stream().map(upgrader).toList();
       return upgraded.equals(statements) ? sql : String.join("\n;", upgraded);
     } catch (SqlException _) {
       // The restore reports this definition when the server refuses it.

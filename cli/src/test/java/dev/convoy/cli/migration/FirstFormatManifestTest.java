@@ -19,16 +19,18 @@ class FirstFormatManifestTest {
             format=1
             snapshot_version=1
             table_count=0
-            statement_count=3
+            statement_count=4
             statement.0=CREATE VIEW "v1" ("x") AS select 1x
             statement.1=CREATE VIEW "v2" ("x") AS select public.upper('a')
             statement.2=CREATE VIEW "v3" ("x") AS select 'public.upper(1x);'
+            statement.3=CREATE VIEW "v4" ("x") AS select '{1}'::int[][1]
             """);
     assertThat(BackupMigration.loadManifest(file).definitions())
         .extracting(BackupManifest.Definition::sql)
         .containsExactly(
             "CREATE VIEW \"v1\" (\"x\") AS select 1 x",
             "CREATE VIEW \"v2\" (\"x\") AS select pg_catalog.upper('a')",
-            "CREATE VIEW \"v3\" (\"x\") AS select 'public.upper(1x);'");
+            "CREATE VIEW \"v3\" (\"x\") AS select 'public.upper(1x);'",
+            "CREATE VIEW \"v4\" (\"x\") AS select ('{1}'::int[])[1]");
   }
 }
