@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.convoy</groupId>
     <artifactId>convoy</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>convoy-distributed</artifactId>
   <dependencies>
