@@ -122,10 +122,13 @@ class ClusterCommandTest {
                       "demo",
                       "--directory=" + directory,
                       "--port=" + PortRange.reserve().getFirstPort(),
-                      "--shipments-per-day=500")
+                      "--shipments-per-day=500",
+                      "--stream-s=2")
                   .getCheckedOutput())
           .containsPattern(
-              "(?s)[1-9]\\d* rows in \\d+ ms.*round trips.*rows in \\d+ ms.*Connect: +psql.*cluster stop");
+              "(?s)[1-9]\\d* rows in \\d+ ms.*round trips.*rows in \\d+ ms.*Connect: +psql.*cluster"
+                  + " stop")
+          .containsPattern("(?s)query ms.*\\n( +[1-9]\\d*){3}( +\\d+){4}\\n\\nConnect:");
     } finally {
       TestCluster.runConvoy("cluster", "stop", "--directory=" + directory);
     }
