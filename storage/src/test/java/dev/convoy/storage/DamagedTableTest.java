@@ -351,7 +351,7 @@ final class DamagedTableTest {
     shard.apply(shard.createPrepare(transaction, 1, TABLE, createEvenKeys(0, 1)));
     shard.apply(new ShardCommand.Rollback(transaction, 1, 1));
     ShardCommand retried = shard.createPrepare(transaction, 2, TABLE, NEW_ROW);
-    assertThat(shard.apply(retried)).hasFieldOrPropertyWithValue("holder", holder);
+    assertThat(shard.apply(retried)).isEqualTo(new CommandResult.Blocked(holder, 0));
     shard.abort(holder);
     shard.apply(retried);
     shard.commit(transaction);

@@ -53,8 +53,14 @@ final class WriteAdmissionTest {
   }
 
   @Test
+  void halvesTheLimitWithinThreeRoundsOfLongConflicts() {
+    int[] counts = IntStream.range(0, 4).map(_ -> runTransactions(0.9)).toArray();
+    assertThat(2 * counts[3]).isLessThan(counts[0]);
+  }
+
+  @Test
   void pausesASingleWriterThatMostlyWaits() {
-    assertThat(IntStream.range(0, 15).map(_ -> runTransactions(1))).contains(0);
+    assertThat(IntStream.range(0, 10).map(_ -> runTransactions(1))).contains(0);
     nanos.addAndGet(DURATION_NANOS);
     assertThat(runTransactions(1)).isOne();
   }

@@ -67,6 +67,39 @@ final class FirstReleaseDirectoryTest {
   }
 
   @Test
+  void keepsItsClusterIdAfterTheLossOfItsReplicas() throws IOException {
+    Path member = extractMember(OWN_FIXTURE, TOPOLOGY);
+    long clusterId = readClusterId(member, chooseAssignment(member));
+    FileUtils.deleteDirectory(member.resolve("replicas").toFile());
+    ClusterIdAssignment foreign = chooseAssignment(extractMember(FOREIGN_FIXTURE, TOPOLOGY));
+    assertThatThrownBy(() -> readClusterId(member, foreign))
+        .hasMessageContaining("it belongs to the cluster");
+    assertThat(readClusterId(member, null)).isEqualTo(clusterId);
+  }
+
+  @Test
+  void refusesAMemberInAClusterThatALaterReleaseFounded() throws IOException {
+    Path later = extractMember("data-directory-2", TOPOLOGY);
+    Path foreign = extractMember(FOREIGN_FIXTURE, TOPOLOGY);
+    assertThatThrownBy(() -> readClusterId(foreign, chooseAssignment(later)))
+        .hasMessageContaining("its metadata does not match");
+    assertThatThrownBy(() -> readClusterId(later, chooseAssignment(foreign)))
+        .hasMessageContaining("it belongs to the cluster");
+  }
+
+  @Test
+  void bindsAMemberWithACorruptSnapshotToItsFirstAssignment() throws IOException {
+    Path damaged = extractMember(OWN_FIXTURE, TOPOLOGY);
+    Files.writeString(
+        damaged.resolve("replicas/metadata/snapshot/snapshot_307/metadata"), "corrupt");
+    ClusterIdAssignment assignment = chooseAssignment(extractMember(OWN_FIXTURE, TOPOLOGY));
+    assertThat(readClusterId(damaged, assignment)).isEqualTo(assignment.clusterId());
+    ClusterIdAssignment foreign = chooseAssignment(extractMember(FOREIGN_FIXTURE, TOPOLOGY));
+    assertThatThrownBy(() -> readClusterId(damaged, foreign))
+        .hasMessageContaining("it belongs to the cluster");
+  }
+
+  @Test
   void admitsALaggingMemberWithAnotherTopology() throws IOException {
     ClusterIdAssignment assignment =
         chooseAssignment(extractMember(OWN_FIXTURE, TOPOLOGY.withVersion(9)));

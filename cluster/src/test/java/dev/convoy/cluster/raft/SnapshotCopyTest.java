@@ -125,6 +125,8 @@ final class SnapshotCopyTest {
     assertThat(Futures.awaitCompletion(closed, Duration.ofMillis(500))).isFalse();
     resumed.complete(null);
     assertFails(copy, RaftError.ECANCELED);
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("snapshot_3", "temp");
+    NAMES.subList(0, 10).forEach(name -> assertThat(directory.resolve("temp", name)).exists());
     offeredNames.clear();
     assertComplete(startCopy(_ -> {}));
     assertThat(offeredNames).hasSizeLessThanOrEqualTo(12);
@@ -132,6 +134,8 @@ final class SnapshotCopyTest {
 
   private void assertComplete(SnapshotCopy copy) throws InterruptedException {
     copy.join();
+    assertThat(copy.isOk()).isTrue();
+    assertThat(copy.getReader().load().getLastIncludedIndex()).isEqualTo(5);
     assertThat(copy.getReader().listFiles()).containsExactlyInAnyOrderElementsOf(NAMES);
     NAMES.forEach(name -> assertThat(directory.resolve("snapshot_5", name)).hasContent(name));
   }
