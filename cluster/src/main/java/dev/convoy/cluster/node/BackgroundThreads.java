@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /** The threads of one node. They are platform threads, so that busy queries cannot delay them. */
 final class BackgroundThreads implements AutoCloseable {
+  /** The interval of the most frequent tasks. */
+  static final Duration TICK = Duration.ofMillis(100);
+
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);
 
   private final List<ExecutorService> loops = new ArrayList<>();

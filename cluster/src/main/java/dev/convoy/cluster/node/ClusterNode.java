@@ -1,12 +1,12 @@
 package dev.convoy.cluster.node;
 
+import static dev.convoy.cluster.node.BackgroundThreads.TICK;
+
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.base.Stopwatch;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.IsolationLevel;
-import dev.convoy.cluster.NodeBuild;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
@@ -31,12 +31,10 @@ import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.membership.PeerStateExchange;
 import dev.convoy.cluster.metadata.Epochs;
-import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.MetadataState;
-import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.migration.ShardLogVerifier;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
@@ -55,33 +53,27 @@ import dev.convoy.cluster.shard.ShardState;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
-import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.io.UnsupportedClusterVersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** One running node: its gateway, its replicas and its background work. */
 public final class ClusterNode implements Cluster {
-  private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration RECONCILE_INTERVAL = Duration.ofMillis(250);
   private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(500);
@@ -98,7 +90,6 @@ public final class ClusterNode implements Cluster {
   private final MetadataService metadataService;
   private final ShardService shardService;
   private final LocalReplicas replicas;
-  private final NodeResources resources;
   private final Gateway gateway;
   private final PeerDirectory peers;
   private final PeerStateExchange exchange;
@@ -113,10 +104,7 @@ public final class ClusterNode implements Cluster {
   private final Resharder resharder;
   private final ReplacedShardRecovery replacedShards;
   private final int nodeId;
-  private final Stopwatch uptime = Stopwatch.createStarted();
-  private volatile ClusterHealth clusterHealth = ClusterHealth.UNKNOWN;
-  private volatile Supplier<WarmUpPhase> warmUpPhase = () -> WarmUpPhase.WARM;
-  private volatile boolean isStopping;
+  private final HealthTracker health;
 
   private ClusterNode(
       ClusterConfig config,
@@ -145,7 +133,6 @@ public final class ClusterNode implements Cluster {
     peers =
         new PeerDirectory(config.localNode(), transport, topology, exchange, directory, metadata);
     shards = new ShardClient(leaders);
-    this.resources = resources;
     Executor encodingExecutor = threads.createFixedPool("encoding", resources.getCoreCount());
     Executor compactionExecutor =
         threads.createLowPriorityPool("compaction", Math.max(1, resources.getCoreCount() / 4));
@@ -196,16 +183,11 @@ public final class ClusterNode implements Cluster {
     shardService.setReleaseCheck(groupId -> topology.getTopology().getLayout().isReleased(groupId));
     addSuspectListener(transport::probe);
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
-    gateway.addHeartbeatListener(this::recordClusterHealth);
     heartbeats = new HeartbeatSender(gateway, topology);
-    groups =
-        new GroupReconciler(
-            nodeId,
-            host,
-            topology,
-            gateway,
-            metadata,
-            id -> clusterHealth.suspectNodeIds().contains(id));
+    health =
+        new HealthTracker(host, gateway, heartbeats, topology, replicas, shardService, resources);
+    gateway.addHeartbeatListener(health::recordClusterHealth);
+    groups = new GroupReconciler(nodeId, host, topology, gateway, metadata, health::isSuspect);
     commands = new RecoveryCommands(transport, exchange, peers, metadata);
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
@@ -304,7 +286,7 @@ public final class ClusterNode implements Cluster {
         () -> {
           transport.getAdmission().setClusterId(history.getKnowledge().clusterId());
           leaders.probeOverdueNodes();
-          heartbeats.sendHeartbeatIfDue(this::describeHealth);
+          heartbeats.sendHeartbeatIfDue(health::describeHealth);
         });
     threads.repeat(
         "replica",
@@ -315,9 +297,12 @@ public final class ClusterNode implements Cluster {
           shardService.checkDiskSpace();
           shardService.checkReservations();
         });
+    threads.repeat("format", TICK, () -> directory.raiseFormatVersion(health.getClusterVersion()));
     threads.repeat(
-        "format", TICK, () -> directory.raiseFormatVersion(clusterHealth.clusterVersion()));
-    threads.repeat("placement", TICK, this::reconcileReplicas);
+        "placement",
+        TICK,
+        new ReplicaReconciler(gateway, topology, exchange, directory, logVerifier, replicas)
+            ::reconcileReplicas);
     threads.repeat(
         "membership",
         RECONCILE_INTERVAL,
@@ -368,39 +353,6 @@ public final class ClusterNode implements Cluster {
         state -> statistics.analyzeStaleTables(state.listStaleTables()));
   }
 
-  private void recordClusterHealth(Heartbeat.Reply reply) {
-    try {
-      clusterHealth = ClusterHealth.readFrom(reply);
-    } catch (UnsupportedClusterVersionException failure) {
-      getFatalFailure().complete(failure);
-    }
-  }
-
-  private void reconcileReplicas() {
-    boolean mayOpenShards =
-        gateway.hasRegistered()
-            && logVerifier.tryVerifyLogs(
-                topology.getTopology(), history.getKnowledge().retiredIds());
-    Topology current = topology.getTopology();
-    try {
-      if (current.version() > directory.getSavedTopologyVersion()) {
-        // Saved first, as a second record of the successors of a deleted replica.
-        directory.saveEvidence(exchange);
-      }
-    } catch (SqlException e) {
-      if (mayOpenShards) {
-        replicas.reconcile(current, false);
-      }
-      throw e;
-    }
-
-    if (mayOpenShards) {
-      replicas.reconcile(current, true);
-    } else {
-      replicas.openMetadataReplica(current);
-    }
-  }
-
   private void repeatOnMetadataLeader(
       String name, Duration interval, Consumer<MetadataState> task) {
     threads.repeat(
@@ -449,33 +401,7 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public NodeState getState() {
-    return clusterHealth.hasIncompleteShard() ? NodeState.RECOVERING : getLocalState();
-  }
-
-  /** Leaves out the shards of other nodes, so that this one can still receive replicas. */
-  private NodeState getLocalState() {
-    return gateway.isInContact()
-            && !heartbeats.isRefused()
-            && !getFatalFailure().isDone()
-            && replicas.isCurrent(topology.getTopology())
-        ? NodeState.UP
-        : NodeState.RECOVERING;
-  }
-
-  private NodeHealth describeHealth() {
-    int loadPercent = resources.measureLoadPercent();
-    return new NodeHealth(
-        isStopping ? NodeState.STOPPING : getLocalState(),
-        List.copyOf(replicas.getLeaders().keySet()),
-        shardService.measureDiskUsage(host::measureSnapshotBytes),
-        loadPercent,
-        replicas.getResolvedVersions(),
-        replicas.listIncompleteGroupIds(),
-        replicas.getReconciledVersion(),
-        replicas.getStableVoterIds(),
-        NodeBuild.LOCAL,
-        uptime.elapsed().toMillis(),
-        warmUpPhase.get().declinesQueries(loadPercent));
+    return health.getState();
   }
 
   @Override
@@ -562,36 +488,12 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public ClusterStatus getKnownMembers() {
-    return describeMembers(_ -> NodeState.DOWN);
+    return health.getKnownMembers();
   }
 
   @Override
   public List<ClusterStatus.ZoneStatus> describeKnownZones() {
-    return describeMembers(
-            id ->
-                gateway.isInContact() && !clusterHealth.unavailableNodeIds().contains(id)
-                    ? NodeState.UP
-                    : NodeState.DOWN)
-        .describeZones();
-  }
-
-  private ClusterStatus describeMembers(IntFunction<NodeState> states) {
-    Topology known = topology.getTopology();
-    return new ClusterStatus(
-        known.nodes().stream()
-            .map(
-                node ->
-                    new ClusterStatus.NodeStatus(
-                        node,
-                        states.apply(node.nodeId()),
-                        known.leavingNodeIds().contains(node.nodeId()),
-                        null))
-            .toList(),
-        known.metadataGroup().nodeIds(),
-        0,
-        known.listCurrentGroupIds().stream()
-            .map(id -> new ClusterStatus.ShardStatus(id, known.getGroup(id).nodeIds(), 0))
-            .toList());
+    return health.describeKnownZones();
   }
 
   @Override
@@ -623,35 +525,17 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public boolean isAvoided() {
-    return clusterHealth.suspectNodeIds().contains(host.getLocalNodeId());
+    return health.isSuspect(nodeId);
   }
 
   @Override
   public void trackWarmUp(Supplier<WarmUpPhase> phase) {
-    warmUpPhase = phase;
+    health.trackWarmUp(phase);
   }
 
   @Override
   public void announceShutdown() {
-    isStopping = true;
-    Duration period = Heartbeat.getInterval(topology.getTopology()).plus(TICK);
-    BooleanSupplier hasServingPeer =
-        () ->
-            !heartbeats.isOverdue()
-                && topology.getTopology().nodes().stream()
-                    .anyMatch(
-                        node ->
-                            node.nodeId() != nodeId
-                                && !clusterHealth.unavailableNodeIds().contains(node.nodeId()));
-    Futures.await(
-        Futures.pollWhile(
-            () ->
-                hasServingPeer.getAsBoolean()
-                    && !clusterHealth.unavailableNodeIds().contains(nodeId),
-            TICK,
-            period.multipliedBy(4)));
-    // The peers get the same reply to their next heartbeats.
-    Futures.await(Futures.pollWhile(hasServingPeer, TICK, period));
+    health.announceShutdown();
   }
 
   @Override
@@ -667,28 +551,8 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public Map<String, Long> getMetrics() {
-    Map<String, Long> metrics = new TreeMap<>();
-    gateway.addMetrics(metrics);
-    List<ReplicaStore> stores =
-        shardService.getRunningReplicas().values().stream()
-            .map(replica -> replica.getState().getStore())
-            .toList();
-    metrics.put("convoy_replicas", (long) replicas.getReplicaCount());
-    metrics.put("convoy_led_groups", (long) replicas.getLeaders().size());
-    metrics.put("convoy_leader_retries_total", leaders.getRetryCount());
-    metrics.put(
-        "convoy_stored_bytes", stores.stream().mapToLong(ReplicaStore::getStoredBytes).sum());
-    metrics.put(
-        "convoy_pending_transactions",
-        stores.stream().mapToLong(store -> store.getPendingTransactions().size()).sum());
-    metrics.put("convoy_disk_full", shardService.getSpareBytes() < 0 ? 1L : 0L);
-    metrics.put(
-        "convoy_unresolved_outcomes",
-        metadataService
-            .findLeadingReplica()
-            .map(leader -> leader.getState().countUnresolvedOutcomes())
-            .orElse(0L));
-    return metrics;
+    return new ClusterMetrics(gateway, leaders, replicas, shardService, metadataService)
+        .collectMetrics();
   }
 
   @Override
