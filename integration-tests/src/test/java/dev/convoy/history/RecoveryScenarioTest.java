@@ -267,7 +267,7 @@ class RecoveryScenarioTest {
   }
 
   @Test
-  void restartsCleanlyWithAWitnessThatStillSeemedUnreachable() throws Exception {
+  void restartsCleanlyWithAPeerThatStillSeemedUnreachable() throws Exception {
     try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
       FaultyCluster cluster = scenario.getCluster();
       cluster.signalNode(3, "STOP");

@@ -32,7 +32,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "questions",
     description =
-        "Times queries that return millions of rows or read the whole history. May run beside 'run'. Exits with 1 if an answer is wrong.")
+        "Times queries that return millions of rows or read the whole history. May run beside"
+            + " 'run'. Exits with 1 if an answer is wrong.")
 public final class QuestionsCommand implements Callable<Integer> {
   static final List<String> NAMES =
       List.of(
@@ -175,7 +176,7 @@ public final class QuestionsCommand implements Callable<Integer> {
       throws IOException, SQLException, ExecutionException, InterruptedException {
     int firstDay = Math.max(data.getFirstDay(), DAY - WINDOW_DAY_COUNT);
     reference.loadDays(data, firstDay, DAY + 1, DAY);
-    reference.loadShipments(data, HistoryWitnesses.findIds(data, firstDay, DAY));
+    reference.loadShipments(data, DecisiveShipments.findIds(data, firstDay, DAY));
   }
 
   private static String computeDigest(String rows) {

@@ -121,7 +121,7 @@ public final class HistoryTracker {
     mergeKnowledge(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, 0)));
   }
 
-  /** Lets the metadata group continue in a new era, whatever its witnesses have seen before it. */
+  /** Lets the metadata group continue in a new era, whatever the nodes have seen before it. */
   public synchronized void acceptMetadataLoss() {
     long era = knowledge.metadataFloor().era() + 1;
     mergeKnowledge(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, era)));

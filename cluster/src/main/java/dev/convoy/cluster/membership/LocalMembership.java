@@ -86,7 +86,7 @@ public abstract class LocalMembership implements Membership {
   }
 
   @Override
-  public Optional<String> findAwaitedWitnesses(boolean hasLeader) {
+  public Optional<String> findAwaitedNodes(boolean hasLeader) {
     if (hasLeader) {
       return history.isMarkVerified()
           ? Optional.empty()

@@ -8,8 +8,8 @@
  *       different cluster ids refuse each other.
  *   <li><b>Knowledge only grows.</b> Every poll merges the topology, the retired ids and the
  *       metadata group's progress in both directions. A retired id never takes part again.
- *   <li><b>No group starts behind its witnesses.</b> The commit log is the witness of each shard,
- *       and every node is a witness of the metadata group.
+ *   <li><b>No group starts below its floor.</b> The commit log has the floor of each shard, and the
+ *       nodes have that of the metadata group.
  *   <li><b>Evidence of another history stops service.</b> Each metadata request carries the last
  *       {@link dev.convoy.cluster.membership.HistoryMark} that its node saw.
  *   <li><b>No number is reused.</b> A group that may have lost entries enters a new era of terms.

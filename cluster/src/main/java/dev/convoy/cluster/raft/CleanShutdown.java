@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The final state of a replica, written when its node stops. The disk is current if every one of
- * {@code witnessIds} confirms that {@code incarnation} was the node's last process, or if that
- * process still runs.
+ * {@code confirmingPeerIds} confirms that {@code incarnation} was the node's last process, or if
+ * that process still runs.
  *
  * @param waitingIncarnations the later processes that ended before they had started the replica
  */
@@ -23,13 +23,13 @@ public record CleanShutdown(
     long incarnation,
     long term,
     LogPosition lastPosition,
-    List<Integer> witnessIds,
+    List<Integer> confirmingPeerIds,
     @Appended @Nullable List<Long> waitingIncarnations) {
   private static final int MAX_WAITING_COUNT = 64;
 
   public CleanShutdown(
-      long incarnation, long term, LogPosition lastPosition, List<Integer> witnessIds) {
-    this(incarnation, term, lastPosition, witnessIds, null);
+      long incarnation, long term, LogPosition lastPosition, List<Integer> confirmingPeerIds) {
+    this(incarnation, term, lastPosition, confirmingPeerIds, null);
   }
 
   /** Returns the record for the disk while the process {@code waitingId} is in its gate. */
@@ -38,14 +38,16 @@ public record CleanShutdown(
         incarnation,
         term,
         lastPosition,
-        witnessIds,
+        confirmingPeerIds,
         Stream.concat(Stream.of(waitingId), listWaitingIncarnations().stream())
             .distinct()
             .limit(MAX_WAITING_COUNT)
             .toList());
   }
 
-  /** {@code metIncarnations} are the earlier processes that a witness has met, oldest first. */
+  /**
+   * {@code metIncarnations} are the earlier processes that a confirming peer has met, oldest first.
+   */
   boolean isConfirmedBy(List<Long> metIncarnations) {
     return metIncarnations.reversed().stream()
         .dropWhile(listWaitingIncarnations()::contains)
@@ -64,22 +66,22 @@ public record CleanShutdown(
    *
    * @param pollTimes when each peer last polled this replica
    */
-  public static List<Integer> chooseWitnesses(
+  public static List<Integer> chooseConfirmingPeers(
       Voters voters,
       int localNodeId,
       Collection<Integer> answeringIds,
       Map<Integer, Long> pollTimes) {
-    Set<Integer> witnessIds = new TreeSet<>(answeringIds);
+    Set<Integer> confirmingPeerIds = new TreeSet<>(answeringIds);
     List<Integer> pollerIds =
         voters.listIdsExcept(Set.of(localNodeId)).stream()
             .filter(pollTimes::containsKey)
             .sorted(Comparator.comparing(pollTimes::get))
             .toList();
     for (int peerId : pollerIds.reversed()) {
-      if (!voters.hasQuorum(id -> id == localNodeId || witnessIds.contains(id))) {
-        witnessIds.add(peerId);
+      if (!voters.hasQuorum(id -> id == localNodeId || confirmingPeerIds.contains(id))) {
+        confirmingPeerIds.add(peerId);
       }
     }
-    return List.copyOf(witnessIds);
+    return List.copyOf(confirmingPeerIds);
   }
 }

@@ -3,7 +3,7 @@ package dev.convoy.cluster.raft;
 import dev.convoy.types.Tag;
 
 /**
- * What the witnesses of a group know about it: the commit log for a shard, and the nodes for the
+ * What is known about a group outside it: in the commit log for a shard, and on the nodes for the
  * metadata group.
  *
  * @param position the group has committed this position

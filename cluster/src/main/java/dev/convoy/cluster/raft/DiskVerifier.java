@@ -26,18 +26,18 @@ public record DiskVerifier(
           ? Optional.empty()
           : Optional.of(new StartReason.ReopenedBySameProcess());
     }
-    // A later process could have started the replica without polling a witness only behind a fence,
-    // or on an operator's word. A copy may also have been restored together with its witnesses.
+    // A later process could have started the replica without polling a confirming peer only behind
+    // a fence, or on an operator's word. A copy may also have been restored with those peers.
     boolean isConfirmed =
         origin == DiskOrigin.ORIGINAL
             && local.lastPosition().equals(shutdown.lastPosition())
             && floor.era() <= Eras.getEra(shutdown.term())
-            && result.isAnsweringQuorum(shutdown.witnessIds())
-            && shutdown.witnessIds().stream()
+            && result.isAnsweringQuorum(shutdown.confirmingPeerIds())
+            && shutdown.confirmingPeerIds().stream()
                 .map(membership::listPreviousIncarnations)
                 .allMatch(shutdown::isConfirmedBy);
     return isConfirmed
-        ? Optional.of(new StartReason.CleanShutdownConfirmed(shutdown.witnessIds()))
+        ? Optional.of(new StartReason.CleanShutdownConfirmed(shutdown.confirmingPeerIds()))
         : Optional.empty();
   }
 

@@ -40,10 +40,9 @@ public interface Membership {
   Map<Integer, LogPosition> getStoredPositions(int groupId);
 
   /**
-   * Returns the witnesses that a metadata replica must still hear from, as the object of "waiting
-   * for".
+   * Returns the nodes that a metadata replica must still hear from, as the object of "waiting for".
    */
-  Optional<String> findAwaitedWitnesses(boolean hasLeader);
+  Optional<String> findAwaitedNodes(boolean hasLeader);
 
   /**
    * Polls {@code nodeIds}, and returns the replies of those that answered. Both sides learn what

@@ -288,7 +288,7 @@ public final class RaftHost implements AutoCloseable {
   public void prepareShutdown() {
     isStopping = true;
     try (ExecutorService polls = Executors.newVirtualThreadPerTaskExecutor()) {
-      replicas.values().forEach(replica -> polls.execute(replica::chooseWitnesses));
+      replicas.values().forEach(replica -> polls.execute(replica::chooseConfirmingPeers));
     }
   }
 

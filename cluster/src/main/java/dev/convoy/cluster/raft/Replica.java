@@ -46,7 +46,7 @@ public final class Replica<S extends ReplicatedState> {
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 500;
   private static final long MAX_RESTART_MILLIS = 4000;
-  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SHUTDOWN_POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final RaftHost host;
@@ -80,8 +80,8 @@ public final class Replica<S extends ReplicatedState> {
   /** The state in which this process last stopped the replica, if that may prove the next start. */
   private @Nullable CleanShutdown intactState;
 
-  /** The witnesses of a clean shutdown; null before one begins. */
-  private volatile @Nullable List<Integer> witnessIds;
+  /** The confirming peers of a clean shutdown; null before one begins. */
+  private volatile @Nullable List<Integer> confirmingPeerIds;
 
   private long lastWarningNanos = System.nanoTime();
 
@@ -137,16 +137,16 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   /** Blocks. */
-  void chooseWitnesses() {
-    witnessIds = findRunning().map(this::pollUntilQuorum).orElse(null);
+  void chooseConfirmingPeers() {
+    confirmingPeerIds = findRunning().map(this::pollUntilQuorum).orElse(null);
   }
 
   /**
-   * Returns the witnesses. A peer that has just fallen silent still seems reachable, and one that
-   * has just returned does not yet.
+   * Returns the confirming peers. A peer that has just fallen silent still seems reachable, and one
+   * that has just returned does not yet.
    */
   private List<Integer> pollUntilQuorum(RunningReplica<S> running) {
-    long deadlineNanos = System.nanoTime() + WITNESS_TIMEOUT_NANOS;
+    long deadlineNanos = System.nanoTime() + SHUTDOWN_POLL_TIMEOUT_NANOS;
     while (true) {
       Map<Integer, ReplicaStatus> replies =
           host.pollReplicas(groupId, running.listReachablePeerIds());
@@ -154,7 +154,7 @@ public final class Replica<S extends ReplicatedState> {
       Set<Integer> peerIds = excludeStalledPeers(replies, voters);
       if (voters.hasQuorum(id -> id == host.getLocalNodeId() || peerIds.contains(id))
           || System.nanoTime() - deadlineNanos > 0) {
-        return CleanShutdown.chooseWitnesses(
+        return CleanShutdown.chooseConfirmingPeers(
             voters, host.getLocalNodeId(), peerIds, Map.copyOf(pollNanos));
       }
       waitBeforeRetry(MIN_RETRY_MILLIS);
@@ -544,7 +544,7 @@ public final class Replica<S extends ReplicatedState> {
                   })
               .orElse(null);
     }
-    List<Integer> chosenIds = witnessIds;
+    List<Integer> chosenIds = confirmingPeerIds;
     if (isClosed() && chosenIds != null) {
       disk.saveCleanShutdown(describeShutdown(running, chosenIds));
     }

@@ -21,8 +21,8 @@ public sealed interface StartReason {
   /** The process that stopped the replica has reopened all that it had synced. */
   record ReopenedBySameProcess() implements StartReason {}
 
-  /** None of {@code witnessIds} has met a process after the {@link CleanShutdown}. */
-  record CleanShutdownConfirmed(List<Integer> witnessIds) implements StartReason {}
+  /** None of {@code confirmingPeerIds} has met a process after the {@link CleanShutdown}. */
+  record CleanShutdownConfirmed(List<Integer> confirmingPeerIds) implements StartReason {}
 
   /** An operator has run {@code confirm-disks}. */
   record ConfirmedByOperator(boolean isForced) implements StartReason {}

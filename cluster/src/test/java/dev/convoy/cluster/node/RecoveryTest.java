@@ -194,8 +194,7 @@ final class RecoveryTest {
   /** The restored metadata cannot know that it is old until the data node returns. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void stopsServiceWhenAWitnessContradictsTheMetadata(boolean isShardOnlyWitness)
-      throws IOException {
+  void stopsServiceWhenANodeContradictsTheMetadata(boolean isShardOnlyEvidence) throws IOException {
     try (TestCluster cluster =
         new TestCluster(directory, 2, 1, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
@@ -211,7 +210,7 @@ final class RecoveryTest {
       cluster.stop(1, 2);
       cluster.restoreDisk(1);
       cluster.clearSharedMemory(1);
-      if (isShardOnlyWitness) {
+      if (isShardOnlyEvidence) {
         Files.delete(cluster.getDirectory(2).resolve("evidence"));
       }
       cluster.start(1);

@@ -49,7 +49,7 @@ final class BarrierTest {
                   case "listMemberIds", "listTargetIds" -> MEMBER_IDS;
                   case "getRetiredIds" -> Set.of();
                   case "getStoredPositions" -> Map.of();
-                  case "findAwaitedWitnesses" -> Optional.empty();
+                  case "findAwaitedNodes" -> Optional.empty();
                   case "readFloor" -> new CommitFloor(new LogPosition(1, 1), 0, 0);
                   case "pollReplicas" -> answerPoll((Poll) arguments[0], unchangedIds);
                   default -> throw new UnsupportedOperationException(method.getName());

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Process 10 of node 1 has stopped cleanly with the witness node 2, which runs. Node 3 is silent.
+ * Process 10 of node 1 has stopped cleanly with the confirming peer 2, which runs. Node 3 is
+ * silent.
  */
 final class CleanShutdownTest {
   private static final long TERM = 7;

@@ -23,7 +23,7 @@ final class DiskVerifierTest {
       LongStream.range(101, 100 + Membership.KEPT_INCARNATION_COUNT).toArray();
 
   @Test
-  void waitsForEveryWitnessAfterAReboot() {
+  void waitsForEveryConfirmingPeerAfterAReboot() {
     assertThat(decideRestart(PEER_IDS, DiskState.UNKNOWN, STOPPED_INCARNATION))
         .hasFieldOrPropertyWithValue("reason", new StartReason.CleanShutdownConfirmed(PEER_IDS));
     assertWaitsFor("[5]", decideRestart(List.of(2, 3, 4), DiskState.UNKNOWN, STOPPED_INCARNATION));
@@ -77,7 +77,7 @@ final class DiskVerifierTest {
                   case "listMemberIds", "listTargetIds" -> MEMBER_IDS;
                   case "getRetiredIds" -> Set.of();
                   case "getStoredPositions" -> Map.of();
-                  case "findAwaitedWitnesses" -> Optional.empty();
+                  case "findAwaitedNodes" -> Optional.empty();
                   case "readFloor" -> new CommitFloor(POSITION, 0, 0);
                   case "pollReplicas" -> Maps.toMap(answeringIds, _ -> status);
                   default -> throw new UnsupportedOperationException(method.getName());
@@ -87,7 +87,7 @@ final class DiskVerifierTest {
             STOPPED_INCARNATION,
             POSITION.term(),
             POSITION,
-            CleanShutdown.chooseWitnesses(VOTERS, 1, PEER_IDS, Map.of()));
+            CleanShutdown.chooseConfirmingPeers(VOTERS, 1, PEER_IDS, Map.of()));
     return new RecoveryProtocol(
             -1,
             membership,

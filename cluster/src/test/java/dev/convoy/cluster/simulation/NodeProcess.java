@@ -137,21 +137,21 @@ final class NodeProcess implements TopologyHolder {
                     .findRaft()
                     .ifPresent(
                         raft -> {
-                          List<Integer> witnessIds = chooseWitnesses(raft.getVoters());
+                          List<Integer> confirmingPeerIds = chooseConfirmingPeers(raft.getVoters());
                           replica.log.shutdown =
                               new CleanShutdown(
                                   exchange.getIncarnations().getLocalIncarnation(),
                                   raft.getTerm(),
                                   replica.log.getLastPosition(),
-                                  witnessIds);
+                                  confirmingPeerIds);
                         }));
     saveEvidence();
   }
 
   /** The order of the silent peers is random, because it must not matter for safety. */
-  private List<Integer> chooseWitnesses(Voters voters) {
+  private List<Integer> chooseConfirmingPeers(Voters voters) {
     List<Integer> peerIds = voters.listIdsExcept(Set.of(nodeId));
-    return CleanShutdown.chooseWitnesses(
+    return CleanShutdown.chooseConfirmingPeers(
         voters,
         nodeId,
         peerIds.stream().filter(id -> world.connect(nodeId, id).isPresent()).toList(),

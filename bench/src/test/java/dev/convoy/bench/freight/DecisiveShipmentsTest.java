@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class HistoryWitnessesTest {
+final class DecisiveShipmentsTest {
   // So sparse that many customers and routes have their only earlier shipment long ago, or none.
   private static final DataSet DATA = new DataSet(200, 200_000, 1, 256);
 

@@ -8,14 +8,14 @@ import java.util.stream.LongStream;
  * reference need not load the rest: one shipment of each customer, and one late shipment of each
  * carrier and lane that was served recently.
  */
-final class HistoryWitnesses {
+final class DecisiveShipments {
   private final DataSet data;
   private final RowGenerator generator;
-  // One bit for each key that still needs a witness.
+  // One bit for each key that still needs a shipment.
   private final AtomicLongArray pendingCustomers;
   private final AtomicLongArray pendingRoutes;
 
-  private HistoryWitnesses(DataSet data) {
+  private DecisiveShipments(DataSet data) {
     this.data = data;
     generator = new RowGenerator(data);
     pendingCustomers = new AtomicLongArray(data.getCustomerCount() / Long.SIZE + 1);
@@ -25,16 +25,13 @@ final class HistoryWitnesses {
   }
 
   /**
-   * Returns the witnesses before {@code firstDay} for the shipments from then through {@code
+   * Returns the decisive ids before {@code firstDay} for the shipments from then through {@code
    * lastDay}.
    */
   static long[] findIds(DataSet data, int firstDay, int lastDay) {
-    HistoryWitnesses witnesses = new HistoryWitnesses(data);
-    witnesses.listIds(firstDay, lastDay + 1).forEach(witnesses::requestWitnesses);
-    return witnesses
-        .listIds(data.getFirstDay(), firstDay)
-        .filter(witnesses::claimWitness)
-        .toArray();
+    DecisiveShipments search = new DecisiveShipments(data);
+    search.listIds(firstDay, lastDay + 1).forEach(search::markKeysPending);
+    return search.listIds(data.getFirstDay(), firstDay).filter(search::claimPendingKeys).toArray();
   }
 
   private LongStream listIds(int firstDay, int endDay) {
@@ -44,20 +41,20 @@ final class HistoryWitnesses {
             day -> data.listSampledIds(data.getFirstId((int) day), data.getFirstId((int) day + 1)));
   }
 
-  private void requestWitnesses(long id) {
+  private void markKeysPending(long id) {
     int laneId = generator.drawLane(id);
     changeBit(pendingCustomers, generator.drawCustomer(id), true);
     changeBit(pendingRoutes, getRoute(laneId, generator.drawContract(id, laneId)), true);
   }
 
-  private boolean claimWitness(long id) {
+  private boolean claimPendingKeys(long id) {
     int laneId = generator.drawLane(id);
     long contractId = generator.drawContract(id, laneId);
-    boolean isRouteWitness =
+    boolean decidesRoute =
         generator.isLate(id, laneId, contractId)
             && !generator.isCancelled(id)
             && changeBit(pendingRoutes, getRoute(laneId, contractId), false);
-    return changeBit(pendingCustomers, generator.drawCustomer(id), false) || isRouteWitness;
+    return changeBit(pendingCustomers, generator.drawCustomer(id), false) || decidesRoute;
   }
 
   private static long getRoute(int laneId, long contractId) {
