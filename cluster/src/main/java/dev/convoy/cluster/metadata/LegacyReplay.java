@@ -2,11 +2,13 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.migration.catalog.LegacyCatalog;
 import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
+import dev.convoy.cluster.placement.Topology;
 import java.util.List;
 import java.util.function.Function;
 
 /**
- * Applies the entries below cluster version 4 whose results depend on the {@link LegacyCatalog}.
+ * Applies the entries below cluster version 4 whose rules have changed since. It connects the
+ * {@link LegacyCatalog} to the package-private parts of {@link MetadataState}.
  */
 record LegacyReplay(
     LegacyCatalog catalog,
@@ -16,7 +18,7 @@ record LegacyReplay(
     CommitState commits,
     CommitLog commitLog,
     OutcomeArchive archive) {
-  /** Passes what does not depend on that catalog to {@code currentRules}. */
+  /** Passes the other commands to {@code currentRules}. */
   MetadataReply executeCommand(
       MetadataCommand command, long index, Function<MetadataCommand, MetadataReply> currentRules) {
     return switch (command) {
@@ -45,6 +47,10 @@ record LegacyReplay(
         beginTerm(term, index);
         yield new MetadataReply.Done();
       }
+      case MetadataCommand.RemoveNode(int nodeId, boolean isAbandoned) when isAbandoned -> {
+        abandonNodeAndAcceptLoss(nodeId, index);
+        yield new MetadataReply.Done();
+      }
       default -> currentRules.apply(command);
     };
   }
@@ -58,6 +64,24 @@ record LegacyReplay(
       catalog.recordMetadataLoss(this::commitTransaction);
     }
     acceptLoss(commitLog.getShardMap().listGroupIds(), index);
+  }
+
+  /** Commits no repairs, which would shift the versions of the entries that follow. */
+  private void abandonNodeAndAcceptLoss(int nodeId, long index) {
+    if (topology.isRetired(nodeId)) {
+      return;
+    }
+    Topology current = topology.getTopology();
+    current.requireNode(nodeId);
+    if (current.metadataGroup().nodeIds().contains(nodeId)) {
+      terms.skipNumbers(1);
+    }
+    commitLog.acceptLoss(
+        current.listHostedGroupIds(nodeId).stream()
+            .filter(groupId -> groupId != Topology.METADATA_GROUP_ID)
+            .toList(),
+        index);
+    topology.abandonNode(nodeId);
   }
 
   private void acceptLoss(List<Integer> shardIds, long index) {

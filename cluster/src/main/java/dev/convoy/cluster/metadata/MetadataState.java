@@ -145,8 +145,6 @@ public final class MetadataState implements ReplicatedState {
           topology.replaceTopology(expectedVersion, replacement);
       case MetadataCommand.CompleteMove(int groupId, List<Integer> targetNodeIds) ->
           topology.completeMove(groupId, targetNodeIds);
-      case MetadataCommand.RemoveNode(int nodeId, boolean isAbandoned) when isAbandoned ->
-          abandonNodeAndAcceptLoss(nodeId);
       case MetadataCommand.RemoveNode removal -> topology.removeNode(removal.nodeId());
       case MetadataCommand.AbandonNode(int nodeId) -> topology.abandonNode(nodeId);
       case MetadataCommand.BeginTerm term -> beginTerm(term);
@@ -246,24 +244,6 @@ public final class MetadataState implements ReplicatedState {
 
   private LegacyReplay createLegacyReplay(LegacyCatalog legacyCatalog) {
     return new LegacyReplay(legacyCatalog, epochs, terms, topology, commits, commitLog, archive);
-  }
-
-  /** Commits no repairs, which would shift the versions of the entries that follow. */
-  private void abandonNodeAndAcceptLoss(int nodeId) {
-    if (topology.isRetired(nodeId)) {
-      return;
-    }
-    Topology current = getTopology();
-    current.requireNode(nodeId);
-    if (current.metadataGroup().nodeIds().contains(nodeId)) {
-      terms.skipNumbers(1);
-    }
-    commitLog.acceptLoss(
-        current.listHostedGroupIds(nodeId).stream()
-            .filter(groupId -> groupId != Topology.METADATA_GROUP_ID)
-            .toList(),
-        index);
-    topology.abandonNode(nodeId);
   }
 
   static MetadataReply rejectOnFailure(Supplier<MetadataReply> action) {

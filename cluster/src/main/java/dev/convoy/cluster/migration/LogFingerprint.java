@@ -1,7 +1,6 @@
 package dev.convoy.cluster.migration;
 
 import com.google.common.collect.Streams;
-import dev.convoy.cluster.metadata.StoredCommitLog;
 import dev.convoy.cluster.migration.shard.LegacyShardLog;
 import dev.convoy.cluster.raft.StoredReplica;
 import dev.convoy.runtime.DurableFiles;

@@ -3,7 +3,6 @@ package dev.convoy.cluster.migration;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.convoy.cluster.metadata.StoredCommitLog;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RaftHost;
@@ -115,7 +114,8 @@ public final class ShardLogVerifier {
         logs -> !logs.contradictsCommitLog(members, memberIds.size());
     if (!isConsistent.test(localLogs)) {
       logReason(
-          "their logs contradict the commit log, so the directory belongs to another cluster. Start this node with its own directory");
+          "their logs contradict the commit log, so the directory belongs to another cluster. Start"
+              + " this node with its own directory");
       return false;
     }
     if (!localLogs.isConfirmedBy(replies.values(), !missingIds.isEmpty(), isConsistent)) {
@@ -134,7 +134,8 @@ public final class ShardLogVerifier {
         OriginalDirectory.deleteCopy(dataDirectory);
       } else {
         LOG.warn(
-            "The shard logs in {} agree with this cluster, but store no proof that they belong to it. {} keeps the directory as it was. Delete it once you have checked the data",
+            "The shard logs in {} agree with this cluster, but store no proof that they belong to"
+                + " it. {} keeps the directory as it was. Delete it once you have checked the data",
             dataDirectory,
             OriginalDirectory.getPath(dataDirectory));
       }

@@ -2,7 +2,6 @@ package dev.convoy.cluster.migration;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.cluster.metadata.StoredCommitLog;
 import dev.convoy.types.Tag;
 import java.util.Collection;
 import java.util.List;

@@ -236,7 +236,7 @@ public final class RecoveryProtocol {
             ? "entry %d was committed, but the reachable logs end at entry %d"
                 .formatted(floor.position().index(), lastPosition.index())
             : "a majority of the members have lost their logs, have corrupt ones, were restored"
-                  + " from backups or were abandoned";
+                + " from backups or were abandoned";
     // A departed voter that does not answer may still run its replica.
     Set<Integer> missingIds = new TreeSet<>(result.findDepartedIds());
     missingIds.removeAll(result.getReplies().keySet());
@@ -324,7 +324,7 @@ public final class RecoveryProtocol {
     return remedy
         + (result.isKnownToBeOld(membership.getLocalNodeId())
             ? "since this disk was rolled back, discard those writes with 'convoy admin"
-                  + " confirm-disks --force'"
+                + " confirm-disks --force'"
             : "if no running node was restored from a backup, run 'convoy admin confirm-disks'");
   }
 }

@@ -2,7 +2,6 @@ package dev.convoy.cluster.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.cluster.metadata.StoredCommitLog;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlType;

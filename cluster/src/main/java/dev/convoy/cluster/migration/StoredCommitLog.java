@@ -1,8 +1,10 @@
-package dev.convoy.cluster.metadata;
+package dev.convoy.cluster.migration;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.StoredSnapshot;
 import dev.convoy.cluster.migration.catalog.LegacyChange;
 import dev.convoy.cluster.migration.catalog.LegacyCommitRequest;
 import dev.convoy.cluster.migration.catalog.StoredSchema;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param columnTypes by table id
  */
 @Tag("StoredCommitLog")
-public record StoredCommitLog(
+record StoredCommitLog(
     Map<String, List<EntryReference>> references, Map<Long, List<SqlType>> columnTypes) {
   private static final int MAX_REFERENCES_PER_SHARD = 1024;
 
@@ -40,18 +42,18 @@ public record StoredCommitLog(
    * version in {@code [minVersion, maxVersion]}.
    */
   @Tag("EntryReference")
-  public record EntryReference(
+  record EntryReference(
       LogPosition position,
       @Nullable TransactionId transaction,
       long minVersion,
       long maxVersion) {}
 
-  public static StoredCommitLog readFrom(Path directory) throws IOException {
+  static StoredCommitLog readFrom(Path directory) throws IOException {
     StoredReplica replica = new StoredReplica(directory);
     Builder builder = new Builder();
     Optional<Path> snapshot = replica.findSnapshot();
     if (snapshot.isPresent()) {
-      builder.addImage(MetadataCheckpoint.readImage(snapshot.get()));
+      builder.addSnapshot(StoredSnapshot.readFrom(snapshot.get()));
     }
     replica.readRetainedEntries(
         (bytes, _) -> {
@@ -67,15 +69,15 @@ public record StoredCommitLog(
     private final Map<Long, List<SqlType>> columnTypes = new TreeMap<>();
     private boolean hasAcceptedLoss;
 
-    void addImage(MetadataCheckpoint.Image image) {
-      List<CommitLog.ShardImage> shards = image.commitLog().shards();
+    void addSnapshot(StoredSnapshot snapshot) {
+      List<StoredSnapshot.Shard> shards = snapshot.shards();
       for (int shardId = 0; shardId < shards.size(); shardId++) {
-        CommitLog.ShardImage shard = shards.get(shardId);
+        StoredSnapshot.Shard shard = shards.get(shardId);
         hasAcceptedLoss |= shard.lossVersion() > 0;
         references.put(
             shardId, new EntryReference(shard.position(), null, 0, shard.resolvedVersion()));
       }
-      if (image.catalog().legacySchema() instanceof StoredSchema.UnindexedSchema schema) {
+      if (snapshot.legacySchema() instanceof StoredSchema.UnindexedSchema schema) {
         schema.tables().values().forEach(this::addTable);
       }
     }
