@@ -17,15 +17,16 @@ run_pg_ctl() (
 mkdir "$scratch/postgres"
 ((EUID != 0)) || { chmod o+x "$scratch" && chown postgres "$scratch/postgres"; }
 run_pg_ctl init -o "--auth trust --username postgres --locale C --encoding UTF8 --no-sync"
-run_pg_ctl start --log log -o "-p $((port + 9)) -k '' -N 50 -B 128MB -S 16MB -F -c jit=off -c full_page_writes=off -c random_page_cost=1.1"
+run_pg_ctl start --log log -o "-p $((port + 3 * node_count)) -k '' -N 50 -B 128MB -S 16MB -F -c jit=off -c full_page_writes=off -c random_page_cost=1.1"
 trap 'run_pg_ctl stop --mode immediate || true; clean_up' EXIT
 
+mapfile -t node_uris < <(tr , '\n' <<<"$hosts" | sed 's,.*,postgresql://convoy@&/convoy,')
 driver=("${PYTHON:-python3}" -B "$repository/bench/charging")
 charging=(--sessions-per-day "${SESSIONS_PER_DAY:-200000}" --node-pids "${node_pids[@]}"
-  --nodes postgresql://convoy@127.0.0.1:{"$port",$((port + 3)),$((port + 6))}/convoy
-  --reference "postgresql://postgres@127.0.0.1:$((port + 9))/postgres")
+  --nodes "${node_uris[@]}"
+  --reference "postgresql://postgres@127.0.0.1:$((port + 3 * node_count))/postgres")
 
-run_load() { taskset --cpu-list "$(list_cores_of_quarter 3)" "${driver[@]}" run "${charging[@]}" "$@"; }
+run_load() { taskset --cpu-list "$driver_cores" "${driver[@]}" run "${charging[@]}" "$@"; }
 
 "${driver[@]}" load "${charging[@]}"
 run_each_load "$@"

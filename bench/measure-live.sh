@@ -6,8 +6,7 @@ set -euo pipefail
 
 # shellcheck source=bench/start-cluster.sh
 source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/start-cluster.sh"
-freight=(--days 45 --shipments-per-day "${SHIPMENTS_PER_DAY:-1000000}" --results "$scratch/results"
-  --hosts "127.0.0.1:$port,127.0.0.1:$((port + 3)),127.0.0.1:$((port + 6))")
+freight=(--days 45 --shipments-per-day "${SHIPMENTS_PER_DAY:-1000000}" --results "$scratch/results" --hosts "$hosts")
 get_node_cpu_ticks() { for pid in "${node_pids[@]}"; do cat "/proc/$pid/stat" || true; done | awk '{ ticks += $14 + $15 } END { print ticks }'; }
 
 measure_resharding() {
@@ -38,7 +37,7 @@ add_node_cpu() {
   done
 }
 
-run_driver=(taskset --cpu-list "$(list_cores_of_quarter 3)" "$convoy" bench freight)
+run_driver=(taskset --cpu-list "$driver_cores" "$convoy" bench freight)
 "${run_driver[@]}" load "${freight[@]}" --indexes 2>&1 | tail -n 1
 run_load() { "${run_driver[@]}" run "${freight[@]}" --scratch "$scratch" "$@" | add_node_cpu; }
 run_each_load "$@"

@@ -1,5 +1,6 @@
 # shellcheck shell=bash
-# Starts a new local cluster of three nodes, until the script that sources this file exits. The nodes and the driver each get a quarter of the cores. Needs Linux.
+# Starts a new local cluster, until the script that sources this file exits. Each node has its own cores, and the driver the rest. Needs Linux.
+#   NODES (3), NODE_CORES (three quarters of the cores, divided by NODES),
 #   SHARDS (12), MEMORY (24g per node), PORT (5544), SCRATCH (a new temporary directory), SERVER (the launcher of the nodes; this checkout's)
 
 repository=$(dirname "$(dirname "${BASH_SOURCE[0]}")")
@@ -8,8 +9,12 @@ server=${SERVER:-$convoy}
 port=${PORT:-5544}
 scratch=$(mktemp -d "${SCRATCH:-${TMPDIR:-/tmp}}/convoy-live.XXXXXX")
 mapfile -t cores < <(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
-core_count=$((${#cores[@]} / 4))
-((core_count > 0)) || { echo "convoy: this benchmark needs 4 cores, and has ${#cores[@]}" >&2 && exit 2; }
+node_count=${NODES:-3}
+core_count=${NODE_CORES:-$((${#cores[@]} * 3 / 4 / node_count))}
+((core_count > 0 && node_count * core_count < ${#cores[@]})) ||
+  { echo "convoy: ${#cores[@]} cores are too few for the driver and NODES=$node_count with NODE_CORES=${NODE_CORES:-1}" >&2 && exit 2; }
+# shellcheck disable=SC2034 # The sourcing script reads it.
+hosts=$(seq --format 127.0.0.1:%.0f --separator , "$port" 3 $((port + 3 * node_count - 1)))
 
 clean_up() {
   "$server" cluster stop --directory "$scratch/cluster" >/dev/null
@@ -17,7 +22,9 @@ clean_up() {
 }
 trap clean_up EXIT
 
-list_cores_of_quarter() { (IFS=, && echo "${cores[*]:$1 * core_count:core_count}"); }
+list_cores() { (IFS=, && echo "${cores[*]:$1:$2}"); }
+# shellcheck disable=SC2034 # The sourcing script reads it.
+driver_cores=$(list_cores $((node_count * core_count)) ${#cores[@]})
 
 # Calls run_load with each list of arguments between "--". Fails at the end if a call failed.
 run_each_load() {
@@ -33,9 +40,9 @@ run_each_load() {
   ((status == 0))
 }
 
-"$server" cluster start --directory "$scratch/cluster" --nodes 3 --shards "${SHARDS:-12}" --port "$port" \
+"$server" cluster start --directory "$scratch/cluster" --nodes "$node_count" --shards "${SHARDS:-12}" --port "$port" \
   --memory "${MEMORY:-24g}" --cores "$core_count" >/dev/null
 mapfile -t node_pids < <("$server" cluster status --directory "$scratch/cluster" --json | grep -oE '"pid": *[0-9]+' | grep -oE '[0-9]+')
 for index in "${!node_pids[@]}"; do
-  taskset --all-tasks --cpu-list --pid "$(list_cores_of_quarter "$index")" "${node_pids[index]}" >/dev/null
+  taskset --all-tasks --cpu-list --pid "$(list_cores $((index * core_count)) "$core_count")" "${node_pids[index]}" >/dev/null
 done

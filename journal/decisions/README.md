@@ -156,6 +156,7 @@
 - [Comparison with release 0.1.0 on one machine](benchmark/comparison_with_0_1_0.md)
 - [What the fixes of 0.2.0 cost](benchmark/cost_of_fixes.md)
 - [The live load on many machines](benchmark/live_load_on_many_machines.md)
+- [The live load on three and on twelve nodes](benchmark/three_and_twelve_nodes.md)
 - [Running 2 TB on 197 one-core nodes](benchmark/many_machines.md)
 - [Projection to 40 TB with indexes](benchmark/projection.md)
 - [Figures of release 0.1.0](benchmark/release_0_1_0_figures.md)
