@@ -407,6 +407,7 @@ public final class Binder {
             .boxed()
             .filter(ordinal -> !ordinals.contains(ordinal))
             .collect(Collectors.toUnmodifiableMap(ordinal -> ordinal, target::bindDefault));
+    SequenceOrder.checkRowValues(defaults.values());
     return new BoundStatement.CopyFrom(target.descriptor(), ordinals, defaults, copy.options());
   }
 

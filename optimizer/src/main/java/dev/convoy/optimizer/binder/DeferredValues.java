@@ -37,6 +37,7 @@ final class DeferredValues {
   private final IdAllocator ids;
   private final PlanProperties properties;
   private Map<Column, DeferredValue> sources = new HashMap<>();
+  private int subqueryCount;
 
   /** The alias of the innermost FROM item that has each column. */
   private final Map<Column, String> tableAliases = new HashMap<>();
@@ -50,14 +51,20 @@ final class DeferredValues {
     return sources.get(column);
   }
 
+  int getSubqueryCount() {
+    return subqueryCount;
+  }
+
   /** Registers a scalar or row subquery and returns its output columns. */
   List<Column> addSingleRowSubquery(PlanNode plan) {
+    subqueryCount++;
     DeferredValue source = new DeferredValue.Subplan(plan, null);
     plan.getOutputColumns().forEach(column -> sources.put(column, source));
     return plan.getOutputColumns();
   }
 
   Column addMarkSubquery(PlanNode plan, Expression test) {
+    subqueryCount++;
     Column output = ids.createColumn("mark", SqlType.BOOLEAN);
     sources.put(output, new DeferredValue.Subplan(plan, new Mark(output, test)));
     return output;

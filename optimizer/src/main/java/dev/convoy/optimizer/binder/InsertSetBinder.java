@@ -149,7 +149,7 @@ final class InsertSetBinder extends WriteSetBinder {
   }
 
   @Override
-  public BoundStatement.Write createWrite() {
+  BoundStatement.Write createWrite() {
     List<Column> columns = writes.createValueColumns(ordinals);
     StatementValues values = new StatementValues(context, rows.size());
     List<Column> sourceColumns =

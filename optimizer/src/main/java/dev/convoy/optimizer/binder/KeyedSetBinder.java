@@ -63,7 +63,7 @@ final class KeyedSetBinder extends WriteSetBinder {
   }
 
   @Override
-  public BoundStatement.Write createWrite() {
+  BoundStatement.Write createWrite() {
     StatementValues values = new StatementValues(context, changes.size());
     values.addColumn(writes.createStatementIndex(), StatementValues::createIndexConstant);
     List<Column> key = writes.createValueColumns(writes.table.primaryKey());

@@ -50,6 +50,9 @@ final class SideEffects {
 
   /** Returns the plan of a statement in a form from which the optimizer removes no call. */
   static PlanNode enforceCalls(BindingContext context, PlanNode plan) {
+    if (context.hasSequenceCall) {
+      SequenceOrder.checkPlan(context, plan);
+    }
     if (context.sideEffectCount == 0) {
       return UnreadSequenceCalls.enforceCalls(context, plan);
     }

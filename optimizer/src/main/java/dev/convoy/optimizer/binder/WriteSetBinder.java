@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,9 +115,28 @@ public abstract class WriteSetBinder {
 
   /**
    * Returns the write of all added statements. Its last RETURNING value is an additional one: the
-   * index of the statement that writes the row.
+   * index of the statement that writes the row. Returns null if a statement could observe that the
+   * others do not run in order: by a subquery, which may be the body of a function, by a side
+   * effect or by a sequence.
+   *
+   * @param sequenceNames those of the other sets that run with this one. Its own are added.
    */
-  public abstract BoundStatement.Write createWrite();
+  public final BoundStatement.@Nullable Write tryCreateWrite(Set<String> sequenceNames) {
+    int subqueryCount = context.deferredValues.getSubqueryCount();
+    int sequenceCount = sequenceNames.size();
+    BoundStatement.Write write = createWrite();
+    // A join with the table reorders the rows.
+    boolean keepsRowOrder =
+        form.kind() == BoundStatement.WriteKind.INSERT && form.onConflict() == null;
+    return context.deferredValues.getSubqueryCount() == subqueryCount
+            && context.sideEffectCount == 0
+            && SequenceOrder.tryAddSequences(write.query().plan(), sequenceNames)
+            && (keepsRowOrder || sequenceNames.size() == sequenceCount)
+        ? write
+        : null;
+  }
+
+  abstract BoundStatement.Write createWrite();
 
   abstract Membership bindStatement(Statement statement);
 

@@ -21,8 +21,10 @@ import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -276,23 +278,25 @@ final class WriteSetRunner {
                                   case DEFERRED -> deferred.add(member);
                                   case REFUSED -> false;
                                 }));
-    if (!isFirstRound && !isComplete) {
+    SortedMap<Integer, BoundStatement.Write> writes =
+        (isFirstRound ? members.size() > 1 : isComplete)
+            ? context.callBinding(() -> createWrites(binders, members))
+            : Collections.emptySortedMap();
+    if (writes.isEmpty()) {
+      if (isFirstRound) {
+        return new Round(Map.of(), List.of());
+      }
       throw SqlException.createUnsupported(
           "a write set whose statements change between its rounds");
     }
-    if (isFirstRound && members.size() < 2) {
-      return new Round(Map.of(), List.of());
-    }
+
     Map<Integer, Iterator<WriteOutcome>> outcomesBySet = new HashMap<>();
-    for (int setIndex : locked.keySet()) {
-      WriteSetBinder binder = binders.get(setIndex);
-      if (binder.getStatementCount() > 0) {
-        BoundStatement.Write write = context.callBinding(binder::createWrite);
-        StatementResult.Rows rows = (StatementResult.Rows) new RowWriter(context).runWrite(write);
-        outcomesBySet.put(
-            setIndex, WriteOutcome.splitRows(rows, binder.getStatementCount()).iterator());
-      }
-    }
+    writes.forEach(
+        (setIndex, write) -> {
+          StatementResult.Rows rows = (StatementResult.Rows) new RowWriter(context).runWrite(write);
+          int statementCount = binders.get(setIndex).getStatementCount();
+          outcomesBySet.put(setIndex, WriteOutcome.splitRows(rows, statementCount).iterator());
+        });
     context.transaction().flush();
     Maps.filterKeys(locked, outcomesBySet::containsKey)
         .values()
@@ -303,5 +307,35 @@ final class WriteSetRunner {
             outcomesByPosition.put(
                 member.position(), requireNonNull(outcomesBySet.get(member.setIndex())).next()));
     return new Round(outcomesByPosition, deferred);
+  }
+
+  /** Returns the writes by set index, or none if {@code members} must run one at a time. */
+  private static SortedMap<Integer, BoundStatement.Write> createWrites(
+      List<WriteSetBinder> binders, List<Member> members) {
+    SortedMap<Integer, BoundStatement.Write> writes = new TreeMap<>();
+    Set<String> sequenceNames = new HashSet<>();
+    List<Integer> setsWithSequences = new ArrayList<>();
+    for (int setIndex = 0; setIndex < binders.size(); setIndex++) {
+      if (binders.get(setIndex).getStatementCount() > 0) {
+        int sequenceCount = sequenceNames.size();
+        BoundStatement.Write write = binders.get(setIndex).tryCreateWrite(sequenceNames);
+        if (write == null) {
+          return Collections.emptySortedMap();
+        }
+        writes.put(setIndex, write);
+        if (sequenceNames.size() > sequenceCount) {
+          setsWithSequences.add(setIndex);
+        }
+      }
+    }
+    // A later lastval returns the value of the set that runs last.
+    for (Member member : members.reversed()) {
+      if (setsWithSequences.contains(member.setIndex())) {
+        return member.setIndex() == setsWithSequences.getLast()
+            ? writes
+            : Collections.emptySortedMap();
+      }
+    }
+    return writes;
   }
 }

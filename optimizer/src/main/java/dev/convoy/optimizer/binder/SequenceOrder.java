@@ -1,0 +1,142 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Values;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.function.NodeActions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the calls of sequence functions whose results depend on the order of evaluation. PostgreSQL
+ * evaluates all expressions for one row at a time, and Convoy one expression for a batch of rows.
+ */
+final class SequenceOrder {
+  /** {@code sequenceName} is null if the call may use any sequence. */
+  private record SequenceCall(String functionName, @Nullable String sequenceName) {
+    boolean readsResultOf(SequenceCall other) {
+      return (functionName.equals("currval") || functionName.equals("lastval"))
+          && (other.functionName.equals("nextval") || other.functionName.equals("setval"))
+          && (sequenceName == null
+              || other.sequenceName == null
+              || sequenceName.equals(other.sequenceName));
+    }
+  }
+
+  private SequenceOrder() {}
+
+  /**
+   * Raises 0A000 if {@code plan} reads a current value that it changes for each of several rows.
+   */
+  static void checkPlan(BindingContext context, PlanNode plan) {
+    List<SequenceCall> calls = new ArrayList<>();
+    List<SequenceCall> repeatedCalls = new ArrayList<>();
+    collectCalls(context, plan, false, calls, repeatedCalls);
+    checkCalls(calls, repeatedCalls);
+  }
+
+  /** As {@link #checkPlan}, for {@code values} that are evaluated for each row. */
+  static void checkRowValues(Collection<Expression> values) {
+    List<SequenceCall> calls = listCalls(values);
+    checkCalls(calls, calls);
+  }
+
+  private static void checkCalls(List<SequenceCall> calls, List<SequenceCall> repeatedCalls) {
+    Set<SequenceCall> distinctRepeatedCalls = Set.copyOf(repeatedCalls);
+    for (SequenceCall call : Set.copyOf(calls)) {
+      if (distinctRepeatedCalls.stream().anyMatch(call::readsResultOf)) {
+        throw SqlException.createUnsupported(
+            "currval or lastval in a statement that advances the sequence for several rows");
+      }
+    }
+  }
+
+  private static void collectCalls(
+      BindingContext context,
+      PlanNode node,
+      boolean isRepeated,
+      List<SequenceCall> calls,
+      List<SequenceCall> repeatedCalls) {
+    List<SequenceCall> ownCalls = listCalls(NodeExpressions.getExpressions(node));
+    calls.addAll(ownCalls);
+    if (!ownCalls.isEmpty()
+        && (isRepeated
+            || (node instanceof Values values && values.rows().size() > 1)
+            || node.getInputs().stream().anyMatch(input -> mayHaveSeveralRows(context, input)))) {
+      repeatedCalls.addAll(ownCalls);
+    }
+    if (node instanceof Apply apply) {
+      boolean repeatsRight = isRepeated || mayHaveSeveralRows(context, apply.left());
+      collectCalls(context, apply.left(), isRepeated, calls, repeatedCalls);
+      collectCalls(context, apply.right(), repeatsRight, calls, repeatedCalls);
+    } else {
+      node.getInputs()
+          .forEach(input -> collectCalls(context, input, isRepeated, calls, repeatedCalls));
+    }
+  }
+
+  private static boolean mayHaveSeveralRows(BindingContext context, PlanNode node) {
+    return !context.properties.isUnique(node, Set.of());
+  }
+
+  /**
+   * Adds the sequences of a write set's {@code plan} to {@code sequenceNames}. Returns false unless
+   * each is new, and only one expression or one column of VALUES uses it, by nextval. Its values
+   * then follow the order of the statements.
+   */
+  static boolean tryAddSequences(PlanNode plan, Set<String> sequenceNames) {
+    if (plan instanceof Values values && !hasAllCallsInLastRow(values)) {
+      return false;
+    }
+    List<Expression> expressions =
+        plan instanceof Values values && !values.rows().isEmpty()
+            ? values.rows().getLast()
+            : NodeExpressions.getExpressions(plan);
+    for (SequenceCall call : listCalls(expressions)) {
+      String name = call.sequenceName();
+      if (!call.functionName().equals("nextval") || name == null || !sequenceNames.add(name)) {
+        return false;
+      }
+    }
+    return plan.getInputs().stream().allMatch(input -> tryAddSequences(input, sequenceNames));
+  }
+
+  private static boolean hasAllCallsInLastRow(Values values) {
+    for (List<Expression> row : values.rows()) {
+      for (int index = 0; index < row.size(); index++) {
+        List<SequenceCall> calls =
+            row.get(index) instanceof Constant ? List.of() : listCalls(List.of(row.get(index)));
+        if (!calls.isEmpty()
+            && !calls.equals(listCalls(List.of(values.rows().getLast().get(index))))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static List<SequenceCall> listCalls(Collection<Expression> expressions) {
+    List<SequenceCall> calls = new ArrayList<>();
+    for (Expression expression : expressions) {
+      if (expression instanceof Call call
+          && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME)) {
+        calls.add(
+            new SequenceCall(
+                call.arguments().get(1) instanceof Constant(_, String name) ? name : "",
+                call.arguments().get(2) instanceof Constant(_, String name) && !name.isEmpty()
+                    ? name
+                    : null));
+      }
+      calls.addAll(listCalls(expression.getOperands()));
+    }
+    return calls;
+  }
+}
