@@ -216,8 +216,45 @@ final class UserTypeTest {
         .containsExactly("1|held|ü|1|1");
   }
 
-  @Test
-  void restoresTheRowsOfADomainWithAnInvalidCheck(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"--directory", "--repository"})
+  void restoresCallsOfOverloadedBuiltInFunctions(String option, @TempDir Path directory) throws Exception {
+    client.execute(
+        """
+        CREATE DOMAIN code AS varchar DEFAULT upper('d'::varchar) CHECK (upper(VALUE) <> 'user');
+        CREATE TABLE tags (v varchar CHECK (upper(v) <> 'user'), d text DEFAULT upper('x'::varchar), c code);
+        CREATE INDEX tags_v ON tags (v) WHERE upper(v) = 'A';
+        CREATE VIEW cased AS SELECT '😀' || UPPER (v) AS u, "lower"(v), substring(v, 1), trim(v) FROM tags GROUP BY v, upper(v);
+        CREATE MATERIALIZED VIEW stored AS SELECT upper(v) FROM tags;
+        CREATE FUNCTION convert_case(v varchar, w text DEFAULT upper('w'::varchar)) RETURNS text RETURN upper(v) || w;
+        CREATE ROLE clerk; GRANT SELECT ON tags TO clerk;
+        ALTER TABLE tags ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON tags USING (upper(v) <> 'B');
+        CREATE FUNCTION upper(varchar) RETURNS text RETURN 'user';
+        CREATE FUNCTION btrim(varchar) RETURNS text RETURN 'user';
+        CREATE FUNCTION "substring"(varchar, integer) RETURNS text RETURN 'user';
+        CREATE FUNCTION renamed(varchar) RETURNS text RETURN 'user'; ALTER FUNCTION renamed RENAME TO lower""");
+    assertThat(client.queryRows(
+                """
+                SELECT pg_get_viewdef('stored') UNION ALL SELECT pg_get_indexdef('tags_v'::regclass)
+                UNION ALL SELECT qual FROM pg_policies UNION ALL SELECT pg_get_functiondef('convert_case'::regproc)
+                UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname IN ('code_check', 'tags_v_check')
+                UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'tags'::regclass"""))
+        .hasSize(7).allMatch(sql -> sql.contains("pg_catalog.upper("));
+    Path backup = directory.resolve("backup");
+    TransferCommands.runCommand(cluster, "backup", option, backup).getCheckedOutput();
+    TransferCommands.clearCluster(client);
+    String dropSql = "DROP DOMAIN code CASCADE; DROP FUNCTION upper, lower, btrim, \"substring\", convert_case CASCADE";
+    client.execute(dropSql);
+    TransferCommands.runCommand(cluster, "restore", option, backup).getCheckedOutput();
+
+    client.execute("INSERT INTO tags VALUES ('a'), ('b'); REFRESH MATERIALIZED VIEW stored");
+    assertThat(client.queryRows("TABLE cased ORDER BY 1")).containsExactly("😀A|a|a|a", "😀B|b|b|b");
+    assertThat(client.queryRows("TABLE stored ORDER BY 1")).containsExactly("A", "B");
+    client.execute("DROP INDEX tags_v; SET ROLE clerk");
+    assertThat(client.queryRows("SELECT *, convert_case(v), upper(v) FROM tags")).containsExactly("a|X|D|AW|user"); otherClient.execute(dropSql);
+  }
+
+  @Test void restoresTheRowsOfADomainWithAnInvalidCheck(@TempDir Path directory) throws Exception {
     client.execute(
         """
         CREATE FUNCTION yard.get_one() RETURNS integer RETURN 1;

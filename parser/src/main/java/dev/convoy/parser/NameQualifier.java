@@ -1,5 +1,7 @@
 package dev.convoy.parser;
 
+import org.antlr.v4.runtime.Token;
+import java.util.function.Predicate;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
@@ -73,8 +75,8 @@ public final class NameQualifier {
     }
     ParserRuleContext tree = parseTree(sql);
     List<Edit> edits = new ArrayList<>();
-    for (var call : QueryScopes.findNodes(tree, PostgresParser.FunctionCallContext.class)) {
-      CallTarget target = getTarget(new QueryBuilder().getTermBuilder().visitFunctionCall(call));
+    for (ParserRuleContext call : listCalls(tree)) {
+      CallTarget target = getTarget(buildCall(call));
       if (!target.equals(CallTarget.BUILT_IN)) {
         addCallEdits(call, target, edits);
       }
@@ -104,20 +106,35 @@ public final class NameQualifier {
     return edits;
   }
 
-  private static void addCallEdits(
-      PostgresParser.FunctionCallContext call, CallTarget target, List<Edit> edits) {
-    edits.add(
-        new Edit(
-            call.getStart().getStartIndex(),
-            call.open().getStart().getStartIndex(),
-            target.nameSql()));
-    List<PostgresParser.ExpressionContext> arguments = new ArrayList<>();
-    if (call.expressions() != null) {
-      arguments.addAll(call.expressions().expression());
+  /** Adds pg_catalog to each unqualified call in {@code sql} whose name {@code isOverloaded}. */
+  public static String qualifyBuiltInCalls(String sql, Predicate<String> isOverloaded) {
+    StringBuilder text = new StringBuilder(sql);
+    for (ParserRuleContext node : listCalls(parseTree(sql)).reversed()) {
+      Term.FunctionCall call = buildCall(node);
+      if (call.schema() == null && isOverloaded.test(call.name())) {
+        text.insert(sql.offsetByCodePoints(0, call.offset().index()), Term.FunctionCall.BUILT_IN_SCHEMA + ".");
+      }
     }
-    if (call.namedArguments() != null) {
-      arguments.addAll(call.namedArguments().expression());
-    }
+    return text.toString();
+  }
+
+  private static List<ParserRuleContext> listCalls(ParserRuleContext tree) {
+    return QueryScopes.findNodes(tree, ParserRuleContext.class).stream()
+        .filter(node -> node instanceof PostgresParser.FunctionCallContext || node instanceof PostgresParser.SubstringContext)
+        .toList();
+  }
+
+  private static Term.FunctionCall buildCall(ParserRuleContext call) {
+    return (Term.FunctionCall) call.accept(new QueryBuilder().getTermBuilder());
+  }
+
+  private static void addCallEdits(ParserRuleContext call, CallTarget target, List<Edit> edits) {
+    Token parenthesis = call instanceof PostgresParser.FunctionCallContext function ? function.open().getStart() : call.getToken(PostgresParser.OPEN, 0).getSymbol();
+    edits.add(new Edit(call.getStart().getStartIndex(), parenthesis.getStartIndex(), target.nameSql()));
+    List<PostgresParser.ExpressionContext> arguments =
+        call.getRuleContexts(ParserRuleContext.class).stream()
+            .flatMap(list -> list.getRuleContexts(PostgresParser.ExpressionContext.class).stream())
+            .toList();
     for (var cast : target.argumentCasts().entrySet()) {
       ParserRuleContext argument = arguments.get(cast.getKey());
       int start = argument.getStart().getStartIndex();

@@ -388,7 +388,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
   }
 
   @Override
-  public Term visitSubstring(PostgresParser.SubstringContext context) {
+  public Term.FunctionCall visitSubstring(PostgresParser.SubstringContext context) {
     List<Term> arguments = new ArrayList<>(buildTerms(context.expressions()));
     if (context.placing != null) {
       arguments.add(buildTerm(context.placing));
@@ -404,7 +404,10 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
             "SUBSTRING with a SQL pattern and an escape character");
       }
     }
-    return new Term.FunctionCall(Lexemes.getName(context), List.copyOf(arguments));
+    // Without key words it is an ordinary call, which a user's function may overload.
+    boolean hasKeywords = arguments.size() > context.expressions().expression().size();
+    return new Term.FunctionCall(Lexemes.getName(context), List.copyOf(arguments), false, false, List.of(), false, null, null,
+      hasKeywords ? Term.FunctionCall.BUILT_IN_SCHEMA : null, List.of(), new Term.TextOffset(context.getStart().getStartIndex()));
   }
 
   @Override
@@ -481,9 +484,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
         false,
         null,
         null,
-        Optional.ofNullable(Lexemes.findName(name.identifier()))
-            .filter(schema -> !SchemaQualifiers.BUILT_IN_SCHEMAS.contains(schema))
-            .orElse(null),
+        SchemaQualifiers.findFunctionSchema(name),
         named == null ? List.of() : named.identifier().stream().map(Lexemes::getName).toList(),
         new Term.TextOffset(context.getStart().getStartIndex()));
   }

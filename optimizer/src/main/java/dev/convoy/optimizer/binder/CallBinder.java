@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * Binds scalar, aggregate and set-returning calls, and passes window calls to {@link WindowBinder}.
  */
 final class CallBinder {
+  /** The types whose name, as a function, is a cast. */
+  static final Set<String> CAST_NAMES = Set.of("date", "text", "int2", "int4", "int8", "float4", "float8", "bool", "timestamptz");
 
   private final Scope scope;
   private final BindingContext context;
@@ -56,7 +58,7 @@ final class CallBinder {
           SqlState.WRONG_OBJECT_TYPE,
           "count(*) must be used to call a parameterless aggregate function");
     }
-    if (call.schema() != null || !call.argumentNames().isEmpty()) {
+    if (call.hasUserSchema() || !call.argumentNames().isEmpty()) {
       boolean isBuiltIn =
           context.textNormalizer.isStoredText()
               && FunctionInvocation.listCandidates(context, call).isEmpty();
@@ -104,6 +106,7 @@ final class CallBinder {
         && !call.isWithinGroup()
         && (WindowBinder.isWindowFunction(call.name())
             || AggregateRegistry.isOrderedSet(call.name())
+            || (call.name().equals("row_to_json") && !jsonCalls.hasRowArgument(call))
             || (Set.of("min", "max", "sum", "avg", "count").contains(call.name())
                 && call.arguments().size() > 1))
         && FunctionInvocation.listCandidates(context, call).stream()
@@ -114,8 +117,9 @@ final class CallBinder {
     String name = call.name();
     List<Expression> arguments =
         SequenceCalls.isSequenceCall(call)
-            ? new SequenceCalls(context).bindArguments(expressions, call.arguments())
+            ? new SequenceCalls(context).bindArguments(expressions, call)
             : expressions.applyExplicitCollation(call.arguments(), jsonCalls.bindArguments(call));
+    
     FunctionInvocation invocation = FunctionInvocation.tryResolve(context, call, arguments);
     Expression result =
         invocation != null
@@ -196,7 +200,7 @@ final class CallBinder {
               ZeroBasedArrays.convertSubscript(context, arguments.getFirst(), arguments.get(2))));
     }
     if (arguments.size() == 1
-        && Set.of("date", "text", "int2", "int4", "int8", "float4", "float8", "bool", "timestamptz")
+        && CAST_NAMES
             .contains(name)) {
       Expression argument = arguments.getFirst();
       // PostgreSQL resolves date($1) to date(timestamptz), and only date('literal') to a cast.
@@ -318,6 +322,7 @@ final class CallBinder {
                     instanceof Term.Star star
             ? List.of(new CompositeValues(scope, expressions).bindRowPresence(star))
             : jsonCalls.bindArguments(call);
+    new BuiltInOverloads(context).rejectOverloads(call, arguments);
     if ((call.isDistinct() || name.equals("min") || name.equals("max"))
         && !jsonCalls.hasRowArgument(call)) {
       arguments.forEach(argument -> BoxedValues.checkComparable(argument.type()));

@@ -138,7 +138,7 @@ final class CompositeValues {
    * Returns {@code item}, or for a composite function one item per field, named {@code item.field}.
    */
   static List<SelectItem> splitItem(SelectItem item) {
-    return item.term() instanceof Term.FunctionCall call && call.name().equals(EXPAND_ARRAY)
+    return item.term() instanceof Term.FunctionCall call && call.hasBuiltInName(EXPAND_ARRAY)
         ? Stream.of("x", "n")
             .map(
                 field ->
@@ -160,9 +160,9 @@ final class CompositeValues {
                       parts.stream().limit(parts.size() - 1L),
                       Stream.of(parts.getLast() + "." + field))
                   .toList());
-      case Term.FunctionCall call when call.name().equals(EXPAND_ARRAY) && field.equals("x") ->
+      case Term.FunctionCall call when call.hasBuiltInName(EXPAND_ARRAY) && field.equals("x") ->
           expressions.bindTerm(new Term.FunctionCall("unnest", call.arguments()));
-      case Term.FunctionCall call when call.name().equals(EXPAND_ARRAY) && field.equals("n") ->
+      case Term.FunctionCall call when call.hasBuiltInName(EXPAND_ARRAY) && field.equals("n") ->
           expressions.bindTerm(
               new Term.FunctionCall(
                   "generate_series",

@@ -146,8 +146,8 @@ final class ExpressionBinder {
       case Term.CaseWhen caseWhen -> bindCase(caseWhen);
       case Term.TypeCast(Term operand, TypeName type) -> bindCast(operand, type);
       case Term.FunctionCall call ->
-          call.name().equals("pg_typeof") && call.arguments().size() == 1
-              ? bindTypeOf(call.arguments().getFirst())
+          call.hasBuiltInName("pg_typeof") && call.arguments().size() == 1
+              ? bindTypeOf(call)
               : new CallBinder(scope, this).bindCall(call);
     };
   }
@@ -176,8 +176,8 @@ final class ExpressionBinder {
     return context.coerce(text, UserTypes.applyCollation(text.type(), name));
   }
 
-  private Expression bindTypeOf(Term term) {
-    Expression value = new CompositeValues(scope, this).bindPrinted(term);
+  private Expression bindTypeOf(Term.FunctionCall call) { Expression value = new CompositeValues(scope, this).bindPrinted(call.arguments().getFirst());
+ new BuiltInOverloads(context).rejectOverloads(call, List.of(value));
     return new Constant(SqlType.REGTYPE, (long) new UserTypes(context).getDeclaredOid(value));
   }
 

@@ -87,7 +87,7 @@ final class FromBinder {
       case FromItem.Table table -> bindNamedRelation(table);
       // A system view also serves as the table function of its name.
       case FromItem.TableFunction function
-          when function.call().arguments().isEmpty()
+          when function.call().arguments().isEmpty() && !function.call().hasUserSchema()
               && context.isSystemRelation(
                   new QualifiedName("pg_catalog", function.call().name())) ->
           bindItem(
@@ -322,7 +322,7 @@ final class FromBinder {
       return inlined;
     }
     Map<String, Term> jsonColumns = JsonCalls.splitColumns(function);
-    boolean isParallelUnnest = call.name().equals("unnest") && call.arguments().size() > 1;
+    boolean isParallelUnnest = call.hasBuiltInName("unnest") && call.arguments().size() > 1;
     List<Term> calls =
         isParallelUnnest
             ? call.arguments().stream()

@@ -70,8 +70,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     List<FunctionDescriptor> candidates = listCandidates(context, call);
     boolean mayBeBuiltIn =
         call.argumentNames().isEmpty()
-            && (call.schema() == null
-                || (candidates.isEmpty() && context.textNormalizer.isStoredText()));
+            && (!call.hasUserSchema() || (candidates.isEmpty() && context.textNormalizer.isStoredText()));
     if (candidates.isEmpty() && mayBeBuiltIn) {
       return null;
     }
@@ -82,8 +81,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
           "an argument name is used more than once in the call of " + call.name());
     }
     if (candidates.isEmpty()
-        && call.schema() == null
-        && FunctionRegistry.containsFunction(call.name())) {
+        && !call.hasUserSchema() && FunctionRegistry.containsFunction(call.name())) {
       throw SqlException.createUnsupported("a named argument of a built-in function");
     }
     candidates = candidates.stream().filter(function -> acceptsArguments(function, call)).toList();
@@ -110,26 +108,14 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
                       exactMatches, Comparator.comparingLong(FunctionDescriptor::relationId)))
               : exactMatches;
     }
-    List<List<SqlType>> signatures =
-        candidates.stream()
-            .map(
-                function ->
-                    mapArguments(function, call).stream()
-                        .map(index -> function.parameters().get(index).type())
-                        .toList())
-            .toList();
+    List<List<SqlType>> signatures = candidates.stream().map(function -> listParameterTypes(function, call)).toList();
     List<SqlType> types = CallBinder.getTypes(arguments);
-    if (mayBeBuiltIn
-        && (SetFunctions.containsFunction(call.name())
-            || context.functions.findFunction(call.name(), types.size()).isPresent())) {
-      return null;
-    }
+    // No built-in function has a parameter of a domain.
+    boolean matchesDomain = exactMatches.stream().flatMap(function -> function.parameters().stream().limit(types.size())).anyMatch(parameter -> parameter.domainId() != null);
     int index =
-        FunctionRegistry.chooseOverload(
-            new QualifiedName(call.schema(), call.name()).toString(),
-            signatures,
-            types,
-            mayBeBuiltIn);
+        mayBeBuiltIn && !matchesDomain
+            ? new BuiltInOverloads(context).chooseOverload(call.name(), candidates, signatures, types)
+            : FunctionRegistry.chooseOverload(new QualifiedName(call.schema(), call.name()).toString(), signatures, types);
     if (index < 0) {
       return null;
     }
@@ -174,6 +160,11 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
       }
     }
     return new CallTarget(ObjectReferences.Name.of(function).toSql(), casts);
+  }
+
+  /** Returns the type of the parameter of each argument of {@code call}. */
+  static List<SqlType> listParameterTypes(FunctionDescriptor function, Term.FunctionCall call) {
+    return mapArguments(function, call).stream().map(index -> function.parameters().get(index).type()).toList();
   }
 
   /** Returns the index of the parameter of each argument; -1 for an unknown name. */

@@ -262,21 +262,18 @@ public final class IndexBinder {
       return null;
     }
     Term predicate = SqlParser.parseExpression(sql);
-    if (SyntaxTrees.streamNodes(predicate, Term.FunctionCall.class)
-        .anyMatch(
-            call ->
-                !context.catalog.listFunctions(call.name()).isEmpty()
-                    && (call.schema() != null
-                        || !FunctionRegistry.containsFunction(call.name())))) {
-      throw SqlException.createUnsupported("a SQL function in the predicate of an index");
-    }
+    
     if (RowExpressions.containsQuery(predicate)) {
       return sql;
     }
     String normalized =
         context.textNormalizer.makeAbsolute(
             sql, () -> new RowExpressions(context, table).bindTerm(predicate, "index predicate"));
-    return ObjectReferences.listNames(normalized).isEmpty() ? sql : normalized;
+    List<ObjectReferences.Name> names = ObjectReferences.listNames(normalized).stream().filter(name -> !SchemaNames.isSystemSchema(name.schema())).toList();
+    if (names.stream().anyMatch(ObjectReferences.Name::isFunction)) {
+      throw SqlException.createUnsupported("a SQL function in the predicate of an index");
+    }
+    return names.isEmpty() ? sql : normalized;
   }
 
   private BoundStatement bindUniqueIndex(

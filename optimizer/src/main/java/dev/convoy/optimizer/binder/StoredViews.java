@@ -270,7 +270,8 @@ public final class StoredViews {
     return values.stream().map(Expression::type).toList();
   }
 
-  static <T> Optional<T> tryBinding(Supplier<T> binding) {
+  /** Returns nothing if {@code binding} fails because its text is invalid. */
+  public static <T> Optional<T> tryBinding(Supplier<T> binding) {
     try {
       return Optional.of(binding.get());
     } catch (SqlException failure) {

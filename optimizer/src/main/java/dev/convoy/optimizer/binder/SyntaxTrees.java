@@ -53,6 +53,7 @@ final class SyntaxTrees {
           removeDecoration(operand);
       case Term.FunctionCall call when call.name().equals("date") && call.arguments().size() == 1 ->
           removeDecoration(call.arguments().getFirst());
+      case Term.FunctionCall call when !call.hasUserSchema() -> call.withoutSchema();
       case null, default -> node;
     };
   }

@@ -133,6 +133,9 @@ public sealed interface Term {
       List<String> argumentNames,
       TextOffset offset)
       implements Term {
+    public static final String BUILT_IN_SCHEMA = "pg_catalog";
+
+    /** Creates a call of a built-in function, which no user's overload can take. */
     public FunctionCall(String name, List<Term> arguments) {
       this(
           name,
@@ -141,11 +144,19 @@ public sealed interface Term {
           false,
           List.of(),
           false,
-          null,
-          null,
-          null,
-          List.of(),
-          new TextOffset(-1));
+          null, null, BUILT_IN_SCHEMA, List.of(), new TextOffset(-1)); }
+
+    public boolean hasUserSchema() {
+      return schema != null && !schema.equals(BUILT_IN_SCHEMA);
+    }
+
+    /** Returns whether the call may denote the built-in function {@code builtInName}. */
+    public boolean hasBuiltInName(String builtInName) {
+      return name.equals(builtInName) && !hasUserSchema();
+    }
+
+    public FunctionCall withoutSchema() {
+      return new FunctionCall(name, arguments, isStar, isDistinct, orderBy, isWithinGroup, filter, over, null, argumentNames, offset);
     }
   }
 

@@ -73,13 +73,13 @@ record SetConfigRunner(
 
   private static boolean isSetConfig(Term term) {
     return term instanceof Term.FunctionCall call
-        && call.name().equals("set_config")
+        && call.hasBuiltInName("set_config")
         && call.arguments().size() == 3;
   }
 
   private static boolean isSettingCall(Term term) {
     return term instanceof Term.FunctionCall call
-        && (isSetConfig(call) || call.name().equals("current_setting"))
+        && (isSetConfig(call) || call.hasBuiltInName("current_setting"))
         && call.over() == null
         && call.filter() == null;
   }

@@ -1,5 +1,6 @@
 package dev.convoy.server.system;
 
+import dev.convoy.plan.catalog.DefinitionRewriter;
 import static dev.convoy.server.system.SchemaFormatter.qualifyName;
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
@@ -36,14 +37,14 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionLister {
   private final SystemContext context;
   private final Catalog catalog;
-  private final StoredViews views;
+  private final StoredViews views; private final DefinitionRewriter qualifier;
   private final Multiset<QualifiedName> relationNames;
   private final List<Definition> definitions = new ArrayList<>();
 
   DefinitionLister(SystemContext context) {
     this.context = context;
     catalog = context.snapshot().getCatalog();
-    views = context.getStoredViews();
+    views = context.getStoredViews(); qualifier = BuiltInCalls.createQualifier(catalog);
     relationNames =
         CatalogRelation.listAll(context).stream()
             .map(relation -> new QualifiedName(relation.schema().name(), relation.name()))
@@ -65,8 +66,7 @@ final class DefinitionLister {
                         .thenComparing(
                             object ->
                                 object.findQuery().isEmpty() && !object.dependencies().isEmpty()))
-                .toList());
-    objects.forEach(this::addObject);
+                .toList()).stream().map(qualifier::rewriteObject).toList(); objects.forEach(this::addObject);
     if (context.authorizer().isSuperuser()) {
       new AccessFormatter(context.getAccessCatalog()).formatAll(catalog, this::addDefinition);
     }
@@ -210,7 +210,7 @@ final class DefinitionLister {
                           quoteName(index.storage().name()),
                           SchemaFormatter.formatIndexColumns(
                               table, index, SchemaFormatter::quoteName))
-                  : SchemaFormatter.formatCreateIndex(table, index, SchemaFormatter::quoteName));
+                  : SchemaFormatter.formatCreateIndex(table, qualifier.rewriteIndex(index), SchemaFormatter::quoteName));
         }
       }
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The set-returning functions. The body of each returns an iterator. */
 public final class SetFunctions {
-  private static final FunctionTable TABLE = new FunctionTable();
+  static final FunctionTable TABLE = new FunctionTable();
 
   static {
     for (SqlType type : List.of(INTEGER, BIGINT)) {

@@ -1,0 +1,30 @@
+package dev.convoy.server.system;
+
+import dev.convoy.optimizer.binder.StoredViews;
+import dev.convoy.parser.NameQualifier;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.DefinitionRewriter;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+
+/**
+ * Prepares definitions for printing. In a stored text, a call without a schema is built in. In a statement, a user's overload could take it.
+ */
+final class BuiltInCalls {
+  private static final Pattern UNQUALIFIED_WORD = Pattern.compile("(?<![.\\w])\\w+");
+
+  private BuiltInCalls() {}
+
+  /** Returns what adds pg_catalog to each built-in call whose name a user's function has. */
+  static DefinitionRewriter createQualifier(Catalog catalog) {
+    Predicate<String> isOverloaded = name -> !catalog.listFunctions(name).isEmpty();
+    return new DefinitionRewriter(UnaryOperator.identity(), sql -> qualifyCalls(sql, isOverloaded));
+  }
+
+  private static String qualifyCalls(String sql, Predicate<String> isOverloaded) {
+    boolean needsParsing = UNQUALIFIED_WORD.matcher(sql).results().anyMatch(word -> isOverloaded.test(word.group().toLowerCase(Locale.ROOT)));
+    return needsParsing ? StoredViews.tryBinding(() -> NameQualifier.qualifyBuiltInCalls(sql, isOverloaded)).orElse(sql) : sql;
+  }
+}
