@@ -2,8 +2,10 @@ package dev.convoy.cluster;
 
 import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.lock.RelationLock;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The locks of one transaction on tables and views. They last until it ends. */
 public interface TableLocks {
@@ -24,6 +26,20 @@ public interface TableLocks {
    * @param cancellationCheck ends the wait by throwing
    */
   Outcome acquireLock(RelationLock lock, boolean isNoWait, Runnable cancellationCheck);
+
+  /**
+   * Locks {@code sequence} against schema changes, and returns its current definition: the
+   * transaction's own, or else the latest, whatever the snapshot has. Fails as {@link
+   * #acquireLock}. May be called from any thread.
+   */
+  RelationDescriptor.Sequence lockSequence(
+      RelationDescriptor.Sequence sequence, Runnable cancellationCheck);
+
+  /**
+   * Returns the test of whether an object has changed since the snapshot of REPEATABLE READ, or
+   * nothing under READ COMMITTED. Its first use makes a round trip.
+   */
+  Optional<Predicate<RelationDescriptor>> findRedefinitionTest();
 
   /**
    * Returns the latest definition of a table that is locked for writes, if the snapshot lacks it.

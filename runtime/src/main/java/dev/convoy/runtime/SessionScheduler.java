@@ -79,7 +79,7 @@ public final class SessionScheduler {
             cancellationCheck.run();
             yieldAfterSlice();
           },
-          action);
+          () -> CurrentPermit.callWithRelease(this::releasePermit, action));
     }
 
     private void yieldAfterSlice() {

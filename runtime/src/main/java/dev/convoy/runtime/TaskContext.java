@@ -19,6 +19,7 @@ public final class TaskContext {
   private CpuScheduler.Rank rank = new CpuScheduler.Rank(false, 0);
   private boolean isUrgent;
   private boolean holdsPermit;
+  private boolean needsPermit;
   private long sliceStartNanos;
   private long cpuNanos;
 
@@ -64,7 +65,11 @@ public final class TaskContext {
    */
   public <T> T callWithCheckpoints(Supplier<T> action) {
     return Cancellation.callWithCheck(
-        this::checkpoint, () -> ValueMemory.callWithBudget(query::createReservation, action));
+        this::checkpoint,
+        () ->
+            CurrentPermit.callWithRelease(
+                this::releaseUntilCheckpoint,
+                () -> ValueMemory.callWithBudget(query::createReservation, action)));
   }
 
   /**
@@ -97,6 +102,7 @@ public final class TaskContext {
   }
 
   public void releasePermit() {
+    needsPermit = false;
     if (holdsPermit) {
       endSlice();
       holdsPermit = false;
@@ -111,6 +117,9 @@ public final class TaskContext {
    */
   public void checkpoint() {
     query.checkCancellation();
+    if (needsPermit) {
+      acquirePermit();
+    }
     if (holdsPermit && System.nanoTime() - sliceStartNanos > CpuScheduler.TIME_SLICE_NANOS) {
       endSlice();
       rank = computeRank();
@@ -219,6 +228,14 @@ public final class TaskContext {
     }
   }
 
+  private void releaseUntilCheckpoint() {
+    query.checkCancellation();
+    if (holdsPermit) {
+      releasePermit();
+      needsPermit = true;
+    }
+  }
+
   private CpuScheduler.Rank computeRank() {
     return isUrgent && cpuNanos < URGENT_CPU_NANOS
         ? new CpuScheduler.Rank(CpuScheduler.Tier.URGENT, query.getDeadline())
@@ -226,6 +243,7 @@ public final class TaskContext {
   }
 
   private void beginSlice() {
+    needsPermit = false;
     holdsPermit = true;
     sliceStartNanos = System.nanoTime();
   }

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.gateway;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.base.Suppliers;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.cluster.lock.LockRequest;
@@ -14,6 +13,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The table locks that one transaction holds. */
 final class TransactionLocks implements TableLocks {
@@ -32,10 +35,14 @@ final class TransactionLocks implements TableLocks {
   private final Gateway gateway;
   private final TransactionContext context;
 
-  /** In the order of acquisition. Only the transaction's thread changes it, under its monitor. */
+  /**
+   * In the order of acquisition. Guarded by this, since the thread of a query may lock a sequence.
+   */
   private final SequencedMap<RelationLock, LockRequest> heldLocks = new LinkedHashMap<>();
 
   private final Map<Long, TableDescriptor> laterDefinitionsByTableId = new HashMap<>();
+
+  private boolean isClosed;
 
   TransactionLocks(Gateway gateway, TransactionContext context) {
     this.gateway = gateway;
@@ -44,8 +51,18 @@ final class TransactionLocks implements TableLocks {
 
   @Override
   public Outcome acquireLock(RelationLock lock, boolean isNoWait, Runnable cancellationCheck) {
+    return acquireLock(
+        lock, isNoWait, cancellationCheck, relation -> checkSnapshot(relation, lock.mode()));
+  }
+
+  /** The lock is released if {@code grantHandler} throws. */
+  private Outcome acquireLock(
+      RelationLock lock,
+      boolean isNoWait,
+      Runnable cancellationCheck,
+      Function<RelationDescriptor, Outcome> grantHandler) {
     RelationDescriptor relation =
-        heldLocks.containsKey(lock)
+        holdsLock(lock)
             ? null
             : context.getCommittedSchema().findRelation(lock.relationId()).orElse(null);
     if (relation == null) {
@@ -54,7 +71,7 @@ final class TransactionLocks implements TableLocks {
     LockClient client = gateway.getLockClient();
     List<LockMode> heldModes =
         Arrays.stream(LockMode.values())
-            .filter(mode -> heldLocks.containsKey(new RelationLock(lock.relationId(), mode)))
+            .filter(mode -> holdsLock(new RelationLock(lock.relationId(), mode)))
             .toList();
     LockAcquisition acquisition =
         new LockAcquisition(
@@ -66,22 +83,73 @@ final class TransactionLocks implements TableLocks {
             cancellationCheck);
     try {
       acquisition.acquireLock();
-      boolean isSnapshotOld =
-          !lock.mode().isLocal()
-              || context.getMetadata().index() < client.getTable().getChangeIndex();
-      boolean needsSnapshot = isSnapshotOld && context.discardUnusedSnapshot();
-      // The snapshot still has the rows of a source that has been redefined.
-      if (context.isRepeatableRead() && lock.mode() != LockMode.ACCESS_SHARE) {
-        requireUsableDefinition(relation, lock.mode());
-      }
+      Outcome outcome = grantHandler.apply(relation);
       synchronized (this) {
+        if (isClosed) {
+          throw new SqlException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "the transaction has ended");
+        }
         heldLocks.put(lock, acquisition.getRequest());
       }
-      return needsSnapshot ? Outcome.ACQUIRED_AFTER_SNAPSHOT : Outcome.ACQUIRED;
+      return outcome;
     } catch (RuntimeException | Error failure) {
       releaseRequests(List.of(acquisition.getRequest()));
       throw failure;
     }
+  }
+
+  private synchronized boolean holdsLock(RelationLock lock) {
+    return heldLocks.containsKey(lock);
+  }
+
+  private synchronized List<LockRequest> listRequests() {
+    return List.copyOf(heldLocks.values());
+  }
+
+  private Outcome checkSnapshot(RelationDescriptor relation, LockMode mode) {
+    boolean isSnapshotOld =
+        !mode.isLocal()
+            || context.getMetadata().index() < gateway.getLockClient().getTable().getChangeIndex();
+    boolean needsSnapshot = isSnapshotOld && context.discardUnusedSnapshot();
+    // The snapshot still has the rows of a source that has been redefined.
+    if (context.isRepeatableRead() && mode != LockMode.ACCESS_SHARE) {
+      requireUsableDefinition(relation, mode);
+    }
+    return needsSnapshot ? Outcome.ACQUIRED_AFTER_SNAPSHOT : Outcome.ACQUIRED;
+  }
+
+  @Override
+  public RelationDescriptor.Sequence lockSequence(
+      RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
+    long relationId = sequence.relationId();
+    if (!context.getCommittedSchema().findRelation(relationId).equals(Optional.of(sequence))) {
+      // This transaction has created or changed it.
+      return sequence;
+    }
+    var _ =
+        acquireLock(
+            new RelationLock(relationId, LockMode.ROW_EXCLUSIVE),
+            false,
+            cancellationCheck,
+            _ -> Outcome.ACQUIRED);
+    return (RelationDescriptor.Sequence)
+        gateway
+            .getLatestSchema()
+            .findRelation(relationId)
+            .orElseThrow(() -> CatalogContents.createConcurrentChangeFailure(sequence.name()));
+  }
+
+  @Override
+  public Optional<Predicate<RelationDescriptor>> findRedefinitionTest() {
+    if (!context.isRepeatableRead()) {
+      return Optional.empty();
+    }
+    CatalogContents schema = context.getCommittedSchema();
+    Supplier<CatalogContents> latestSchema = Suppliers.memoize(gateway::readSchema);
+    return Optional.of(
+        object ->
+            !schema
+                .findRelation(object.relationId())
+                .equals(latestSchema.get().findRelation(object.relationId())));
   }
 
   /** Under a local lock, each write checks whether it depends on the changed columns. */
@@ -129,7 +197,8 @@ final class TransactionLocks implements TableLocks {
 
   @Override
   public void releaseLock(RelationLock lock) {
-    releaseRequests(List.of(requireNonNull(heldLocks.get(lock))));
+    releaseRequests(
+        listRequests().stream().filter(request -> request.lock().equals(lock)).toList());
   }
 
   @Override
@@ -144,20 +213,20 @@ final class TransactionLocks implements TableLocks {
   }
 
   /** Returns the ids of the relations that are locked in ACCESS EXCLUSIVE mode. */
-  List<Long> listExclusiveRelationIds() {
+  synchronized List<Long> listExclusiveRelationIds() {
     return heldLocks.keySet().stream()
         .filter(lock -> lock.mode() == LockMode.ACCESS_EXCLUSIVE)
         .map(RelationLock::relationId)
         .toList();
   }
 
-  int getLockCount() {
+  synchronized int getLockCount() {
     return heldLocks.size();
   }
 
   /** Releases all but the first {@code lockCount} locks. */
   void retainLocks(int lockCount) {
-    releaseRequests(heldLocks.values().stream().skip(lockCount).toList());
+    releaseRequests(listRequests().stream().skip(lockCount).toList());
   }
 
   /**
@@ -165,7 +234,7 @@ final class TransactionLocks implements TableLocks {
    */
   void requireLoggedLocks() {
     LockRequest logged =
-        heldLocks.values().stream()
+        listRequests().stream()
             .filter(request -> !request.lock().mode().isLocal())
             .findFirst()
             .orElse(null);
@@ -179,8 +248,11 @@ final class TransactionLocks implements TableLocks {
 
   /** Releases all locks. After a commit with an unknown outcome, they stay until it is settled. */
   void close() {
-    if (heldLocks.isEmpty()) {
-      return;
+    synchronized (this) {
+      isClosed = true;
+      if (heldLocks.isEmpty()) {
+        return;
+      }
     }
     CompletableFuture<Void> finish =
         gateway.getLease().getFinishFuture(heldLocks.firstEntry().getValue().transaction());

@@ -29,6 +29,28 @@ public record SequenceOptions(
     return increment > 0 ? maxValue : minValue;
   }
 
+  public SequenceOptions withRestartId(long newRestartId) {
+    return new SequenceOptions(
+        type,
+        increment,
+        minValue,
+        maxValue,
+        startValue,
+        cacheSize,
+        isCyclic,
+        newRestartId,
+        restartValue);
+  }
+
+  /**
+   * Returns whether these options differ from {@code previous}, and could move its counter back.
+   */
+  public boolean canRewind(SequenceOptions previous) {
+    return restartId == previous.restartId
+        && !equals(previous)
+        && (isCyclic || Long.signum(increment) != Long.signum(previous.increment));
+  }
+
   public boolean containsValue(long value) {
     return value >= minValue && value <= maxValue;
   }

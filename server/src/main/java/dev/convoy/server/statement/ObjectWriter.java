@@ -213,11 +213,11 @@ public record ObjectWriter(StatementContext context) {
             yield rename.commandTag();
           }
           case BoundStatement.Replace(RelationDescriptor object, String commandTag) -> {
-            if (object instanceof RelationDescriptor.Sequence sequence) {
-              new SequenceWriter(context).checkReplacement(sequence);
-            }
             checkBody(object);
-            replaceObject(object);
+            replaceObject(
+                object instanceof RelationDescriptor.Sequence sequence
+                    ? new SequenceWriter(context).prepareReplacement(sequence)
+                    : object);
             yield commandTag;
           }
           case BoundStatement.AlterDomain alter -> {

@@ -103,7 +103,12 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
           Stream.concat(
               createLocks(
                   context, Stream.of(CatalogContents.Name.of(alter.oldTable())), ACCESS_EXCLUSIVE),
-              createObjectLocks(context, alter.dependents().objects(), ACCESS_EXCLUSIVE));
+              createObjectLocks(
+                  context,
+                  Stream.of(alter.dependents().objects(), alter.sequences().altered())
+                      .<RelationDescriptor>flatMap(List::stream)
+                      .toList(),
+                  ACCESS_EXCLUSIVE));
       case BoundStatement.DropIndex drop ->
           createLocks(
               context,
@@ -116,7 +121,11 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
               getIndexMode(ACCESS_EXCLUSIVE));
       case BoundStatement.Truncate truncate ->
           createLocks(
-              context, truncate.tables().stream().map(CatalogContents.Name::of), ACCESS_EXCLUSIVE);
+              context,
+              Stream.concat(
+                  truncate.tables().stream().map(CatalogContents.Name::of),
+                  truncate.restartedSequences().stream().map(CatalogContents.Name::of)),
+              ACCESS_EXCLUSIVE);
       case BoundStatement.Drop drop ->
           createObjectLocks(
               context,

@@ -1,8 +1,10 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor.Sequence;
@@ -17,6 +19,7 @@ import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Creates and changes sequences. */
 public record SequenceWriter(StatementContext context) {
@@ -69,16 +72,28 @@ public record SequenceWriter(StatementContext context) {
             .changeObject(new BoundStatement.Replace(sequence, "ALTER SEQUENCE"));
   }
 
-  void checkReplacement(Sequence sequence) {
-    sequence
-        .options()
-        .checkValue(
-            "RESTART", context.node().cluster().getSequences().readPosition(sequence).lastValue());
+  /**
+   * Returns the definition to store. It gets a copy of the counter if it could move it back, which
+   * a rollback must undo.
+   */
+  Sequence prepareReplacement(Sequence sequence) {
+    Sequences counters = context.node().cluster().getSequences();
+    SequencePosition position = counters.readPosition(sequence);
+    sequence.options().checkValue("RESTART", position.lastValue());
     Sequence previous =
         (Sequence) context.getCatalog().findRelation(sequence.relationId()).orElseThrow();
     if (!Objects.equals(sequence.ownerColumn(), previous.ownerColumn())) {
       requireOwnerColumn(sequence, getOwnerName(sequence));
     }
+    if (!sequence.options().canRewind(previous.options())) {
+      return sequence;
+    }
+    Sequence copy =
+        sequence.withOptions(
+            sequence.options().withRestartId(ThreadLocalRandom.current().nextLong()),
+            sequence.identity());
+    counters.setPosition(copy, position);
+    return copy;
   }
 
   private void requireOwnerColumn(Sequence sequence, String ownerName) {

@@ -94,13 +94,22 @@ public final class SessionSequences implements SequenceFunctions {
     Sequence sequence = usableSequences.get(name);
     if (sequence == null) {
       getContext().settings().checkNotReadOnly();
-      sequence = getSequence(name, Privilege.USAGE, Privilege.UPDATE);
+      sequence = lockSequence(getSequence(name, Privilege.USAGE, Privilege.UPDATE));
       usableSequences.put(name, sequence);
     }
     long value = getCounters().allocateValue(sequence);
     lastRelationId = sequence.relationId();
     valuesByRelationId.put(lastRelationId, value);
     return value;
+  }
+
+  private Sequence lockSequence(Sequence sequence) {
+    return SchemaNames.isUserSchema(sequence.schema())
+        ? getContext()
+            .transaction()
+            .getLocks()
+            .lockSequence(sequence, getContext().session().getCanceller()::checkCancellation)
+        : sequence;
   }
 
   private long getCurrentValue(long relationId, String description) {
@@ -115,7 +124,7 @@ public final class SessionSequences implements SequenceFunctions {
 
   private long setValue(String name, SequencePosition position) {
     getContext().settings().checkNotReadOnly();
-    Sequence sequence = getSequence(name, Privilege.UPDATE, Privilege.UPDATE);
+    Sequence sequence = lockSequence(getSequence(name, Privilege.UPDATE, Privilege.UPDATE));
     SequenceOptions options = sequence.options();
     if (!options.containsValue(position.lastValue())) {
       throw new SqlException(
