@@ -14,6 +14,9 @@ Comparing rows with a real source showed silent differences in two kinds of case
 - **A partition that no catalog read saw** shows in the stream, as a Relation message that no followed table explains.
 - **The position names the last commit by LSN and time.** If the slot's confirmed LSN is behind the position, `SourceHistoryCheck` replays the difference, and requires that commit and no later one.
   A copy's snapshot has no commit to compare, so all tables are copied again if the source has forgotten its confirmation.
+- **Two equal catalog reads can hide DDL that was reverted.** `ColumnChanges` therefore also compares `relnatts`, which reveals a column that was added and dropped, and the
+  `xmin` of every enum label and composite field inside a column's type. The stream's fields must have the catalog's order. `pg_enum` does not show whether a new label was renamed,
+  so only a single new label of a local enum is followed without a copy.
 
 ## Alternatives
 

@@ -56,7 +56,8 @@ final class UserTypeTest {
         CREATE FUNCTION yard.is_positive(n integer) RETURNS boolean RETURN n > 0;
         CREATE DOMAIN yard.weight AS integer DEFAULT 1 CHECK (yard.is_positive(VALUE));
         CREATE TABLE crates (stage yard.stage PRIMARY KEY, history yard.stage[], weight yard.weight, label text COLLATE "C.utf8");
-        INSERT INTO crates VALUES ('held', '{new,NULL}', 2, 'ü'), ('done', '{}', 3, NULL)""");
+        INSERT INTO crates VALUES ('held', '{new,NULL}', 2, 'ü'), ('done', '{}', 3, NULL)\
+        """);
   }
 
   @AfterEach
@@ -118,7 +119,8 @@ final class UserTypeTest {
             "ALTER TYPE yard.stage ADD VALUE 'lost'",
             "ALTER DOMAIN yard.weight ADD CHECK (VALUE < 9)")) {
       client.execute(
-          "BEGIN; CREATE TABLE pallets (stage yard.stage, weight yard.weight); INSERT INTO pallets VALUES ('new', 9)");
+          "BEGIN; CREATE TABLE pallets (stage yard.stage, weight yard.weight); INSERT INTO pallets"
+              + " VALUES ('new', 9)");
       otherClient.execute(change);
       client.assertFails("40001", "COMMIT");
     }
@@ -132,7 +134,8 @@ final class UserTypeTest {
         ALTER DOMAIN yard.weight ADD CHECK (VALUE <> 2) NOT VALID; COMMENT ON FUNCTION yard.is_positive IS 'Above zero';
         CREATE VIEW yard.labels AS SELECT stage, upper(label) FROM crates;
         CREATE FUNCTION yard.get_label(s yard.stage = 'held') RETURNS text LANGUAGE sql AS 'SELECT upper FROM yard.labels WHERE stage = s';
-        CREATE VIEW report AS SELECT yard.get_label(); CREATE TABLE moves (id integer, stage yard.stage REFERENCES crates NOT ENFORCED)""");
+        CREATE VIEW report AS SELECT yard.get_label(); CREATE TABLE moves (id integer, stage yard.stage REFERENCES crates NOT ENFORCED)\
+        """);
     String definitions = "SELECT definition FROM convoy.definitions ORDER BY 1";
     List<String> expected = client.queryRows(definitions);
     Path backup = directory.resolve("backup");
@@ -159,24 +162,29 @@ final class UserTypeTest {
   void restoresATableBesideItsChangedEnumAndSequence(String option, @TempDir Path directory)
       throws Exception {
     client.execute(
-        "CREATE SEQUENCE yard.numbers; GRANT USAGE ON yard.numbers TO PUBLIC; SELECT setval('yard.numbers', 50); ALTER TABLE crates ALTER label SET DEFAULT nextval('yard.numbers')");
+        "CREATE SEQUENCE yard.numbers; GRANT USAGE ON yard.numbers TO PUBLIC; SELECT"
+            + " setval('yard.numbers', 50); ALTER TABLE crates ALTER label SET DEFAULT"
+            + " nextval('yard.numbers')");
     Path backup = directory.resolve("backup");
     TransferCommands.runCommand(cluster, "backup", option, backup).getCheckedOutput();
     client.execute(
-        "ALTER TABLE crates SET SCHEMA yard; REVOKE ALL ON yard.numbers FROM PUBLIC; ALTER TYPE yard.stage ADD VALUE 'lost' BEFORE 'held'; SELECT setval('yard.numbers', 49)");
+        "ALTER TABLE crates SET SCHEMA yard; REVOKE ALL ON yard.numbers FROM PUBLIC; ALTER TYPE"
+            + " yard.stage ADD VALUE 'lost' BEFORE 'held'; SELECT setval('yard.numbers', 49)");
     assertThatThrownBy(
             TransferCommands.runCommand(cluster, "restore", option, backup, "--table", "crates")
                 ::getCheckedOutput)
         .hasMessageContaining("sequence yard.numbers exists, but is incompatible");
     // The backup's sort key of 'done' now belongs to another label.
     client.execute(
-        "SELECT setval('yard.numbers', 900); ALTER TYPE yard.stage RENAME VALUE 'done' TO 'sent'; ALTER TYPE yard.stage ADD VALUE 'done'");
+        "SELECT setval('yard.numbers', 900); ALTER TYPE yard.stage RENAME VALUE 'done' TO 'sent';"
+            + " ALTER TYPE yard.stage ADD VALUE 'done'");
     assertThatThrownBy(
             TransferCommands.runCommand(cluster, "restore", option, backup, "--table", "crates")
                 ::getCheckedOutput)
         .hasMessageContaining("type yard.stage exists, but is incompatible");
     client.execute(
-        "ALTER TYPE yard.stage RENAME VALUE 'done' TO 'paid'; ALTER TYPE yard.stage RENAME VALUE 'sent' TO 'done'");
+        "ALTER TYPE yard.stage RENAME VALUE 'done' TO 'paid'; ALTER TYPE yard.stage RENAME VALUE"
+            + " 'sent' TO 'done'");
     TransferCommands.runCommand(cluster, "restore", option, backup, "--table", "crates")
         .getCheckedOutput();
     client.execute("INSERT INTO crates VALUES ('lost')");
@@ -184,7 +192,8 @@ final class UserTypeTest {
         .containsExactly("lost|901", "held|ü", "done|-");
     assertThat(
             client.queryRows(
-                "SELECT 1 FROM convoy.definitions WHERE name = 'numbers' AND definition ILIKE '%TO PUBLIC%'"))
+                "SELECT 1 FROM convoy.definitions WHERE name = 'numbers' AND definition ILIKE '%TO"
+                    + " PUBLIC%'"))
         .isEmpty();
     client.execute("DROP TABLE crates");
   }
@@ -202,7 +211,8 @@ final class UserTypeTest {
         CREATE FUNCTION yard.get_one() RETURNS integer RETURN 1; CREATE FUNCTION yard.get_limit() RETURNS integer RETURN yard.get_one();
         CREATE DOMAIN yard.amount AS integer DEFAULT yard.get_limit() CHECK (VALUE >= yard.get_limit());
         CREATE TABLE orders (n integer DEFAULT yard.get_limit());
-        ALTER TABLE crates RENAME TO boxes; ALTER FUNCTION yard.get_one RENAME TO get_unit""");
+        ALTER TABLE crates RENAME TO boxes; ALTER FUNCTION yard.get_one RENAME TO get_unit\
+        """);
     Path backup = directory.resolve("backup");
     TransferCommands.runCommand(cluster, "backup", option, backup).getCheckedOutput();
     TransferCommands.clearCluster(client);
@@ -211,14 +221,17 @@ final class UserTypeTest {
     client.execute("SET check_function_bodies = off");
     client.assertFails("42P01", "CREATE MATERIALIZED VIEW filled AS TABLE counts");
     client.execute(
-        "ALTER TABLE boxes RENAME TO crates; ALTER FUNCTION yard.get_unit RENAME TO get_one; DELETE FROM crates WHERE stage = 'done'; REFRESH MATERIALIZED VIEW report; INSERT INTO orders DEFAULT VALUES");
+        "ALTER TABLE boxes RENAME TO crates; ALTER FUNCTION yard.get_unit RENAME TO get_one; DELETE"
+            + " FROM crates WHERE stage = 'done'; REFRESH MATERIALIZED VIEW report; INSERT INTO"
+            + " orders DEFAULT VALUES");
     assertThat(client.queryRows("SELECT *, 1::yard.amount FROM report, orders"))
         .containsExactly("1|held|ü|1|1");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"--directory", "--repository"})
-  void restoresCallsOfOverloadedBuiltInFunctions(String option, @TempDir Path directory) throws Exception {
+  void restoresCallsOfOverloadedBuiltInFunctions(String option, @TempDir Path directory)
+      throws Exception {
     client.execute(
         """
         CREATE DOMAIN code AS varchar DEFAULT upper('d'::varchar) CHECK (upper(VALUE) <> 'user');
@@ -232,29 +245,39 @@ final class UserTypeTest {
         CREATE FUNCTION upper(varchar) RETURNS text RETURN 'user';
         CREATE FUNCTION btrim(varchar) RETURNS text RETURN 'user';
         CREATE FUNCTION "substring"(varchar, integer) RETURNS text RETURN 'user';
-        CREATE FUNCTION renamed(varchar) RETURNS text RETURN 'user'; ALTER FUNCTION renamed RENAME TO lower""");
-    assertThat(client.queryRows(
+        CREATE FUNCTION renamed(varchar) RETURNS text RETURN 'user'; ALTER FUNCTION renamed RENAME TO lower\
+        """);
+    assertThat(
+            client.queryRows(
                 """
                 SELECT pg_get_viewdef('stored') UNION ALL SELECT pg_get_indexdef('tags_v'::regclass)
                 UNION ALL SELECT qual FROM pg_policies UNION ALL SELECT pg_get_functiondef('convert_case'::regproc)
                 UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname IN ('code_check', 'tags_v_check')
-                UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'tags'::regclass"""))
-        .hasSize(7).allMatch(sql -> sql.contains("pg_catalog.upper("));
+                UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'tags'::regclass\
+                """))
+        .hasSize(7)
+        .allMatch(sql -> sql.contains("pg_catalog.upper("));
     Path backup = directory.resolve("backup");
     TransferCommands.runCommand(cluster, "backup", option, backup).getCheckedOutput();
     TransferCommands.clearCluster(client);
-    String dropSql = "DROP DOMAIN code CASCADE; DROP FUNCTION upper, lower, btrim, \"substring\", convert_case CASCADE";
+    String dropSql =
+        "DROP DOMAIN code CASCADE; DROP FUNCTION upper, lower, btrim, \"substring\", convert_case"
+            + " CASCADE";
     client.execute(dropSql);
     TransferCommands.runCommand(cluster, "restore", option, backup).getCheckedOutput();
 
     client.execute("INSERT INTO tags VALUES ('a'), ('b'); REFRESH MATERIALIZED VIEW stored");
-    assertThat(client.queryRows("TABLE cased ORDER BY 1")).containsExactly("😀A|a|a|a", "😀B|b|b|b");
+    assertThat(client.queryRows("TABLE cased ORDER BY 1"))
+        .containsExactly("😀A|a|a|a", "😀B|b|b|b");
     assertThat(client.queryRows("TABLE stored ORDER BY 1")).containsExactly("A", "B");
     client.execute("DROP INDEX tags_v; SET ROLE clerk");
-    assertThat(client.queryRows("SELECT *, convert_case(v), upper(v) FROM tags")).containsExactly("a|X|D|AW|user"); otherClient.execute(dropSql);
+    assertThat(client.queryRows("SELECT *, convert_case(v), upper(v) FROM tags"))
+        .containsExactly("a|X|D|AW|user");
+    otherClient.execute(dropSql);
   }
 
-  @Test void restoresTheRowsOfADomainWithAnInvalidCheck(@TempDir Path directory) throws Exception {
+  @Test
+  void restoresTheRowsOfADomainWithAnInvalidCheck(@TempDir Path directory) throws Exception {
     client.execute(
         """
         CREATE FUNCTION yard.get_one() RETURNS integer RETURN 1;
@@ -263,7 +286,8 @@ final class UserTypeTest {
         CREATE DOMAIN yard.mass AS yard.amount;
         CREATE TABLE orders (w yard.mass UNIQUE, a yard.amount[], n integer); INSERT INTO orders VALUES (2, '{3}');
         CREATE ROLE clerk; GRANT INSERT ON orders TO clerk;
-        ALTER FUNCTION yard.get_one RENAME TO get_unit""");
+        ALTER FUNCTION yard.get_one RENAME TO get_unit\
+        """);
     TransferCommands.runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
     TransferCommands.clearCluster(client);
     TransferCommands.runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test subscribes to a schema of its own. */
@@ -101,15 +102,17 @@ class SubscriptionTest {
         """
         CREATE UNIQUE INDEX codes ON by_index (code); ALTER TABLE by_index REPLICA IDENTITY USING INDEX codes;
         ALTER TABLE by_row REPLICA IDENTITY FULL; ALTER TABLE without_key REPLICA IDENTITY FULL;
-        INSERT INTO without_key VALUES (0, '', 1.0), (0, '', 1.0), (0, '', 1.00)""");
+        INSERT INTO without_key VALUES (0, '', 1.0), (0, '', 1.0), (0, '', 1.00)\
+        """);
     convoy.execute(
         "CREATE SCHEMA "
             + name
             + """
-        ; CREATE TABLE resharded (note text, id bigint, code text, amount numeric, PRIMARY KEY (code, id));
-        CREATE INDEX by_id ON resharded (id) INCLUDE (amount);
-        CREATE TABLE replicated (id int PRIMARY KEY, code text, amount numeric, note text, spare int)
-          WITH (distribution = 'replicated')""");
+            ; CREATE TABLE resharded (note text, id bigint, code text, amount numeric, PRIMARY KEY (code, id));
+            CREATE INDEX by_id ON resharded (id) INCLUDE (amount);
+            CREATE TABLE replicated (id int PRIMARY KEY, code text, amount numeric, note text, spare int)
+              WITH (distribution = 'replicated')\
+            """);
     String[] queries =
         tables.stream()
             .map(table -> "SELECT id, code, amount, md5(note) FROM " + table)
@@ -127,7 +130,8 @@ class SubscriptionTest {
               .replace(" t ", " " + table + " "));
     }
     assertChangeArrives(
-        "DELETE FROM without_key WHERE ctid = (SELECT min(ctid) FROM without_key WHERE amount::text = '1.0')",
+        "DELETE FROM without_key WHERE ctid = (SELECT min(ctid) FROM without_key WHERE amount::text"
+            + " = '1.0')",
         queries);
     assertChangeArrives(
         "UPDATE resharded SET amount = 77 WHERE id = 2",
@@ -140,13 +144,16 @@ class SubscriptionTest {
         """
         CREATE DOMAIN price AS numeric(8, 2);
         CREATE TABLE t (id int PRIMARY KEY, a price, b varchar(5), c timestamptz(3), d jsonb, e bytea, f interval, g float8[]);
-        INSERT INTO t SELECT i, i, i, now(), '{"a": 1}', '\\x00ff', '-1 day 2 hours', '{0.1}' FROM generate_series(1, 9) i""");
+        INSERT INTO t SELECT i, i, i, now(), '{"a": 1}', '\\x00ff', '-1 day 2 hours', '{0.1}' FROM generate_series(1, 9) i\
+        """);
     createSubscription("TABLE t");
     assertChangeArrives(
-        "UPDATE t SET a = 0 WHERE id = 1; ALTER TABLE t ADD h text DEFAULT 'it''s'; ALTER TABLE t ALTER h SET DEFAULT 'new'; INSERT INTO t VALUES (10)",
+        "UPDATE t SET a = 0 WHERE id = 1; ALTER TABLE t ADD h text DEFAULT 'it''s'; ALTER TABLE t"
+            + " ALTER h SET DEFAULT 'new'; INSERT INTO t VALUES (10)",
         "TABLE t");
     assertChangeArrives(
-        "ALTER TABLE t DROP g; ALTER TABLE t RENAME b TO renamed; ALTER TABLE t ALTER renamed TYPE varchar(9); INSERT INTO t VALUES (11, 1, '123456789')",
+        "ALTER TABLE t DROP g; ALTER TABLE t RENAME b TO renamed; ALTER TABLE t ALTER renamed TYPE"
+            + " varchar(9); INSERT INTO t VALUES (11, 1, '123456789')",
         "TABLE t",
         "SELECT renamed FROM t");
     assertThat(convoy.queryValue("SELECT copied_row_count FROM convoy.subscriptions"))
@@ -181,10 +188,12 @@ class SubscriptionTest {
         CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
         CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10);
         CREATE TABLE high (note text, id int NOT NULL); ALTER TABLE t ATTACH PARTITION high FOR VALUES FROM (10) TO (20);
-        INSERT INTO t SELECT i, i FROM generate_series(1, 15) i""");
+        INSERT INTO t SELECT i, i FROM generate_series(1, 15) i\
+        """);
     createSubscription("TABLE t");
     assertChangeArrives(
-        "CREATE TABLE top PARTITION OF t FOR VALUES FROM (20) TO (30); UPDATE t SET id = id + 15 WHERE id IN (2, 12); INSERT INTO t VALUES (29)",
+        "CREATE TABLE top PARTITION OF t FOR VALUES FROM (20) TO (30); UPDATE t SET id = id + 15"
+            + " WHERE id IN (2, 12); INSERT INTO t VALUES (29)",
         "TABLE t");
     assertThat(convoy.queryValue("SELECT copied_row_count FROM convoy.subscriptions"))
         .as("no second copy")
@@ -192,21 +201,28 @@ class SubscriptionTest {
     assertChangeArrives("TRUNCATE low", "TABLE t");
     assertChangeArrives("DROP TABLE high", "TABLE t");
     assertChangeArrives(
-        "CREATE TABLE late (LIKE t); INSERT INTO late VALUES (35); ALTER TABLE t ATTACH PARTITION late DEFAULT",
+        "CREATE TABLE late (LIKE t); INSERT INTO late VALUES (35); ALTER TABLE t ATTACH PARTITION"
+            + " late DEFAULT",
         "TABLE t");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE t DETACH PARTITION low; DELETE FROM low; ALTER TABLE t ATTACH PARTITION low DEFAULT",
-        "ALTER TABLE low DETACH PARTITION leaf; DELETE FROM leaf; ALTER TABLE low ATTACH PARTITION leaf DEFAULT",
-        "CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (11); ALTER TABLE t DETACH PARTITION high",
-        "ALTER TABLE t ATTACH PARTITION u DEFAULT; INSERT INTO t VALUES (11); ALTER TABLE t DETACH PARTITION u",
-        "CREATE TABLE public.high (LIKE t) PARTITION BY LIST (id); CREATE TABLE public.top PARTITION OF public.high DEFAULT;"
-            + " INSERT INTO public.high VALUES (11); ALTER TABLE t ATTACH PARTITION public.high DEFAULT",
+        "ALTER TABLE t DETACH PARTITION low; DELETE FROM low; ALTER TABLE t ATTACH PARTITION low"
+            + " DEFAULT",
+        "ALTER TABLE low DETACH PARTITION leaf; DELETE FROM leaf; ALTER TABLE low ATTACH PARTITION"
+            + " leaf DEFAULT",
+        "CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (11); ALTER TABLE t DETACH"
+            + " PARTITION high",
+        "ALTER TABLE t ATTACH PARTITION u DEFAULT; INSERT INTO t VALUES (11); ALTER TABLE t DETACH"
+            + " PARTITION u",
+        "CREATE TABLE public.high (LIKE t) PARTITION BY LIST (id); CREATE TABLE public.top"
+            + " PARTITION OF public.high DEFAULT; INSERT INTO public.high VALUES (11); ALTER TABLE"
+            + " t ATTACH PARTITION public.high DEFAULT",
         "ALTER TABLE u SET SCHEMA public; DELETE FROM public.u; ALTER TABLE public.u SET SCHEMA %s",
-        "TRUNCATE u; ALTER TABLE u SET UNLOGGED; INSERT INTO u VALUES (11); ALTER TABLE u SET LOGGED",
+        "TRUNCATE u; ALTER TABLE u SET UNLOGGED; INSERT INTO u VALUES (11); ALTER TABLE u SET"
+            + " LOGGED",
         "ALTER TABLE v SET UNLOGGED; INSERT INTO v VALUES ('a'); ALTER TABLE v SET LOGGED"
       })
   void copiesTableAfterUnpublishedChanges(String sql) throws SQLException {
@@ -216,7 +232,8 @@ class SubscriptionTest {
         CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
         CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10) PARTITION BY LIST (id);
         CREATE TABLE leaf PARTITION OF low DEFAULT; CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE v (note text);
-        INSERT INTO t VALUES (1); INSERT INTO u VALUES (12)"""
+        INSERT INTO t VALUES (1); INSERT INTO u VALUES (12)\
+        """
             .formatted(name));
     createSubscription();
     assertChangeArrives(sql.formatted(name), "TABLE t", "TABLE u", "TABLE v");
@@ -225,7 +242,8 @@ class SubscriptionTest {
   @Test
   void stopsAtUnloggedPartition() throws Exception {
     source.execute(
-        "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES IN (1)");
+        "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES"
+            + " IN (1)");
     createSubscription();
     source.execute("CREATE UNLOGGED TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (2)");
     SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%unlogged%'");
@@ -237,7 +255,8 @@ class SubscriptionTest {
   @Test
   void keepsUnchangedValuesBeyondMemory() throws SQLException {
     source.execute(
-        "CREATE TABLE t (id int PRIMARY KEY, n int, note text); INSERT INTO t SELECT i, 0, repeat(md5(i::text), 30000) FROM generate_series(1, 600) i");
+        "CREATE TABLE t (id int PRIMARY KEY, n int, note text); INSERT INTO t SELECT i, 0,"
+            + " repeat(md5(i::text), 30000) FROM generate_series(1, 600) i");
     createSubscription();
     assertChangeArrives(
         "UPDATE t SET n = 1", "SELECT id, n, left(note, 9), octet_length(note) FROM t");
@@ -246,19 +265,23 @@ class SubscriptionTest {
   @Test
   void maintainsLocalIndexesAndPolicies() throws SQLException {
     source.execute(
-        "CREATE TABLE t (id int PRIMARY KEY, code int); INSERT INTO t SELECT i, i FROM generate_series(1, 30000) i");
+        "CREATE TABLE t (id int PRIMARY KEY, code int); INSERT INTO t SELECT i, i FROM"
+            + " generate_series(1, 30000) i");
     convoy.execute(
         "CREATE SCHEMA " + name + "; CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE)");
     createSubscription();
     convoy.execute("CREATE INDEX small ON t (code) INCLUDE (id) WHERE id < 9");
     convoy.execute(
-        "CREATE POLICY first ON t USING (id = 1); ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE t FORCE ROW LEVEL SECURITY; ALTER TABLE t RENAME TO own; CREATE VIEW t AS TABLE own");
+        "CREATE POLICY first ON t USING (id = 1); ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER"
+            + " TABLE t FORCE ROW LEVEL SECURITY; ALTER TABLE t RENAME TO own; CREATE VIEW t AS"
+            + " TABLE own");
     assertChangeArrives(
         "UPDATE t SET code = 30001 - code",
         "TABLE t",
         "SELECT id FROM t WHERE code = 29999 AND id < 9");
     assertChangeArrives(
-        "TRUNCATE t; INSERT INTO t VALUES (1, 5); ALTER TABLE t ADD x int DEFAULT 1; UPDATE t SET code = 6",
+        "TRUNCATE t; INSERT INTO t VALUES (1, 5); ALTER TABLE t ADD x int DEFAULT 1; UPDATE t SET"
+            + " code = 6",
         "SELECT id FROM t WHERE code = 6");
   }
 
@@ -271,11 +294,13 @@ class SubscriptionTest {
             + "'";
     createSubscription(nullability);
     assertChangeArrives(
-        "INSERT INTO t VALUES (0, 0, 0); ALTER TABLE t ALTER a DROP NOT NULL; INSERT INTO t VALUES (1, NULL, 1)",
+        "INSERT INTO t VALUES (0, 0, 0); ALTER TABLE t ALTER a DROP NOT NULL; INSERT INTO t VALUES"
+            + " (1, NULL, 1)",
         "TABLE t",
         nullability);
     assertChangeArrives(
-        "ALTER TABLE t ALTER b DROP NOT NULL; INSERT INTO t SELECT generate_series(2, 300000); UPDATE t SET b = 2; ALTER TABLE t ALTER b SET NOT NULL",
+        "ALTER TABLE t ALTER b DROP NOT NULL; INSERT INTO t SELECT generate_series(2, 300000);"
+            + " UPDATE t SET b = 2; ALTER TABLE t ALTER b SET NOT NULL",
         "SELECT sum(b) FROM t");
   }
 
@@ -291,7 +316,8 @@ class SubscriptionTest {
     createSubscription(query);
     assertChangeArrives("INSERT INTO t VALUES ('closed')", query);
     source.execute(
-        "ALTER TYPE stage ADD VALUE 'new' BEFORE 'open'; ALTER TYPE stage ADD VALUE 'late' AFTER 'open'");
+        "ALTER TYPE stage ADD VALUE 'new' BEFORE 'open'; ALTER TYPE stage ADD VALUE 'late' AFTER"
+            + " 'open'");
     assertChangeArrives(
         "INSERT INTO t VALUES ('new'), ('late'); UPDATE t SET history = '{late}'", query);
     assertChangeArrives(
@@ -302,11 +328,14 @@ class SubscriptionTest {
   @Test
   void refusesChangesThroughColumnTypes() throws SQLException {
     source.execute(
-        "CREATE TYPE stage AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE TABLE t (id int PRIMARY KEY, stage stage, tags tag[], amount int); INSERT INTO t VALUES (1, 'open', '{red}', 2)");
+        "CREATE TYPE stage AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE TABLE t (id"
+            + " int PRIMARY KEY, stage stage, tags tag[], amount int); INSERT INTO t VALUES (1,"
+            + " 'open', '{red}', 2)");
     convoy.execute(
         "CREATE SCHEMA "
             + name
-            + "; CREATE TYPE stage AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE DOMAIN quantity AS int; CREATE TYPE unused AS ENUM ('a')");
+            + "; CREATE TYPE stage AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE DOMAIN"
+            + " quantity AS int; CREATE TYPE unused AS ENUM ('a')");
     convoy.execute("CREATE TABLE t (id int PRIMARY KEY, stage stage, tags tag[], amount quantity)");
     createSubscription("TABLE t");
     for (String sql :
@@ -343,14 +372,16 @@ class SubscriptionTest {
     source.execute("CREATE TABLE t (id int PRIMARY KEY, note text)");
     createSubscription();
     assertChangeArrives(
-        "INSERT INTO t SELECT i, repeat(md5(i::text), 8) FROM generate_series(1, 150000) i; UPDATE t SET id = -id WHERE id % 3 = 0; DELETE FROM t WHERE id % 5 = 0",
+        "INSERT INTO t SELECT i, repeat(md5(i::text), 8) FROM generate_series(1, 150000) i; UPDATE"
+            + " t SET id = -id WHERE id % 3 = 0; DELETE FROM t WHERE id % 5 = 0",
         "SELECT count(*), sum(id), max(note) FROM t");
   }
 
   @Test
   void refreshesTablesAndRefusesOtherWrites() throws Exception {
     source.execute(
-        "CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO t VALUES (1)");
+        "CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED); INSERT"
+            + " INTO t VALUES (1)");
     createSubscription("SELECT id FROM t");
     for (String sql :
         List.of(
@@ -388,7 +419,8 @@ class SubscriptionTest {
     source.execute("INSERT INTO t VALUES (1, 1), (2, 'NaN')");
     SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%amount%'");
     source.execute(
-        "DELETE FROM t WHERE id = 2; SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots");
+        "DELETE FROM t WHERE id = 2; SELECT pg_terminate_backend(active_pid, 5000) FROM"
+            + " pg_replication_slots");
     source.execute(
         "SELECT pg_drop_replication_slot('%s'), pg_create_logical_replication_slot('%1$s', 'pgoutput')"
             .formatted(name));
@@ -457,7 +489,8 @@ class SubscriptionTest {
     source.execute(
         """
         CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, %s);
-        ALTER PUBLICATION %s SET TABLE t WHERE (id > 1)"""
+        ALTER PUBLICATION %s SET TABLE t WHERE (id > 1)\
+        """
             .formatted(LONG_TEXT, name));
     createSubscription();
     assertChangeArrives("UPDATE t SET id = 2", "TABLE t");
@@ -467,21 +500,92 @@ class SubscriptionTest {
   @ValueSource(
       strings = {
         "ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u",
-        "ALTER TYPE e RENAME VALUE 'a' TO 'x'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'x' TO 'b'"
+        "ALTER TYPE e RENAME VALUE 'a' TO 'x'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e"
+            + " RENAME VALUE 'x' TO 'b'"
       })
   void followsSwappedNames(String sql) throws SQLException {
     source.execute(
-        "CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t AS SELECT 'a'::e AS v, 'b'::e AS w; CREATE TABLE u AS SELECT 'b'::e AS v");
+        "CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t AS SELECT 'a'::e AS v, 'b'::e AS w;"
+            + " CREATE TABLE u AS SELECT 'b'::e AS v");
     createSubscription();
     for (int swapCount = 0; swapCount < 2; swapCount++) {
       assertChangeArrives(sql, "SELECT *, v < 'b' FROM t", "SELECT *, v < 'b' FROM u");
     }
   }
 
+  /** Each statement is a transaction. */
+  static List<String> listHiddenChanges() {
+    String columnSwap =
+        "ALTER TABLE %1$s RENAME a TO x; ALTER TABLE %1$s RENAME b TO a; ALTER TABLE %1$s RENAME x"
+            + " TO b";
+    String swappedInsert = columnSwap + "; INSERT INTO %1$s VALUES (3, 4); " + columnSwap;
+    String labelSwap =
+        "ALTER TYPE e RENAME VALUE 'a' TO 'x'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e"
+            + " RENAME VALUE 'x' TO 'b'";
+    String renamedLabel =
+        "ALTER TYPE e ADD VALUE 'c'; INSERT INTO %s (label) VALUES ('c'); ALTER TYPE e RENAME VALUE"
+            + " 'c' TO 'd'";
+    return List.of(
+        "ALTER TABLE t ADD c int; UPDATE t SET c = 7; ALTER TABLE t DROP c; ALTER TABLE t ADD c"
+            + " int",
+        "ALTER TABLE t ALTER code TYPE bpchar",
+        swappedInsert.formatted("t"),
+        swappedInsert.formatted("parts"),
+        labelSwap + "; UPDATE t SET label = 'a'; " + labelSwap,
+        "ALTER TABLE parts ADD label e; INSERT INTO parts (label) VALUES ('a'); " + labelSwap,
+        renamedLabel.formatted("t") + "; ALTER TYPE e ADD VALUE 'c'",
+        renamedLabel.formatted("texts"),
+        "ALTER TYPE pair ADD ATTRIBUTE y int",
+        "ALTER TYPE tag RENAME VALUE 'red' TO 'blue'");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listHiddenChanges")
+  void followsChangesThatCatalogHides(String statements) throws Exception {
+    source.execute(
+        """
+        CREATE TYPE e AS ENUM ('a', 'b'); CREATE TYPE pair AS (x int);
+        CREATE TYPE tag AS ENUM ('red'); CREATE DOMAIN valid_tag AS tag;
+        CREATE TABLE t (a int, b int, label e, code char(5), id serial PRIMARY KEY); INSERT INTO t VALUES (1, 2, 'a', 'a');
+        CREATE TABLE parts (a int, b int, id int) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF parts DEFAULT;
+        CREATE TABLE texts (label e, pair pair, tags valid_tag[]); INSERT INTO texts VALUES ('a', '(1)', '{red}')\
+        """);
+    convoy.execute(
+        "CREATE SCHEMA " + name + "; CREATE TABLE texts (label text, pair text, tags text)");
+    createSubscription();
+    alterSubscription("DISABLE");
+    source.execute("SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots");
+    for (String sql : statements.split("; ", -1)) {
+      source.execute(sql);
+    }
+    alterSubscription("ENABLE");
+    assertChangeArrives("INSERT INTO t VALUES (5, 6)", "TABLE t", "TABLE parts", "TABLE texts");
+  }
+
+  @Test
+  void copiesFormerlyGeneratedColumn() throws SQLException {
+    source.execute(
+        "CREATE TABLE t (id int, twice int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO t"
+            + " VALUES (1)");
+    createSubscription();
+    assertChangeArrives("ALTER TABLE t ALTER twice DROP EXPRESSION", "TABLE t");
+  }
+
+  @Test
+  void addsOneLabelWithoutCopy() throws SQLException {
+    source.execute("CREATE TYPE e AS ENUM ('a'); CREATE TABLE t AS SELECT 'a'::e AS label");
+    createSubscription();
+    assertChangeArrives("INSERT INTO t VALUES ('a'); ALTER TYPE e ADD VALUE 'b'");
+    assertChangeArrives("INSERT INTO t VALUES ('b')", "TABLE t");
+    assertThat(convoy.queryValue("SELECT copied_row_count FROM convoy.subscriptions"))
+        .isEqualTo("1");
+  }
+
   @Test
   void copiesTableWhosePartitionExistedOnlyInBacklog() throws SQLException {
     source.execute(
-        "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES IN (1)");
+        "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE low PARTITION OF t FOR VALUES"
+            + " IN (1)");
     createSubscription();
     alterSubscription("DISABLE");
     source.execute("CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (1), (2)");
@@ -518,7 +622,8 @@ class SubscriptionTest {
         "host all convoy all trust\nhostssl all reader all scram-sha-256\n");
     source.execute("ALTER SYSTEM SET ssl = on");
     source.execute(
-        "SELECT pg_reload_conf(); CREATE TABLE t AS SELECT 1 AS id; CREATE USER reader REPLICATION PASSWORD 'hunter 2' IN ROLE pg_read_all_data");
+        "SELECT pg_reload_conf(); CREATE TABLE t AS SELECT 1 AS id; CREATE USER reader REPLICATION"
+            + " PASSWORD 'hunter 2' IN ROLE pg_read_all_data");
     String create =
         "CREATE SUBSCRIPTION %s CONNECTION 'postgresql://reader:hunter%%202@localhost:%d/postgres?sslmode=verify-full&sslrootcert=%s/server.crt' PUBLICATION %1$s"
             .formatted(name, server.getPort(), directory);

@@ -1,7 +1,5 @@
 package dev.convoy.parser;
 
-import org.antlr.v4.runtime.Token;
-import java.util.function.Predicate;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
@@ -12,7 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
 
 /**
  * Collects the qualified names of the user's types and functions in one text, and finds where to
@@ -112,7 +112,9 @@ public final class NameQualifier {
     for (ParserRuleContext node : listCalls(parseTree(sql)).reversed()) {
       Term.FunctionCall call = buildCall(node);
       if (call.schema() == null && isOverloaded.test(call.name())) {
-        text.insert(sql.offsetByCodePoints(0, call.offset().index()), Term.FunctionCall.BUILT_IN_SCHEMA + ".");
+        text.insert(
+            sql.offsetByCodePoints(0, call.offset().index()),
+            Term.FunctionCall.BUILT_IN_SCHEMA + ".");
       }
     }
     return text.toString();
@@ -120,7 +122,10 @@ public final class NameQualifier {
 
   private static List<ParserRuleContext> listCalls(ParserRuleContext tree) {
     return QueryScopes.findNodes(tree, ParserRuleContext.class).stream()
-        .filter(node -> node instanceof PostgresParser.FunctionCallContext || node instanceof PostgresParser.SubstringContext)
+        .filter(
+            node ->
+                node instanceof PostgresParser.FunctionCallContext
+                    || node instanceof PostgresParser.SubstringContext)
         .toList();
   }
 
@@ -129,8 +134,12 @@ public final class NameQualifier {
   }
 
   private static void addCallEdits(ParserRuleContext call, CallTarget target, List<Edit> edits) {
-    Token parenthesis = call instanceof PostgresParser.FunctionCallContext function ? function.open().getStart() : call.getToken(PostgresParser.OPEN, 0).getSymbol();
-    edits.add(new Edit(call.getStart().getStartIndex(), parenthesis.getStartIndex(), target.nameSql()));
+    Token parenthesis =
+        call instanceof PostgresParser.FunctionCallContext function
+            ? function.open().getStart()
+            : call.getToken(PostgresParser.OPEN, 0).getSymbol();
+    edits.add(
+        new Edit(call.getStart().getStartIndex(), parenthesis.getStartIndex(), target.nameSql()));
     List<PostgresParser.ExpressionContext> arguments =
         call.getRuleContexts(ParserRuleContext.class).stream()
             .flatMap(list -> list.getRuleContexts(PostgresParser.ExpressionContext.class).stream())

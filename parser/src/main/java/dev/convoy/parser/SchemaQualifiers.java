@@ -1,13 +1,13 @@
 package dev.convoy.parser;
 
-import java.util.Locale;
-import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.parser.syntax.Term;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -23,14 +23,18 @@ final class SchemaQualifiers {
   static final Set<String> BUILT_IN_SCHEMAS = Set.of("pg_catalog", "information_schema");
 
   /** Unless they are quoted, these are syntax in PostgreSQL, and have no overloads. */
-  private static final Set<String> CALL_KEYWORDS = Set.of("coalesce", "nullif", "greatest", "least", "grouping", "normalize");
+  private static final Set<String> CALL_KEYWORDS =
+      Set.of("coalesce", "nullif", "greatest", "least", "grouping", "normalize");
 
   private SchemaQualifiers() {}
 
   /** Returns null if the search path applies to {@code name}. */
   static @Nullable String findFunctionSchema(PostgresParser.FunctionNameContext name) {
     String schema = Lexemes.findName(name.identifier());
-    boolean isBuiltIn = schema == null ? CALL_KEYWORDS.contains(name.getText().toLowerCase(Locale.ROOT)) : BUILT_IN_SCHEMAS.contains(schema);
+    boolean isBuiltIn =
+        schema == null
+            ? CALL_KEYWORDS.contains(name.getText().toLowerCase(Locale.ROOT))
+            : BUILT_IN_SCHEMAS.contains(schema);
     return isBuiltIn ? Term.FunctionCall.BUILT_IN_SCHEMA : schema;
   }
 

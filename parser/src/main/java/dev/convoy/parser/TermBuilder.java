@@ -12,7 +12,6 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -406,8 +405,18 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
     }
     // Without key words it is an ordinary call, which a user's function may overload.
     boolean hasKeywords = arguments.size() > context.expressions().expression().size();
-    return new Term.FunctionCall(Lexemes.getName(context), List.copyOf(arguments), false, false, List.of(), false, null, null,
-      hasKeywords ? Term.FunctionCall.BUILT_IN_SCHEMA : null, List.of(), new Term.TextOffset(context.getStart().getStartIndex()));
+    return new Term.FunctionCall(
+        Lexemes.getName(context),
+        List.copyOf(arguments),
+        false,
+        false,
+        List.of(),
+        false,
+        null,
+        null,
+        hasKeywords ? Term.FunctionCall.BUILT_IN_SCHEMA : null,
+        List.of(),
+        new Term.TextOffset(context.getStart().getStartIndex()));
   }
 
   @Override

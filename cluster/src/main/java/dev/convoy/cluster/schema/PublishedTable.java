@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The definition of a table in a PostgreSQL database, as far as its publications include it.
  *
+ * @param maxAttributeNumber includes the dropped and the unpublished columns
  * @param keyNumbers the numbers of the unique columns that each update and delete names; empty if
  *     there are none
  * @param membership changes if the table leaves and rejoins a publication, or the publication's
@@ -26,6 +27,7 @@ public record PublishedTable(
     String schema,
     String name,
     List<Attribute> attributes,
+    int maxAttributeNumber,
     List<Integer> keyNumbers,
     String membership,
     boolean isPublishedViaRoot,
@@ -35,6 +37,7 @@ public record PublishedTable(
    *
    * @param typeName that of the base type, for a domain
    * @param xmin the transaction that last changed the column's definition
+   * @param typeVersions one for each enum label and composite field, at any depth of the type
    */
   @Tag("PublishedAttribute")
   public record Attribute(
@@ -46,7 +49,8 @@ public record PublishedTable(
       @Nullable String collation,
       @Nullable EnumDefinition enumDefinition,
       boolean isNullable,
-      long xmin) {}
+      long xmin,
+      List<String> typeVersions) {}
 
   /** The enum of a column, or of its elements. Both lists are in sort order. */
   @Tag("PublishedEnum")
@@ -107,8 +111,10 @@ public record PublishedTable(
                         old.collation,
                         old.enumDefinition,
                         old.isNullable,
-                        old.xmin))
+                        old.xmin,
+                        old.typeVersions))
             .toList(),
+        successor.maxAttributeNumber,
         listKeyNames().stream().map(numbers::get).toList(),
         membership,
         isPublishedViaRoot,

@@ -1,10 +1,10 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.expression.Expression;
 import com.google.common.collect.Streams;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.CoercionContext;
@@ -22,12 +22,20 @@ record BuiltInOverloads(BindingContext context) {
    *
    * @param signatures for each candidate, the parameter type of each argument
    */
-  int chooseOverload(String name, List<FunctionDescriptor> candidates, List<List<SqlType>> signatures, List<SqlType> argumentTypes) {
+  int chooseOverload(
+      String name,
+      List<FunctionDescriptor> candidates,
+      List<List<SqlType>> signatures,
+      List<SqlType> argumentTypes) {
     List<String> schemas = context.searchPath.listSearchedSchemas();
-    IntPredicate precedesBuiltIn = index -> schemas.indexOf(candidates.get(index).schema()) < schemas.indexOf(SchemaNames.PG_CATALOG);
+    IntPredicate precedesBuiltIn =
+        index ->
+            schemas.indexOf(candidates.get(index).schema())
+                < schemas.indexOf(SchemaNames.PG_CATALOG);
     List<SqlType> builtIn = findUnregisteredSignature(name, argumentTypes).orElse(null);
     if (builtIn == null) {
-      return FunctionRegistry.chooseOverloadOrBuiltIn(name, signatures, argumentTypes, precedesBuiltIn);
+      return FunctionRegistry.chooseOverloadOrBuiltIn(
+          name, signatures, argumentTypes, precedesBuiltIn);
     }
     if (signatures.stream().noneMatch(signature -> acceptsTypes(signature, argumentTypes))) {
       return -1;
@@ -37,7 +45,10 @@ record BuiltInOverloads(BindingContext context) {
       merged.add(builtIn);
     }
     int index = FunctionRegistry.chooseOverload(name, merged, argumentTypes);
-    return index < signatures.size() && (!merged.get(index).equals(builtIn) || precedesBuiltIn.test(index)) ? index : -1;
+    return index < signatures.size()
+            && (!merged.get(index).equals(builtIn) || precedesBuiltIn.test(index))
+        ? index
+        : -1;
   }
 
   /** Returns the parameters of a system function, or of a cast that is written as a call. */
@@ -52,18 +63,29 @@ record BuiltInOverloads(BindingContext context) {
   }
 
   /**
-   * Raises 0A000 if a user's function accepts {@code arguments}, which have been bound by the special rules of a built-in function, such as an aggregate.
+   * Raises 0A000 if a user's function accepts {@code arguments}, which have been bound by the
+   * special rules of a built-in function, such as an aggregate.
    */
   void rejectOverloads(Term.FunctionCall call, List<Expression> arguments) {
     for (FunctionDescriptor function : FunctionInvocation.listCandidates(context, call)) {
-      if (!call.isStar() && !call.isWithinGroup() && FunctionInvocation.acceptsArguments(function, call)
-          && acceptsTypes(FunctionInvocation.listParameterTypes(function, call), CallBinder.getTypes(arguments))) {
-        throw SqlException.createUnsupported("choosing between pg_catalog.%1$s and %2$s.%1$s for a call without a schema".formatted(call.name(), function.schema()));
+      if (!call.isStar()
+          && !call.isWithinGroup()
+          && FunctionInvocation.acceptsArguments(function, call)
+          && acceptsTypes(
+              FunctionInvocation.listParameterTypes(function, call),
+              CallBinder.getTypes(arguments))) {
+        throw SqlException.createUnsupported(
+            "choosing between pg_catalog.%1$s and %2$s.%1$s for a call without a schema"
+                .formatted(call.name(), function.schema()));
       }
     }
   }
 
   private static boolean acceptsTypes(List<SqlType> parameterTypes, List<SqlType> argumentTypes) {
-    return Streams.zip(argumentTypes.stream(), parameterTypes.stream(), (type, parameter) -> TypeCoercion.canCoerce(type, parameter, CoercionContext.IMPLICIT)).allMatch(Boolean::booleanValue);
+    return Streams.zip(
+            argumentTypes.stream(),
+            parameterTypes.stream(),
+            (type, parameter) -> TypeCoercion.canCoerce(type, parameter, CoercionContext.IMPLICIT))
+        .allMatch(Boolean::booleanValue);
   }
 }

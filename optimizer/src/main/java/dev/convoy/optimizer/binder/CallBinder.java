@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallBinder {
   /** The types whose name, as a function, is a cast. */
-  static final Set<String> CAST_NAMES = Set.of("date", "text", "int2", "int4", "int8", "float4", "float8", "bool", "timestamptz");
+  static final Set<String> CAST_NAMES =
+      Set.of("date", "text", "int2", "int4", "int8", "float4", "float8", "bool", "timestamptz");
 
   private final Scope scope;
   private final BindingContext context;
@@ -119,7 +120,7 @@ final class CallBinder {
         SequenceCalls.isSequenceCall(call)
             ? new SequenceCalls(context).bindArguments(expressions, call)
             : expressions.applyExplicitCollation(call.arguments(), jsonCalls.bindArguments(call));
-    
+
     FunctionInvocation invocation = FunctionInvocation.tryResolve(context, call, arguments);
     Expression result =
         invocation != null
@@ -199,9 +200,7 @@ final class CallBinder {
               ZeroBasedArrays.convertSubscript(context, arguments.getFirst(), arguments.get(1)),
               ZeroBasedArrays.convertSubscript(context, arguments.getFirst(), arguments.get(2))));
     }
-    if (arguments.size() == 1
-        && CAST_NAMES
-            .contains(name)) {
+    if (arguments.size() == 1 && CAST_NAMES.contains(name)) {
       Expression argument = arguments.getFirst();
       // PostgreSQL resolves date($1) to date(timestamptz), and only date('literal') to a cast.
       boolean isInstant =

@@ -176,8 +176,9 @@ final class ExpressionBinder {
     return context.coerce(text, UserTypes.applyCollation(text.type(), name));
   }
 
-  private Expression bindTypeOf(Term.FunctionCall call) { Expression value = new CompositeValues(scope, this).bindPrinted(call.arguments().getFirst());
- new BuiltInOverloads(context).rejectOverloads(call, List.of(value));
+  private Expression bindTypeOf(Term.FunctionCall call) {
+    Expression value = new CompositeValues(scope, this).bindPrinted(call.arguments().getFirst());
+    new BuiltInOverloads(context).rejectOverloads(call, List.of(value));
     return new Constant(SqlType.REGTYPE, (long) new UserTypes(context).getDeclaredOid(value));
   }
 

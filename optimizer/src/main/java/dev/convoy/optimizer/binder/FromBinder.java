@@ -87,7 +87,8 @@ final class FromBinder {
       case FromItem.Table table -> bindNamedRelation(table);
       // A system view also serves as the table function of its name.
       case FromItem.TableFunction function
-          when function.call().arguments().isEmpty() && !function.call().hasUserSchema()
+          when function.call().arguments().isEmpty()
+              && !function.call().hasUserSchema()
               && context.isSystemRelation(
                   new QualifiedName("pg_catalog", function.call().name())) ->
           bindItem(

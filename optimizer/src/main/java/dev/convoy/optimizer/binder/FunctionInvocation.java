@@ -16,7 +16,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.FunctionRegistry;
-import dev.convoy.types.function.SetFunctions;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,7 +69,8 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     List<FunctionDescriptor> candidates = listCandidates(context, call);
     boolean mayBeBuiltIn =
         call.argumentNames().isEmpty()
-            && (!call.hasUserSchema() || (candidates.isEmpty() && context.textNormalizer.isStoredText()));
+            && (!call.hasUserSchema()
+                || (candidates.isEmpty() && context.textNormalizer.isStoredText()));
     if (candidates.isEmpty() && mayBeBuiltIn) {
       return null;
     }
@@ -81,7 +81,8 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
           "an argument name is used more than once in the call of " + call.name());
     }
     if (candidates.isEmpty()
-        && !call.hasUserSchema() && FunctionRegistry.containsFunction(call.name())) {
+        && !call.hasUserSchema()
+        && FunctionRegistry.containsFunction(call.name())) {
       throw SqlException.createUnsupported("a named argument of a built-in function");
     }
     candidates = candidates.stream().filter(function -> acceptsArguments(function, call)).toList();
@@ -108,14 +109,20 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
                       exactMatches, Comparator.comparingLong(FunctionDescriptor::relationId)))
               : exactMatches;
     }
-    List<List<SqlType>> signatures = candidates.stream().map(function -> listParameterTypes(function, call)).toList();
+    List<List<SqlType>> signatures =
+        candidates.stream().map(function -> listParameterTypes(function, call)).toList();
     List<SqlType> types = CallBinder.getTypes(arguments);
     // No built-in function has a parameter of a domain.
-    boolean matchesDomain = exactMatches.stream().flatMap(function -> function.parameters().stream().limit(types.size())).anyMatch(parameter -> parameter.domainId() != null);
+    boolean matchesDomain =
+        exactMatches.stream()
+            .flatMap(function -> function.parameters().stream().limit(types.size()))
+            .anyMatch(parameter -> parameter.domainId() != null);
     int index =
         mayBeBuiltIn && !matchesDomain
-            ? new BuiltInOverloads(context).chooseOverload(call.name(), candidates, signatures, types)
-            : FunctionRegistry.chooseOverload(new QualifiedName(call.schema(), call.name()).toString(), signatures, types);
+            ? new BuiltInOverloads(context)
+                .chooseOverload(call.name(), candidates, signatures, types)
+            : FunctionRegistry.chooseOverload(
+                new QualifiedName(call.schema(), call.name()).toString(), signatures, types);
     if (index < 0) {
       return null;
     }
@@ -164,7 +171,9 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
 
   /** Returns the type of the parameter of each argument of {@code call}. */
   static List<SqlType> listParameterTypes(FunctionDescriptor function, Term.FunctionCall call) {
-    return mapArguments(function, call).stream().map(index -> function.parameters().get(index).type()).toList();
+    return mapArguments(function, call).stream()
+        .map(index -> function.parameters().get(index).type())
+        .toList();
   }
 
   /** Returns the index of the parameter of each argument; -1 for an unknown name. */

@@ -35,7 +35,6 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.Strings;
-import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -262,14 +261,17 @@ public final class IndexBinder {
       return null;
     }
     Term predicate = SqlParser.parseExpression(sql);
-    
+
     if (RowExpressions.containsQuery(predicate)) {
       return sql;
     }
     String normalized =
         context.textNormalizer.makeAbsolute(
             sql, () -> new RowExpressions(context, table).bindTerm(predicate, "index predicate"));
-    List<ObjectReferences.Name> names = ObjectReferences.listNames(normalized).stream().filter(name -> !SchemaNames.isSystemSchema(name.schema())).toList();
+    List<ObjectReferences.Name> names =
+        ObjectReferences.listNames(normalized).stream()
+            .filter(name -> !SchemaNames.isSystemSchema(name.schema()))
+            .toList();
     if (names.stream().anyMatch(ObjectReferences.Name::isFunction)) {
       throw SqlException.createUnsupported("a SQL function in the predicate of an index");
     }
@@ -460,7 +462,8 @@ public final class IndexBinder {
         || Expressions.containsMatch(predicate, IndexBinder::mayReadContext)) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION,
-          "the predicate of an index must not depend on the time, the time zone or a volatile function: "
+          "the predicate of an index must not depend on the time, the time zone or a volatile"
+              + " function: "
               + predicateSql);
     }
   }

@@ -206,7 +206,9 @@ final class JsonCalls {
    * {@code json_each}.
    */
   static Map<String, Term> splitMembers(Term term) {
-    return term instanceof Term.FunctionCall call && !call.hasUserSchema() && MEMBER_FUNCTION.matcher(call.name()).matches()
+    return term instanceof Term.FunctionCall call
+            && !call.hasUserSchema()
+            && MEMBER_FUNCTION.matcher(call.name()).matches()
         ? ImmutableMap.of(
             "key",
             new Term.FunctionCall(

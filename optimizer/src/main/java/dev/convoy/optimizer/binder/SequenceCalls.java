@@ -26,21 +26,28 @@ import java.util.Optional;
 record SequenceCalls(BindingContext context) {
   static boolean isSequenceCall(Term.FunctionCall call) {
     int argumentCount = call.arguments().size();
-    return !call.hasUserSchema() && switch (call.name()) {
-      case "nextval", "currval" -> argumentCount == 1;
-      case "setval" -> argumentCount == 2 || argumentCount == 3;
-      default -> false;
-    };
+    return !call.hasUserSchema()
+        && switch (call.name()) {
+          case "nextval", "currval" -> argumentCount == 1;
+          case "setval" -> argumentCount == 2 || argumentCount == 3;
+          default -> false;
+        };
   }
 
-  List<Expression> bindArguments(ExpressionBinder expressions, Term.FunctionCall call) { List<Term> arguments = call.arguments(); context.hasSequenceCall = true;
+  List<Expression> bindArguments(ExpressionBinder expressions, Term.FunctionCall call) {
+    List<Term> arguments = call.arguments();
+    context.hasSequenceCall = true;
     Expression name =
         findLiteral(arguments.getFirst())
             .<Expression>map(text -> new Constant(SqlType.TEXT, formatName(resolveName(text))))
             .orElseGet(() -> convertToName(expressions.bindTerm(arguments.getFirst())));
-    List<Expression> values = ImmutableLists.concatenate( List.of(name), expressions.bindTerms(arguments.subList(1, arguments.size())));
- if (findLiteral(arguments.getFirst()).isEmpty()) { new BuiltInOverloads(context).rejectOverloads(call, values); }
- return values;
+    List<Expression> values =
+        ImmutableLists.concatenate(
+            List.of(name), expressions.bindTerms(arguments.subList(1, arguments.size())));
+    if (findLiteral(arguments.getFirst()).isEmpty()) {
+      new BuiltInOverloads(context).rejectOverloads(call, values);
+    }
+    return values;
   }
 
   private Expression convertToName(Expression value) {

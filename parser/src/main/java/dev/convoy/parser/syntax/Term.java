@@ -144,7 +144,12 @@ public sealed interface Term {
           false,
           List.of(),
           false,
-          null, null, BUILT_IN_SCHEMA, List.of(), new TextOffset(-1)); }
+          null,
+          null,
+          BUILT_IN_SCHEMA,
+          List.of(),
+          new TextOffset(-1));
+    }
 
     public boolean hasUserSchema() {
       return schema != null && !schema.equals(BUILT_IN_SCHEMA);
@@ -156,7 +161,18 @@ public sealed interface Term {
     }
 
     public FunctionCall withoutSchema() {
-      return new FunctionCall(name, arguments, isStar, isDistinct, orderBy, isWithinGroup, filter, over, null, argumentNames, offset);
+      return new FunctionCall(
+          name,
+          arguments,
+          isStar,
+          isDistinct,
+          orderBy,
+          isWithinGroup,
+          filter,
+          over,
+          null,
+          argumentNames,
+          offset);
     }
   }
 

@@ -197,16 +197,19 @@ final class SchemaTracker {
   }
 
   private static boolean hasFields(PublishedTable table, SourceMessage.Relation relation) {
-    return getFields(table).equals(Set.copyOf(relation.fields()));
+    // Only the order shows that two columns have exchanged names. A partition has its own order.
+    return relation.oid() == table.oid()
+        ? getFields(table).equals(relation.fields())
+        : Set.copyOf(getFields(table)).equals(Set.copyOf(relation.fields()));
   }
 
-  private static Set<SourceMessage.Field> getFields(PublishedTable table) {
+  private static List<SourceMessage.Field> getFields(PublishedTable table) {
     return table.attributes().stream()
         .map(
             attribute ->
                 new SourceMessage.Field(
                     attribute.name(), attribute.typeOid(), attribute.typeModifier()))
-        .collect(Collectors.toSet());
+        .toList();
   }
 
   private void adoptDefinition(long relationId) {
@@ -247,7 +250,7 @@ final class SchemaTracker {
   private PublishedTable getCompatibleDefinition(long relationId) {
     PublishedTable previous = getSource(relationId);
     PublishedTable current = getPublishedTable(observation.tables(), previous);
-    findCopyReason(previous, current)
+    findCopyReason(relationId, previous, current)
         .ifPresent(
             reason -> {
               throw requestCopy(relationId, reason);
@@ -263,19 +266,22 @@ final class SchemaTracker {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "source table "
               + previous.getLabel()
-              + " was dropped or removed from the publication; to continue, run ALTER SUBSCRIPTION ... REFRESH PUBLICATION");
+              + " was dropped or removed from the publication; to continue, run ALTER SUBSCRIPTION"
+              + " ... REFRESH PUBLICATION");
     }
     if (!current.heaps().stream().allMatch(PublishedTable.Heap::isLogged)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "source table "
               + current.getLabel()
-              + " has an unlogged or foreign partition, whose changes are not published; detach it or run ALTER TABLE ... SET LOGGED, and then ALTER SUBSCRIPTION ... ENABLE");
+              + " has an unlogged or foreign partition, whose changes are not published; detach it"
+              + " or run ALTER TABLE ... SET LOGGED, and then ALTER SUBSCRIPTION ... ENABLE");
     }
     return current;
   }
 
-  static Optional<String> findCopyReason(PublishedTable previous, PublishedTable current) {
+  private Optional<String> findCopyReason(
+      long relationId, PublishedTable previous, PublishedTable current) {
     if (!previous.membership().equals(current.membership())) {
       return Optional.of("its publication has changed");
     }
@@ -312,24 +318,9 @@ final class SchemaTracker {
     if (isRewritten && current.isPublishedViaRoot()) {
       return Optional.of("a partition may have been truncated");
     }
-    for (PublishedTable.Attribute attribute : current.attributes()) {
-      PublishedTable.Attribute old = previous.findAttribute(attribute.number()).orElse(null);
-      if (old != null
-          && old.enumDefinition() != null
-          && attribute.enumDefinition() != null
-          && attribute.enumDefinition().hasRenamedLabel(old.enumDefinition())) {
-        return Optional.of("a label of its column " + attribute.name() + " was renamed");
-      }
-      if ((isRewritten && (old == null || old.xmin() != attribute.xmin()))
-          || (old != null
-              && old.typeOid() != attribute.typeOid()
-              && !attribute.typeName().equals("text"))
-          || ((old == null || !old.name().equals(attribute.name()))
-              && previous.listColumnNames().contains(attribute.name()))) {
-        return Optional.of("its column " + attribute.name() + " was rewritten or replaced");
-      }
-    }
-    return Optional.empty();
+    return new ColumnChanges(previous, current)
+        .findCopyReason(
+            isRewritten, attribute -> definitions.isStoredAsText(relationId, attribute));
   }
 
   CopyRequiredException requestCopy(long relationId, String reason) {

@@ -49,7 +49,18 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   /** A column list can name a generated column from version 18 on. */
   private static final String ATTRIBUTES =
       """
-      SELECT root, attnum, attname, atttypid, atttypmod, base.name, collname, NOT attnotnull, a.xmin::text, labels.*
+      SELECT root, attnum, attname, atttypid, atttypmod, base.name, collname, NOT attnotnull, a.xmin::text, labels.*,
+        ARRAY(
+          WITH RECURSIVE nested (oid) AS (
+            SELECT atttypid UNION
+            SELECT unnest(ARRAY[typbasetype, typelem]
+              || ARRAY(SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0)
+              || ARRAY(SELECT rngsubtype FROM pg_range WHERE oid IN (rngtypid, rngmultitypid)))
+            FROM nested JOIN pg_type USING (oid))
+          SELECT concat(e.oid, ':', e.xmin) FROM nested JOIN pg_enum e ON enumtypid = nested.oid UNION ALL
+          SELECT concat(f.attrelid, ':', f.attnum, ':', f.xmin)
+          FROM nested JOIN pg_type USING (oid) JOIN pg_attribute f ON f.attrelid = typrelid AND f.attnum > 0
+          ORDER BY 1)
       FROM (SELECT DISTINCT root, unnest(attnames) AS name FROM published) p
       JOIN pg_attribute a ON attrelid = root AND attname = p.name
       LEFT JOIN pg_collation l ON l.oid = attcollation, LATERAL (
@@ -101,7 +112,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
             WHERE (l.oid = p.root OR l.oid IN (SELECT h.oid FROM heap h WHERE h.root = p.root))
               AND (i.indisreplident OR l.relreplident = 'd') AND NOT i.names @> k.names)
           ORDER BY indisprimary DESC LIMIT 1), '{}'),
-        relkind = 'p' AND root IN (SELECT relid FROM published)
+        relkind = 'p' AND root IN (SELECT relid FROM published), relnatts
       FROM (SELECT root, string_agg(DISTINCT membership, ',') AS membership FROM published GROUP BY 1) p
       JOIN pg_class c ON c.oid = root JOIN pg_namespace n ON n.oid = relnamespace ORDER BY root
       """;
@@ -137,7 +148,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
                             List.of((String[]) row.getArray(12).getArray()),
                             List.of((Long[]) row.getArray(13).getArray())),
                     row.getBoolean(8),
-                    row.getLong(9)));
+                    row.getLong(9),
+                    List.of((String[]) row.getArray(14).getArray())));
     ListMultimap<Long, PublishedTable.Heap> heaps =
         queryByTable(
             HEAPS,
@@ -170,6 +182,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
                       row.getString(2),
                       row.getString(3),
                       List.copyOf(attributes.get(oid)),
+                      row.getInt(7),
                       isKeyPublished ? key : List.of(),
                       row.getString(4),
                       row.getBoolean(6),
@@ -190,7 +203,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   private void requirePublication(String name) {
     List<String> isComplete =
         connection.queryTexts(
-            "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE pubname = ?",
+            "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE"
+                + " pubname = ?",
             name);
     if (isComplete.isEmpty()) {
       throw new SqlException(
@@ -204,7 +218,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
           SqlState.FEATURE_NOT_SUPPORTED,
           "publication \""
               + name
-              + "\" omits some kinds of changes; set its option publish to 'insert, update, delete, truncate'");
+              + "\" omits some kinds of changes; set its option publish to 'insert, update, delete,"
+              + " truncate'");
     }
   }
 
@@ -231,19 +246,19 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
     return connection
         .queryTexts(
             """
-        WITH RECURSIVE root AS (SELECT unnest(?::int8[])::oid AS oid),
-        tree AS (TABLE root UNION ALL
-          SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree)
-        SELECT coalesce(sum(hashtextextended(version, 0)), 0) FROM (
-          SELECT concat(oid, ':', xmin) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))
-          UNION ALL SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (ARRAY(TABLE tree))
-          UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root))
-          UNION ALL SELECT xmin::text FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE root))
-          UNION ALL SELECT xmin::text FROM pg_publication
-          UNION ALL SELECT xmin::text FROM pg_enum
-          UNION ALL SELECT xmin::text FROM pg_publication_rel
-          UNION ALL SELECT xmin::text FROM pg_publication_namespace) versions (version)
-        """,
+            WITH RECURSIVE root AS (SELECT unnest(?::int8[])::oid AS oid),
+            tree AS (TABLE root UNION ALL
+              SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree)
+            SELECT coalesce(sum(hashtextextended(version, 0)), 0) FROM (
+              SELECT concat(oid, ':', xmin) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))
+              UNION ALL SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (ARRAY(TABLE tree))
+              UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root))
+              UNION ALL SELECT xmin::text FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE root))
+              UNION ALL SELECT xmin::text FROM pg_publication
+              UNION ALL SELECT xmin::text FROM pg_enum
+              UNION ALL SELECT xmin::text FROM pg_publication_rel
+              UNION ALL SELECT xmin::text FROM pg_publication_namespace) versions (version)
+            """,
             (Object) tables.stream().mapToLong(PublishedTable::oid).toArray())
         .getFirst();
   }
@@ -269,7 +284,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   List<String> listOmittedColumns(PublishedTable table) {
     return connection
         .queryTexts(
-            "SELECT attname FROM pg_attribute WHERE attrelid = ? AND attgenerated <> '' AND NOT attisdropped",
+            "SELECT attname FROM pg_attribute WHERE attrelid = ? AND attgenerated <> '' AND NOT"
+                + " attisdropped",
             table.oid())
         .stream()
         .filter(name -> !table.listColumnNames().contains(name))

@@ -174,11 +174,14 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
           .map(PublishedTable.Attribute::enumDefinition)
           .filter(
               definition ->
-                  !definition.equals(old.enumDefinition())
-                      && !findType(getTable(relationId), old).equals(Optional.of(SqlType.TEXT)))
+                  !definition.equals(old.enumDefinition()) && !isStoredAsText(relationId, old))
           .ifPresent(
               definition -> new EnumWriter(session, definition).writeEnum(old.enumDefinition()));
     }
+  }
+
+  boolean isStoredAsText(long relationId, PublishedTable.Attribute attribute) {
+    return findType(getTable(relationId), attribute).equals(Optional.of(SqlType.TEXT));
   }
 
   void dropNotNull(long relationId, String columnName) {

@@ -10,7 +10,8 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
- * Prepares definitions for printing. In a stored text, a call without a schema is built in. In a statement, a user's overload could take it.
+ * Prepares definitions for printing. In a stored text, a call without a schema is built in. In a
+ * statement, a user's overload could take it.
  */
 final class BuiltInCalls {
   private static final Pattern UNQUALIFIED_WORD = Pattern.compile("(?<![.\\w])\\w+");
@@ -24,7 +25,14 @@ final class BuiltInCalls {
   }
 
   private static String qualifyCalls(String sql, Predicate<String> isOverloaded) {
-    boolean needsParsing = UNQUALIFIED_WORD.matcher(sql).results().anyMatch(word -> isOverloaded.test(word.group().toLowerCase(Locale.ROOT)));
-    return needsParsing ? StoredViews.tryBinding(() -> NameQualifier.qualifyBuiltInCalls(sql, isOverloaded)).orElse(sql) : sql;
+    boolean needsParsing =
+        UNQUALIFIED_WORD
+            .matcher(sql)
+            .results()
+            .anyMatch(word -> isOverloaded.test(word.group().toLowerCase(Locale.ROOT)));
+    return needsParsing
+        ? StoredViews.tryBinding(() -> NameQualifier.qualifyBuiltInCalls(sql, isOverloaded))
+            .orElse(sql)
+        : sql;
   }
 }

@@ -168,7 +168,8 @@ sealed interface CatalogRelation {
             catalog.listMembers(ObjectKind.NO_SCHEMA).stream().map(RelationDescriptor::name),
             Stream.of(catalog.resolveSchema(QualifiedName.TEMPORARY_SCHEMA)))
         .flatMap(schema -> catalog.listMembers(schema).stream())
-        .sorted(Comparator.comparingLong(RelationDescriptor::relationId)).map(BuiltInCalls.createQualifier(catalog)::rewriteObject)
+        .sorted(Comparator.comparingLong(RelationDescriptor::relationId))
+        .map(BuiltInCalls.createQualifier(catalog)::rewriteObject)
         .forEachOrdered(
             relation ->
                 addUserRelation(
@@ -210,7 +211,10 @@ sealed interface CatalogRelation {
           relations.add(new Sequence(oid, schema, sequence));
       case RelationDescriptor.View view -> relations.add(new View(oid, schema, view));
       case RelationDescriptor.Table stored -> {
-        List<IndexDescriptor> indexes = catalog.getIndexes(stored.descriptor().tableId()).stream().map(BuiltInCalls.createQualifier(catalog)::rewriteIndex).toList();
+        List<IndexDescriptor> indexes =
+            catalog.getIndexes(stored.descriptor().tableId()).stream()
+                .map(BuiltInCalls.createQualifier(catalog)::rewriteIndex)
+                .toList();
         boolean hasKey = !stored.descriptor().primaryKey().isEmpty();
         Table table = new Table(oid, schema, stored, hasKey || !indexes.isEmpty());
         relations.add(table);

@@ -1,6 +1,5 @@
 package dev.convoy.server.system;
 
-import dev.convoy.plan.catalog.DefinitionRewriter;
 import static dev.convoy.server.system.SchemaFormatter.qualifyName;
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
@@ -14,6 +13,7 @@ import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.DefinitionRewriter;
 import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -37,14 +37,16 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionLister {
   private final SystemContext context;
   private final Catalog catalog;
-  private final StoredViews views; private final DefinitionRewriter qualifier;
+  private final StoredViews views;
+  private final DefinitionRewriter qualifier;
   private final Multiset<QualifiedName> relationNames;
   private final List<Definition> definitions = new ArrayList<>();
 
   DefinitionLister(SystemContext context) {
     this.context = context;
     catalog = context.snapshot().getCatalog();
-    views = context.getStoredViews(); qualifier = BuiltInCalls.createQualifier(catalog);
+    views = context.getStoredViews();
+    qualifier = BuiltInCalls.createQualifier(catalog);
     relationNames =
         CatalogRelation.listAll(context).stream()
             .map(relation -> new QualifiedName(relation.schema().name(), relation.name()))
@@ -57,16 +59,22 @@ final class DefinitionLister {
    */
   List<Definition> listDefinitions() {
     List<RelationDescriptor> objects =
-        views.sortForCreation(
-            Securable.listOwnableObjects(catalog).stream()
-                .sorted(
-                    Comparator.comparing(
-                            (RelationDescriptor object) -> object.findQuery().isPresent())
-                        .thenComparing(RelationDescriptor.Table.class::isInstance)
-                        .thenComparing(
-                            object ->
-                                object.findQuery().isEmpty() && !object.dependencies().isEmpty()))
-                .toList()).stream().map(qualifier::rewriteObject).toList(); objects.forEach(this::addObject);
+        views
+            .sortForCreation(
+                Securable.listOwnableObjects(catalog).stream()
+                    .sorted(
+                        Comparator.comparing(
+                                (RelationDescriptor object) -> object.findQuery().isPresent())
+                            .thenComparing(RelationDescriptor.Table.class::isInstance)
+                            .thenComparing(
+                                object ->
+                                    object.findQuery().isEmpty()
+                                        && !object.dependencies().isEmpty()))
+                    .toList())
+            .stream()
+            .map(qualifier::rewriteObject)
+            .toList();
+    objects.forEach(this::addObject);
     if (context.authorizer().isSuperuser()) {
       new AccessFormatter(context.getAccessCatalog()).formatAll(catalog, this::addDefinition);
     }
@@ -210,7 +218,8 @@ final class DefinitionLister {
                           quoteName(index.storage().name()),
                           SchemaFormatter.formatIndexColumns(
                               table, index, SchemaFormatter::quoteName))
-                  : SchemaFormatter.formatCreateIndex(table, qualifier.rewriteIndex(index), SchemaFormatter::quoteName));
+                  : SchemaFormatter.formatCreateIndex(
+                      table, qualifier.rewriteIndex(index), SchemaFormatter::quoteName));
         }
       }
     }

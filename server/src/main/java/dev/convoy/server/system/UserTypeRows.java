@@ -50,7 +50,8 @@ final class UserTypeRows {
 
   static <T extends RelationDescriptor> List<T> listObjects(Catalog catalog, Class<T> type) {
     return Securable.listOwnableObjects(catalog).stream()
-        .filter(type::isInstance).map(BuiltInCalls.createQualifier(catalog)::rewriteObject)
+        .filter(type::isInstance)
+        .map(BuiltInCalls.createQualifier(catalog)::rewriteObject)
         .map(type::cast)
         .toList();
   }

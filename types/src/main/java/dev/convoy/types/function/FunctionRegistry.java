@@ -1,10 +1,10 @@
 package dev.convoy.types.function;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,29 +68,45 @@ public final class FunctionRegistry {
         .createKernel(signature, constants, context);
   }
 
-  /** Returns the index of the best of {@code candidates}, which are parameter lists. Raises 42883 or 42725. */
-  public static int chooseOverload(String name, List<List<SqlType>> candidates, List<SqlType> argumentTypes) {
+  /**
+   * Returns the index of the best of {@code candidates}, which are parameter lists. Raises 42883 or
+   * 42725.
+   */
+  public static int chooseOverload(
+      String name, List<List<SqlType>> candidates, List<SqlType> argumentTypes) {
     List<Overload> overloads = createOverloads(candidates);
     return overloads.indexOf(FunctionTable.chooseOverload(name, overloads, argumentTypes));
   }
 
   /**
-   * As {@link #chooseOverload}, but returns -1 if a built-in scalar or set-returning function is better.
+   * As {@link #chooseOverload}, but returns -1 if a built-in scalar or set-returning function is
+   * better.
    *
-   * @param precedesBuiltIn whether the candidate at an index hides a built-in function with equal parameters
+   * @param precedesBuiltIn whether the candidate at an index hides a built-in function with equal
+   *     parameters
    */
-  public static int chooseOverloadOrBuiltIn(String name, List<List<SqlType>> candidates, List<SqlType> argumentTypes, IntPredicate precedesBuiltIn) {
+  public static int chooseOverloadOrBuiltIn(
+      String name,
+      List<List<SqlType>> candidates,
+      List<SqlType> argumentTypes,
+      IntPredicate precedesBuiltIn) {
     List<Overload> overloads = createOverloads(candidates);
     FunctionTable table = SetFunctions.containsFunction(name) ? SetFunctions.TABLE : TABLE;
-    Overload best = FunctionTable.chooseOverload(name, table.mergeOverloads(name, overloads, argumentTypes), argumentTypes);
+    Overload best =
+        FunctionTable.chooseOverload(
+            name, table.mergeOverloads(name, overloads, argumentTypes), argumentTypes);
     if (overloads.contains(best)) {
       return overloads.indexOf(best);
     }
-    int index = candidates.indexOf(IntStream.range(0, argumentTypes.size()).mapToObj(best::getParameterType).toList());
+    int index =
+        candidates.indexOf(
+            IntStream.range(0, argumentTypes.size()).mapToObj(best::getParameterType).toList());
     return index >= 0 && precedesBuiltIn.test(index) ? index : -1;
   }
 
   private static List<Overload> createOverloads(List<List<SqlType>> parameterLists) {
-    return parameterLists.stream().map(types -> new Overload(SqlType.UNKNOWN, types, _ -> null)).toList();
+    return parameterLists.stream()
+        .map(types -> new Overload(SqlType.UNKNOWN, types, _ -> null))
+        .toList();
   }
 }
