@@ -138,9 +138,11 @@ final class LockClient {
         .thenApply(finished -> finished.stream().map(TransactionId::epoch).toList());
   }
 
-  boolean hasEpochEnded(long epoch) {
-    return !Futures.await(metadata.findFinished(Set.of(createEpochProbe(epoch)), Set.of()))
-        .isEmpty();
+  /** Asks the metadata leader whether {@code epoch} has ended. */
+  CompletableFuture<Boolean> hasEpochEnded(long epoch) {
+    return metadata
+        .findFinished(Set.of(createEpochProbe(epoch)), Set.of())
+        .thenApply(finished -> !finished.isEmpty());
   }
 
   /** No heartbeat declares this transaction finished, so only the end of {@code epoch} does. */

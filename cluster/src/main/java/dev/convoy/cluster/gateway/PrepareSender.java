@@ -202,10 +202,27 @@ final class PrepareSender {
     private void handleResult(CommandResult result, CompletableFuture<ShardReply.Applied> entry) {
       switch (result) {
         case CommandResult.Accepted _ -> request.succeed(() -> listener.recordAcceptance(entry));
-        case CommandResult.Failed failed -> throw failed.toException();
+        case CommandResult.Failed failed -> reportRejection(failed.toException());
         case CommandResult.Conflict _ -> throw SqlException.createConcurrentUpdate(null);
         case CommandResult.Blocked blocked -> retryLater(blocked);
       }
+    }
+
+    /**
+     * Once the epoch has ended, a shard discards the transaction's earlier writes, and checks later
+     * ones without them. {@code rejection} may then name a key that the transaction has deleted.
+     */
+    private void reportRejection(SqlException rejection) {
+      long epoch = transaction.epoch();
+      var _ =
+          gateway
+              .getLockClient()
+              .hasEpochEnded(epoch)
+              .thenAccept(
+                  hasEnded ->
+                      request.fail(
+                          hasEnded ? gateway.getLease().handleEndedEpoch(epoch) : rejection))
+              .whenComplete((_, cause) -> failIfPresent(cause));
     }
 
     private void retryLater(CommandResult.Blocked blocked) {

@@ -185,7 +185,7 @@ final class TransactionReads {
   /** If the end of the epoch has released the transaction's locks, that is the cause to report. */
   private SqlException createStaleReadFailure(RelationDescriptor.Table table) {
     long epoch = context.getParticipants().getTransaction().epoch();
-    if (gateway.getLockClient().hasEpochEnded(epoch)) {
+    if (Futures.await(gateway.getLockClient().hasEpochEnded(epoch))) {
       return gateway.getLease().handleEndedEpoch(epoch);
     }
     return SqlException.createConflict(
