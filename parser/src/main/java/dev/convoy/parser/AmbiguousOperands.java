@@ -25,7 +25,7 @@ public final class AmbiguousOperands {
               throw SqlException.createUnsupported(
                   operand instanceof CastContext
                       ? "a multidimensional array type, or a subscript of a cast without"
-                            + " parentheses,"
+                          + " parentheses,"
                       : "an operator with ANY or ALL after BETWEEN or LIKE without parentheses");
             });
   }
