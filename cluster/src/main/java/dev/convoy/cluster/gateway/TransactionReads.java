@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.RelationDescriptor;
