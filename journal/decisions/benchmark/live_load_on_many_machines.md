@@ -52,3 +52,12 @@ The first run had a quarter of the machines and a fortieth of the rows. It leave
 
 The target itself is the smallest cluster that answers them: 192 data nodes, 5 metadata nodes and one driver, with further machines only during the load.
 The commands first ran on 29 local processes, and the size on one replica (`--one-in 64`).
+
+## The load at full size (092de000)
+
+192 `COPY` connections from 12 machines loaded 2.1 TB with both indexes into 197 nodes in three zones. At the last check, 27 minutes after the start, ten of the twelve clients had finished without a retry.
+The other two each had four chunks left, and two data machines had been lost, for an unknown reason: their host may have reclaimed them, or their memory may have run out.
+The cluster was then released for inactivity, before any result of the live load was copied. **All three questions remain open.**
+
+The load showed one limit. The data nodes were 37% busy on average, while 169 of 191 sampled statements waited for prepares. One shard's leader had no idle time, with 20% steal time, and is the likely cause.
+Each chunk writes to every shard, so the slowest leader sets the rate, and it kept its leadership. Batches of the live load also write to nearly every shard.
