@@ -14,10 +14,13 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
 
   public static final ClusterVersion V4 = new ClusterVersion(4);
 
+  /** The formats and rules of release 0.3.1. */
+  public static final ClusterVersion V5 = new ClusterVersion(5);
+
   /** The lowest version at which this build serves. It only replays the entries of lower ones. */
   public static final ClusterVersion MIN_SUPPORTED = V4;
 
-  public static final ClusterVersion LATEST = V4;
+  public static final ClusterVersion LATEST = V5;
 
   public boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
