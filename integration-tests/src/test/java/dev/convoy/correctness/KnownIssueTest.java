@@ -3,6 +3,7 @@ package dev.convoy.correctness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,10 +58,9 @@ final class KnownIssueTest {
 
   private static void assertDocumented(Path file) throws IOException {
     String bugId = file.getFileName().toString().replaceFirst("_.*", "");
-    assertThat(
-            Files.readString(Path.of("../README.md"))
-                + Files.readString(Path.of("../docs/known-issues.md")))
-        .contains("_" + bugId + ".md)");
+    if (!Files.readString(Path.of("../docs/known-issues.md")).contains("_" + bugId + ".md)")) {
+      KnownIssues.assertDocumented(bugId);
+    }
   }
 
   private static List<Path> listFiles(String suffix) throws IOException {
