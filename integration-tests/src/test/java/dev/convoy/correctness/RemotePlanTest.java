@@ -109,6 +109,56 @@ class RemotePlanTest {
     }
   }
 
+  @Test
+  void callsTheOverloadInTheSchemaOfTheRole() throws SQLException {
+    try (SqlClient client = createTable("overloaded")) {
+      client.execute(
+          """
+          CREATE ROLE pricing; CREATE SCHEMA pricing AUTHORIZATION pricing;
+          GRANT SELECT ON overloaded TO pricing; SET ROLE pricing;
+          CREATE FUNCTION pricing.floor(integer) RETURNS integer LANGUAGE sql RETURN $1 / 10 * 10""");
+      for (int run = 0; run < 5; run++) {
+        assertThat(
+                client.queryValue(
+                    "SELECT floor(a.id) FROM overloaded a JOIN overloaded b ON a.k = b.id WHERE a.id = 47"))
+            .isEqualTo("40");
+      }
+    }
+  }
+
+  @Test
+  void inlinesTheLatestBodyOfAnIndirectlyCalledFunction() throws SQLException {
+    try (SqlClient client = createTable("taxed")) {
+      String define = "CREATE OR REPLACE FUNCTION get_tax() RETURNS integer LANGUAGE sql RETURN ";
+      client.execute(define + 0);
+      client.execute(
+          """
+          CREATE FUNCTION add_tax(integer) RETURNS integer LANGUAGE sql RETURN $1 + get_tax();
+          CREATE VIEW gross AS SELECT id, k, add_tax(id) AS amount FROM taxed""");
+      for (int tax = 0; tax < 5; tax++) {
+        client.execute(define + tax);
+        for (int run = 0; run < 2; run++) {
+          assertThat(
+                  client.queryValue("SELECT max(amount) FROM gross a JOIN taxed b ON a.k = b.id"))
+              .isEqualTo(Integer.toString(99 + tax));
+        }
+      }
+    }
+  }
+
+  @Test
+  void ignoresAnUnreadErrorOfAStreamedVolatileQuery() throws SQLException {
+    try (SqlClient client = createTable("streamed")) {
+      String sql =
+          """
+          SELECT n, random() < 2, (SELECT count(*) FROM streamed WHERE k > 50 AND id = 9 / (500000 - n))
+          FROM generate_series(1, 500000) n""";
+      for (int run = 0; run < 3; run++) {
+        assertThat(client.queryRows(sql)).hasSize(500_000);
+      }
+    }
+  }
+
   private static int countRoundTrips(SqlClient client, String sql) throws SQLException {
     client.execute("SET convoy.enable_cache = off");
     assertThat(client.queryValue(sql)).isEqualTo("90");

@@ -129,6 +129,12 @@ final class BindingContext {
   /** The innermost view that is being expanded. */
   @Nullable ViewDescriptor enclosingView;
 
+  /**
+   * The view with whose owner's privileges and policies relations are read, or null for the
+   * statement's role. It differs from {@link #enclosingView} in the condition of a policy.
+   */
+  @Nullable ViewDescriptor readingView;
+
   /** The user's functions that are being inlined, the innermost last. */
   final List<FunctionDescriptor> enclosingFunctions = new ArrayList<>();
 
@@ -139,9 +145,6 @@ final class BindingContext {
 
   /** The declarations of the columns and casts that have a domain, by identity. */
   final IdentityHashMap<Expression, ColumnDescriptor> domainValues = new IdentityHashMap<>(0);
-
-  /** The materialized view that is being refreshed. Its owner is the caller of all functions. */
-  @Nullable ViewDescriptor refreshedView;
 
   private int queryDepth;
   private int queryCount;
@@ -166,7 +169,7 @@ final class BindingContext {
 
   void recordUse(RelationDescriptor.TypeOrFunction object) {
     if (!textNormalizer.isStoredText() || enclosingView != null) {
-      readListener.handleRead(object.schema(), object.name(), enclosingView);
+      readListener.handleRead(object.schema(), object.name(), readingView);
     }
     if (viewDependencies != null) {
       viewDependencies.addObject(object);

@@ -22,8 +22,7 @@ final class ColumnReads {
   /** Returns what the query must read in place of {@code bound}, the table or view {@code name}. */
   Relation trackRelation(QualifiedName name, Relation bound) {
     IntConsumer listener =
-        context.readListener.findColumnListener(
-            name.getSchema(), name.name(), context.enclosingView);
+        context.readListener.findColumnListener(name.getSchema(), name.name(), context.readingView);
     if (listener == null) {
       return bound;
     }

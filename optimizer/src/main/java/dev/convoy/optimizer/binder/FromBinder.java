@@ -267,7 +267,7 @@ final class FromBinder {
   }
 
   private void addDependency(String schema, String name) {
-    context.readListener.handleRead(schema, name, context.enclosingView);
+    context.readListener.handleRead(schema, name, context.readingView);
     context.dependencies.add(new QualifiedName(schema, name));
   }
 

@@ -314,7 +314,7 @@ record FunctionInliner(Scope scope) {
         : select.items().getFirst().term();
   }
 
-  /** A body has the privileges and policies of the session's role, also when a view calls it. */
+  /** A body has the privileges and policies of the statement's role, also below a view. */
   private <T> T bindBody(FunctionInvocation call, Function<Scope, T> binding) {
     BindingContext context = scope.context();
     FunctionDescriptor function = call.function();
@@ -325,7 +325,7 @@ record FunctionInliner(Scope scope) {
     }
     SearchPath outerPath = context.searchPath;
     ViewDescriptor outerView = context.enclosingView;
-    ViewDescriptor refreshedView = context.refreshedView;
+    ViewDescriptor outerReadingView = context.readingView;
     List<String> schemas =
         Stream.concat(
                 function.body().hasFixedPath() ? Stream.of() : outerPath.schemas().stream(),
@@ -333,17 +333,8 @@ record FunctionInliner(Scope scope) {
             .distinct()
             .toList();
     context.searchPath = new SearchPath(schemas);
-    context.enclosingView =
-        refreshedView == null
-            ? null
-            : new ViewDescriptor(
-                refreshedView.schema(),
-                refreshedView.name(),
-                List.of(),
-                "",
-                schemas,
-                List.of(),
-                false);
+    context.enclosingView = null;
+    context.readingView = null;
     context.enclosingFunctions.add(function);
     T result =
         context.bindNested(
@@ -357,6 +348,7 @@ record FunctionInliner(Scope scope) {
                                     Scope.createFunctionBody(context, call.arguments())))));
     context.enclosingFunctions.removeLast();
     context.enclosingView = outerView;
+    context.readingView = outerReadingView;
     context.searchPath = outerPath;
     return result;
   }

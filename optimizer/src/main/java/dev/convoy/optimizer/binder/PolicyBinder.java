@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ final class PolicyBinder {
     policies =
         context
             .policies
-            .findPolicies(table.schema(), table.name(), context.enclosingView)
+            .findPolicies(table.schema(), table.name(), context.readingView)
             .orElse(null);
   }
 
@@ -131,35 +130,15 @@ final class PolicyBinder {
     }
     ViewDescriptor outerView = context.enclosingView;
     ViewDependencies dependencies = context.viewDependencies;
-    ReadListener listener = context.readListener;
-    PolicyProvider provider = context.policies;
     context.enclosingView = null;
     context.viewDependencies = null;
-    context.readListener =
-        new ReadListener() {
-          @Override
-          public void handleRead(String schema, String name, @Nullable ViewDescriptor view) {
-            listener.handleRead(schema, name, view == null ? outerView : view);
-          }
-
-          @Override
-          public @Nullable IntConsumer findColumnListener(
-              String schema, String name, @Nullable ViewDescriptor view) {
-            return listener.findColumnListener(schema, name, view == null ? outerView : view);
-          }
-        };
     // A policy needs no privilege on the columns of its own row.
     List<Column> unusedColumns =
         expressions.row().stream().filter(column -> !context.usedColumns.contains(column)).toList();
-    context.policies =
-        (schema, name, view) ->
-            provider.findPolicies(schema, name, view == null ? outerView : view);
     Expression condition = context.textNormalizer.bindOtherText(() -> expressions.bindPolicy(sql));
     unusedColumns.forEach(context.usedColumns::remove);
     context.enclosingView = outerView;
     context.viewDependencies = dependencies;
-    context.readListener = listener;
-    context.policies = provider;
     context.expandedPolicies.remove(table.tableId() + " " + sql);
     return condition;
   }

@@ -29,13 +29,13 @@ final class ViewBinder {
   /** Returns the columns that the query of {@code view} has now. */
   static Relation bindStoredText(BindingContext context, ViewDescriptor view) {
     ViewDescriptor outerView = context.enclosingView;
+    ViewDescriptor outerReadingView = context.readingView;
     context.enclosingView = view;
-    if (outerView == null && context.catalog.findView(view.schema(), view.name()).isEmpty()) {
-      context.refreshedView = view;
-    }
+    context.readingView = view;
     Relation relation =
         context.textNormalizer.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
     context.enclosingView = outerView;
+    context.readingView = outerReadingView;
     return view.isSecurityBarrier()
         ? relation.withPlan(Limit.createBarrier(relation.plan()))
         : relation;

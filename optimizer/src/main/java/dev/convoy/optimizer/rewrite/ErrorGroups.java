@@ -83,8 +83,14 @@ final class ErrorGroups {
     }
     calls.forEach(call -> errors.put(call.output(), mergeErrors(callErrors)));
     calls.addAll(errorCalls.values());
-    return ErrorRelation.create(
-        Plans.createAggregate(rows.build(), keys, List.copyOf(calls)), errors, rowError, context);
+    return spreadKeyErrors(
+        ErrorRelation.create(
+            Plans.createAggregate(rows.build(), keys, List.copyOf(calls)),
+            errors,
+            rowError,
+            context),
+        aggregate.keys(),
+        aggregate.aggregates().stream().map(AggregateCall::output).toList());
   }
 
   /** An error of one row is an error of the results of its whole partition. */
@@ -107,11 +113,14 @@ final class ErrorGroups {
       List<Column> arguments = guardOverflow(call.arguments(), window);
       calls.add(new WindowCall(call.output(), call.name(), arguments, call.filter(), call.frame()));
     }
-    return ErrorRelation.create(
-        new Window(appendPartitionErrors(keys), keys, window.order(), calls),
-        errors,
-        input.rowError(),
-        context);
+    return spreadKeyErrors(
+        ErrorRelation.create(
+            new Window(appendPartitionErrors(keys), keys, window.order(), calls),
+            errors,
+            input.rowError(),
+            context),
+        window.partitionKeys(),
+        window.calls().stream().map(WindowCall::output).toList());
   }
 
   ErrorRelation rewriteSort(Sort sort) {
@@ -149,10 +158,41 @@ final class ErrorGroups {
     Expression error =
         mergeErrors(input.rowError(), addErrorKey(keys), input.getOrderError(top.order()));
     List<SortKey> order = sortErrorsFirst(error, top.order());
-    return failColumns(
-        new TopNPerKey(rows.build(), keys, order, top.count(), top.isPartial()),
-        top.getOutputColumns().stream().filter(column -> !keys.contains(column)).toList(),
-        error);
+    List<Column> columns =
+        top.getOutputColumns().stream().filter(column -> !keys.contains(column)).toList();
+    return spreadKeyErrors(
+        failColumns(
+            new TopNPerKey(rows.build(), keys, order, top.count(), top.isPartial()),
+            columns,
+            error),
+        top.keys(),
+        columns);
+  }
+
+  /**
+   * A row with a failed key could belong to any group that agrees with it in the {@code keys} that
+   * cannot fail. Adds its error to the {@code results} of all those groups of {@code output}.
+   */
+  private ErrorRelation spreadKeyErrors(
+      ErrorRelation output, List<Column> keys, List<Column> results) {
+    Expression keyError = output.getFirstError(keys);
+    if (keyError.equals(NO_ERROR) || results.isEmpty()) {
+      return output;
+    }
+    Projection groups = context.createProjection(output.plan());
+    AggregateCall call = context.createAggregate("min", groups.addColumn("error", keyError));
+    PlanNode plan =
+        new Window(
+            groups.build(),
+            keys.stream().filter(key -> !output.valueErrors().containsKey(key)).toList(),
+            List.of(),
+            List.of(createPartitionCall(call)));
+    return ErrorRelation.create(
+        plan, output.addError(results, call.output()), output.rowError(), context);
+  }
+
+  private static WindowCall createPartitionCall(AggregateCall call) {
+    return new WindowCall(call.output(), call.name(), call.arguments(), null, WindowFrame.DEFAULT);
   }
 
   /**
@@ -220,12 +260,7 @@ final class ErrorGroups {
 
   private PlanNode appendPartitionErrors(List<Column> keys) {
     List<WindowCall> calls =
-        errorCalls.values().stream()
-            .map(
-                call ->
-                    new WindowCall(
-                        call.output(), call.name(), call.arguments(), null, WindowFrame.DEFAULT))
-            .toList();
+        errorCalls.values().stream().map(ErrorGroups::createPartitionCall).toList();
     return calls.isEmpty() ? rows.build() : new Window(rows.build(), keys, List.of(), calls);
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.access.Role;
-import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -25,7 +24,7 @@ public final class SessionActivity {
   private final int processId;
   private final int secretKey;
   private final Role loginRole;
-  private volatile Settings settings = Settings.DEFAULTS;
+  private volatile Role statementRole;
   private final String temporarySchema;
   private final String clientAddress;
   private final QueryLog queryLog;
@@ -55,6 +54,7 @@ public final class SessionActivity {
     this.processId = processId;
     this.secretKey = secretKey;
     this.loginRole = loginRole;
+    statementRole = loginRole;
     this.temporarySchema = temporarySchema;
     this.clientAddress = clientAddress;
     this.queryLog = queryLog;
@@ -106,13 +106,13 @@ public final class SessionActivity {
     return loginRole;
   }
 
-  /** Returns the settings of the latest statement that took a snapshot. */
-  public Settings getSettings() {
-    return settings;
+  /** Returns the role as which the latest statement that took a snapshot runs. */
+  public Role getStatementRole() {
+    return statementRole;
   }
 
-  public void setSettings(Settings settings) {
-    this.settings = settings;
+  public void setStatementRole(Role role) {
+    statementRole = role;
   }
 
   public String getTemporarySchema() {

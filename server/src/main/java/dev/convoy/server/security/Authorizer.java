@@ -94,6 +94,10 @@ public final class Authorizer {
     return new Authorizer(latest, null, role, isSuperuserSession);
   }
 
+  public Role getRole() {
+    return role;
+  }
+
   public String getRoleName() {
     return role.name();
   }
@@ -107,7 +111,20 @@ public final class Authorizer {
    * owner in the snapshot, and that of its newest owner if that is another role.
    */
   public List<Authorizer> forViewOwners(ViewDescriptor view) {
-    return getLists(Securable.ofRelation(view.schema(), view.name())).stream()
+    return forOwners(Securable.ofRelation(view.schema(), view.name()));
+  }
+
+  /** Raises 40001 if the owner of {@code object} has changed since the snapshot. */
+  public Authorizer forOwner(Securable object) {
+    List<Authorizer> owners = forOwners(object);
+    if (owners.size() > 1) {
+      throw CatalogContents.createConcurrentChangeFailure(object.name());
+    }
+    return owners.getFirst();
+  }
+
+  private List<Authorizer> forOwners(Securable object) {
+    return getLists(object).stream()
         .map(AccessControlList::ownerName)
         .distinct()
         .map(

@@ -46,7 +46,6 @@ record StatementContexts(
               snapshot,
               activity.getLoginRole(),
               transactions.getSettings());
-      activity.setSettings(transactions.getSettings());
       if (snapshotId != 0 && !authorizer.isSuperuser()) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
@@ -97,7 +96,7 @@ record StatementContexts(
             client,
             transactions.getTemporaryTables(),
             transactions.getSequences());
-    context.sequences().startStatement(context);
+    context.activate();
     return context;
   }
 

@@ -164,22 +164,27 @@ public final class PlanningService implements AutoCloseable {
             request.searchPath(),
             request.evaluation(),
             reads);
+    BindingDigest binding =
+        BindingDigest.compute(query, environment.settings().shardCount())
+            .orElseThrow(() -> createRefusal("its bound plan is too large"));
+    BoundQuery prepared = ErrorConfirmation.prepareQuery(query, request.evaluation());
     PlanCache.Entry entry =
         plans.getPlan(
-            query.plan(),
+            prepared.plan(),
             catalog,
             environment,
             plan ->
                 plans.searchPlan(
                     new Optimizer(
                         plan,
-                        new IdAllocator(query.ids().getNextId()),
+                        new IdAllocator(prepared.ids().getNextId()),
                         catalog,
                         environment.settings(),
                         request.evaluation()),
                     environment));
     byte[] bytes =
-        RecordCodec.encodeSharing(RemotePlan.create(query, reads, current.catalog(), entry));
+        RecordCodec.encodeSharing(
+            RemotePlan.create(query, reads, current.catalog(), entry).appendDigest(binding));
     if (bytes.length > MAX_REPLY_BYTES) {
       throw createRefusal("its plan has " + bytes.length + " bytes");
     }

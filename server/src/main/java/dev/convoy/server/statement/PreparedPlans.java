@@ -263,7 +263,7 @@ public final class PreparedPlans {
       Analysis analysis = analyses.getIfPresent(textKey);
       if (analysis == null) {
         Set<RemotePlan.RelationRead> reads = new HashSet<>();
-        SessionInputs inputs = createInputs(textKey);
+        SessionInputs inputs = new SessionInputs(mapClockValues(textKey));
         Optional<List<ParameterUses.Parameter>> uses =
             tryPlanning(
                 () -> {
@@ -340,7 +340,7 @@ public final class PreparedPlans {
       Optional<CachedPlan> cached = plans.getIfPresent(key);
       if (cached == null
           || (cached.isPresent() && !cached.get().isValidFor(context.snapshot().getCatalog()))) {
-        cached = tryPlanning(() -> createPlan(key)).map(CachedPlan::new);
+        cached = tryPlanning(() -> createPlan(key, analysis)).map(CachedPlan::new);
         plans.put(key, cached);
       }
       return cached.map(
@@ -353,13 +353,13 @@ public final class PreparedPlans {
       return textKey.environment().falseStatistics().applyTo(context.getCatalog());
     }
 
-    private SessionInputs createInputs(Key key) {
+    private Map<String, Expression> mapClockValues(Key key) {
       Map<String, Expression> valuesByFunction = new HashMap<>();
       clockFunctions.forEach(
           name ->
               valuesByFunction.put(
                   name, key.parameters().get(parameterCount + valuesByFunction.size())));
-      return new SessionInputs(valuesByFunction);
+      return valuesByFunction;
     }
 
     /** An input that {@code key} lacks becomes a placeholder. */
@@ -386,9 +386,16 @@ public final class PreparedPlans {
       return new BoundQuery(plan, query.columnNames(), query.declaredTypes(), query.ids());
     }
 
-    private Optional<RemotePlan> createPlan(Key key) {
+    private Optional<RemotePlan> createPlan(Key key, Analysis analysis) {
       Set<RemotePlan.RelationRead> reads = new LinkedHashSet<>();
-      BoundQuery query = bindQuery(key, createInputs(key), reads);
+      BoundQuery query =
+          ErrorConfirmation.prepareQuery(
+              bindQuery(key, new SessionInputs(mapClockValues(key), analysis.inputs), reads),
+              context.evaluation().withoutClock());
+      if (!analysis.reads.containsAll(reads)) {
+        // The key lacks the policies of the other relations.
+        return Optional.empty();
+      }
       Optimizer optimizer =
           new Optimizer(
               query.plan(),

@@ -63,7 +63,11 @@ public final class QueryRunner {
   /** Runs {@code remote}, and binds {@code query} only if it needs another plan. */
   StatementResult.Rows runSelect(RemotePlan remote, Supplier<BoundQuery> query) {
     AdaptivePlan plan =
-        createAdaptivePlan(remote.entry(), query, getBasis().createEnvironment(context.settings()));
+        createAdaptivePlan(
+            remote.entry(),
+            Suppliers.memoize(
+                () -> ErrorConfirmation.prepareQuery(query.get(), context.evaluation())),
+            getBasis().createEnvironment(context.settings()));
     return createSelectResult(remote.columns(), openWithRetry(plan, query));
   }
 

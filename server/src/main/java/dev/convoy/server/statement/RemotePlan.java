@@ -6,7 +6,6 @@ import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
-import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * {@link PreparedPlans}.
  *
  * @param schemaDigest the plan is valid only for snapshots with this {@linkplain #computeDigest
- *     digest}
- * @param reads the relations whose privileges the coordinator must check
+ *     digest}. In a reply, the {@link BindingDigest} of the planning node follows it.
+ * @param reads the relations that the statement reads
  */
 record RemotePlan(
     String schemaDigest, List<RelationRead> reads, ResultColumns columns, PlanCache.Entry entry) {
@@ -117,25 +116,24 @@ record RemotePlan(
     return new RemotePlan(schemaDigest, reads, columns, newEntry);
   }
 
+  RemotePlan withColumns(ResultColumns newColumns) {
+    return new RemotePlan(schemaDigest, reads, newColumns, entry);
+  }
+
   boolean isValidFor(Catalog catalog) {
     return schemaDigest.equals(computeDigest(reads, catalog));
   }
 
-  void reportReads(ReadListener listener) {
-    reads.forEach(read -> listener.handleRead(read.schema(), read.name(), read.enclosingView()));
+  RemotePlan appendDigest(BindingDigest binding) {
+    return new RemotePlan(schemaDigest + binding.hash(), reads, columns, entry);
   }
 
-  /**
-   * Returns whether the statement's own names denote the same relations under {@code searchPath} as
-   * on the planning node, whose path and catalog may differ.
-   */
-  boolean hasUnambiguousNames(Catalog catalog, SearchPath searchPath) {
-    return reads.stream()
-        .filter(read -> read.enclosingView() == null)
-        .allMatch(
-            read ->
-                searchPath
-                    .findSchema(catalog, new QualifiedName(null, read.name()))
-                    .equals(Optional.of(read.schema())));
+  /** Returns whether this reply was optimized from {@code binding}, with equal indexes. */
+  boolean isReplyFor(BindingDigest binding, Catalog catalog) {
+    return schemaDigest.equals(computeDigest(reads, catalog) + binding.hash());
+  }
+
+  void reportReads(ReadListener listener) {
+    reads.forEach(read -> listener.handleRead(read.schema(), read.name(), read.enclosingView()));
   }
 }

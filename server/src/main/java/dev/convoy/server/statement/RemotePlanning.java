@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -48,13 +49,18 @@ public final class RemotePlanning {
       this.reply = reply;
     }
 
-    /** Waits for the plan. Returns nothing if there is none for the schema of {@code catalog}. */
-    Optional<RemotePlan> awaitPlan(Catalog catalog) {
-
-      return reply
-          .join()
-          .map(encoded -> RecordCodec.decode(encoded.bytes(), RemotePlan.class))
-          .filter(plan -> plan.isValidFor(catalog));
+    /**
+     * Waits for the plan. Returns nothing unless it is one for {@code query}, which the caller has
+     * bound in a snapshot with {@code catalog} and {@code shardCount}.
+     */
+    Optional<RemotePlan> awaitPlan(BoundQuery query, Catalog catalog, int shardCount) {
+      return BindingDigest.compute(query, shardCount)
+          .flatMap(
+              binding ->
+                  reply
+                      .join()
+                      .map(encoded -> RecordCodec.decode(encoded.bytes(), RemotePlan.class))
+                      .filter(plan -> plan.isReplyFor(binding, catalog)));
     }
   }
 

@@ -124,7 +124,13 @@ public record SchemaWriter(StatementContext context) {
     TableDescriptor table = context.transaction().truncateTable(view.descriptor());
     setPopulated(view, table, rows != null);
     if (rows != null) {
-      var _ = new RowWriter(context).insertQuery(table, rows, List.of());
+      StatementContext ownerContext = context.forOwner(view);
+      ownerContext.activate();
+      try {
+        var _ = new RowWriter(ownerContext).insertQuery(table, rows, List.of());
+      } finally {
+        context.activate();
+      }
     }
   }
 

@@ -7,7 +7,6 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
-import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
@@ -69,25 +68,24 @@ public final class SelectRunner {
         && hasSeveralScans(query.get().plan())) {
       pendingPlan = planRequester.get();
     }
-    Catalog catalog = context.snapshot().getCatalog();
-    Optional<RemotePlan> plan =
-        pendingPlan.flatMap(
+    // Binding checks the privileges, and overlaps with the request.
+    BoundQuery bound = query.get();
+    return pendingPlan
+        .flatMap(
             pending -> {
               runner.countPlanningRequest();
               return context
                   .trace()
-                  .measurePhase(Phase.PLANNING, () -> pending.awaitPlan(catalog))
-                  .filter(
-                      remote ->
-                          remote.hasUnambiguousNames(context.getCatalog(), context.getSearchPath())
-                              && RemotePlan.mapPolicies(remote.reads(), context).isEmpty()
-                              && !needsColumnChecks(remote, context));
-            });
-    if (plan.isEmpty()) {
-      return runner.runSelect(query.get());
-    }
-    checkReads(plan.get(), context);
-    return runner.runSelect(plan.get(), query);
+                  .measurePhase(
+                      Phase.PLANNING,
+                      () ->
+                          pending.awaitPlan(
+                              bound,
+                              context.snapshot().getCatalog(),
+                              runner.getBasis().shardCount()));
+            })
+        .map(remote -> runner.runSelect(remote.withColumns(ResultColumns.of(bound)), query))
+        .orElseGet(() -> runner.runSelect(bound));
   }
 
   /** A plan does not record the columns that its statement names. */

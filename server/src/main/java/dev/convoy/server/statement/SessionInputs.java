@@ -13,6 +13,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemFunctions;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -36,12 +37,28 @@ final class SessionInputs implements SqlFunctionProvider {
   private final Map<String, Expression> valuesByFunction;
 
   /** Names of custom settings, or {@link #CURRENT_USER}. */
-  private final List<String> sources = new ArrayList<>();
+  private final List<String> sources;
 
-  private final List<Expression> inputs = new ArrayList<>();
+  private final List<Expression> inputs;
+  private final boolean mayAddInputs;
 
   SessionInputs(Map<String, Expression> valuesByFunction) {
     this.valuesByFunction = valuesByFunction;
+    sources = new ArrayList<>();
+    inputs = new ArrayList<>();
+    mayAddInputs = true;
+  }
+
+  /**
+   * For another binding of the statement in which {@code analyzed} found its inputs. Other
+   * constants make other expressions the largest, so this replaces only those that equal an
+   * analyzed input.
+   */
+  SessionInputs(Map<String, Expression> valuesByFunction, SessionInputs analyzed) {
+    this.valuesByFunction = valuesByFunction;
+    sources = new ArrayList<>(analyzed.sources);
+    inputs = List.copyOf(analyzed.inputs);
+    mayAddInputs = false;
   }
 
   @Override
@@ -137,18 +154,27 @@ final class SessionInputs implements SqlFunctionProvider {
     if (!Expressions.containsMatch(expression, SessionInputs::isSource)) {
       return expression;
     }
-    boolean isInput =
-        !Expressions.isVolatile(expression)
-            && !Expressions.containsMatch(
-                expression,
-                node ->
-                    node instanceof Column
-                        || (Placeholders.isPlaceholder(node) && !isSource(node)));
-    return isInput
-        ? replacer.apply(addIfAbsent(inputs, expression), expression.type())
-        : expression.withOperands(
-            expression.getOperands().stream()
-                .map(operand -> replaceInExpression(operand, replacer))
-                .toList());
+    if (mayAddInputs && isInput(expression)) {
+      var _ = addIfAbsent(inputs, expression);
+    }
+    int index = inputs.indexOf(expression);
+    if (index >= 0) {
+      return replacer.apply(index, expression.type());
+    }
+    if (isSource(expression)) {
+      throw SqlException.createUnsupported("reusing a plan whose inputs depend on a parameter");
+    }
+    return expression.withOperands(
+        expression.getOperands().stream()
+            .map(operand -> replaceInExpression(operand, replacer))
+            .toList());
+  }
+
+  private static boolean isInput(Expression expression) {
+    return !Expressions.isVolatile(expression)
+        && !Expressions.containsMatch(
+            expression,
+            node ->
+                node instanceof Column || (Placeholders.isPlaceholder(node) && !isSource(node)));
   }
 }

@@ -11,6 +11,7 @@ import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.StoredViews;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -22,6 +23,7 @@ import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.local.ResidentTables;
 import dev.convoy.server.security.Authorizer;
+import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemCatalog;
@@ -102,7 +104,58 @@ public record StatementContext(
       Statement.Bindable statement,
       List<Constant> parameters,
       Set<CatalogContents.Name> readNames) {
+    if (statement instanceof Statement.Refresh refresh && refresh.withData()) {
+      return bindRefresh(refresh, readNames);
+    }
+    BoundStatement bound = bindReads(statement, parameters, readNames);
+    checkChanges(statement, parameters, bound);
+    return bound;
+  }
 
+  /** The session's role resolves the name and must own the view. The query is the owner's. */
+  private BoundStatement bindRefresh(
+      Statement.Refresh refresh, Set<CatalogContents.Name> readNames) {
+    RelationDescriptor.Table view =
+        ((BoundStatement.Refresh)
+                bindStatement(
+                    new Statement.Refresh(refresh.name(), false, false), List.of(), readNames))
+            .object();
+    return forOwner(view)
+        .bindReads(
+            new Statement.Refresh(
+                new QualifiedName(view.schema(), view.name()), refresh.isConcurrent(), true),
+            List.of(),
+            readNames);
+  }
+
+  /** Returns the context in which the code of {@code object} runs as its owner. */
+  StatementContext forOwner(RelationDescriptor object) {
+    Authorizer owner = authorizer.forOwner(Securable.of(object));
+    return new StatementContext(
+        node,
+        transaction,
+        snapshot,
+        owner,
+        session,
+        trace,
+        settings.withValue(Setting.ROLE, owner.getRoleName()),
+        evaluation,
+        client,
+        residentTables,
+        sequences);
+  }
+
+  /** Makes the functions with side effects act in this context, and as its role. */
+  public void activate() {
+    session.setStatementRole(authorizer.getRole());
+    sequences.startStatement(this);
+  }
+
+  /** Binds {@code statement}, and checks what it reads but not what it changes. */
+  private BoundStatement bindReads(
+      Statement.Bindable statement,
+      List<Constant> parameters,
+      Set<CatalogContents.Name> readNames) {
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
     DamageChecker damageChecker = new DamageChecker(snapshot.getContents());
     ReadListener listener =
@@ -121,12 +174,7 @@ public record StatementContext(
             readNames.add(new CatalogContents.Name(schema, name));
           }
         };
-    Binder binder =
-        new Binder(
-            getCatalog(),
-            getSearchPath(),
-            evaluation,
-            OwnerFunctions.selectFunctions(this, statement));
+    Binder binder = createBinder();
     BoundStatement bound;
     try {
       bound =
@@ -142,7 +190,6 @@ public record StatementContext(
           callBinding(() -> binder.bindWithoutBodies(statement, listener))
               .orElseThrow(() -> failure);
     }
-    checkChanges(statement, parameters, bound);
     return bound;
   }
 

@@ -16,10 +16,10 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
     implements NodeActions.Handler {
   @Override
   public boolean runAction(String sessionKey, String action, int target) {
-    SessionActivity session = getSession(sessionKey, action);
-    Role role = session.getLoginRole();
+    Role role = getSession(sessionKey, action).getStatementRole();
+    // A cursor can outlast the attribute.
     boolean isSuperuser =
-        AccessCatalog.readLatest(cluster).getCurrentRole(role, session.getSettings()).isSuperuser();
+        role.isSuperuser() && AccessCatalog.readLatest(cluster).getSessionRole(role).isSuperuser();
     return switch (action) {
       case "cancel_backend", "terminate_backend" ->
           sessions.signalSession(

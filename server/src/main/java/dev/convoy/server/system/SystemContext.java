@@ -60,7 +60,7 @@ public record SystemContext(
 
   /** Returns the user whose statements the session may see, or null if it may see all. */
   @Nullable RoleIdentity getVisibleOwner() {
-    return authorizer.isSuperuser() ? null : session.getOwner();
+    return authorizer.isSuperuser() ? null : RoleIdentity.of(authorizer.getRole());
   }
 
   SearchPath getSearchPath() {

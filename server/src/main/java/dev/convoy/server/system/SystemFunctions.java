@@ -9,6 +9,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.format.Strings;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +52,8 @@ public record SystemFunctions(
 
   @Override
   public Optional<SqlFunction> findFunction(String name, int argumentCount) {
-    return Optional.ofNullable(argumentCount == 0 ? getSessionValue(name) : null)
-        .map(sql -> new SqlFunction(List.of(), sql))
+    return findSessionValue(name, argumentCount)
+        .map(value -> new SqlFunction(List.of(), value.apply(this)))
         .or(() -> findSessionlessFunction(name, argumentCount));
   }
 
@@ -62,32 +64,56 @@ public record SystemFunctions(
         : null;
   }
 
-  /** As {@link #findFunction}, without the functions that return a property of the session. */
+  /**
+   * As {@link #findFunction}, but raises 0A000 for a function that returns a property of the
+   * session. If it were absent, a call would resolve to a user's function of its name.
+   */
   public static Optional<SqlFunction> findSessionlessFunction(String name, int argumentCount) {
+    if (findSessionValue(name, argumentCount).isPresent()) {
+      throw SqlException.createUnsupported("calling " + name + " without a session");
+    }
     return Optional.ofNullable(FUNCTIONS.get(new SystemScripts.FunctionKey(name, argumentCount)));
   }
 
-  private @Nullable String getSessionValue(String name) {
-    return switch (name) {
-      case "version" ->
-          formatText("PostgreSQL " + settings.getValue(Setting.SERVER_VERSION) + " (Convoy)");
-      case "current_user", "current_role", "user" ->
-          formatName(settings.findRoleName().orElse(session.getUserName()));
-      case "convoy_custom_names" -> formatArray(settings.getCustomValues().keySet(), "text");
-      case "convoy_custom_values" -> formatArray(settings.getCustomValues().values(), "text");
-      case "session_user" -> formatName(session.getUserName());
-      case "current_database", "current_catalog" -> formatName(SystemContext.DATABASE_NAME);
-      case "current_schema" ->
-          searchPath.get().schemas().stream()
-              .findFirst()
-              .map(SystemFunctions::formatName)
-              .orElse("NULL::name");
-      case "convoy_listed_schemas" -> formatArray(searchPath.get().schemas(), "name");
-      case "convoy_searched_schemas" -> formatArray(searchPath.get().listSearchedSchemas(), "name");
-      case "convoy_session_key" -> formatText(session.getKey());
-      case "pg_backend_pid" -> Integer.toString(session.getProcessId());
-      default -> null;
-    };
+  /** Returns what computes the SQL of a function's result in a session. */
+  private static Optional<Function<SystemFunctions, String>> findSessionValue(
+      String name, int argumentCount) {
+    if (argumentCount != 0) {
+      return Optional.empty();
+    }
+    Function<SystemFunctions, String> value =
+        switch (name) {
+          case "version" ->
+              caller ->
+                  formatText(
+                      "PostgreSQL "
+                          + caller.settings.getValue(Setting.SERVER_VERSION)
+                          + " (Convoy)");
+          case "current_user", "current_role", "user" ->
+              caller ->
+                  formatName(caller.settings.findRoleName().orElse(caller.session.getUserName()));
+          case "convoy_custom_names" ->
+              caller -> formatArray(caller.settings.getCustomValues().keySet(), "text");
+          case "convoy_custom_values" ->
+              caller -> formatArray(caller.settings.getCustomValues().values(), "text");
+          case "session_user" -> caller -> formatName(caller.session.getUserName());
+          case "current_database", "current_catalog" ->
+              _ -> formatName(SystemContext.DATABASE_NAME);
+          case "current_schema" ->
+              caller ->
+                  caller.searchPath.get().schemas().stream()
+                      .findFirst()
+                      .map(SystemFunctions::formatName)
+                      .orElse("NULL::name");
+          case "convoy_listed_schemas" ->
+              caller -> formatArray(caller.searchPath.get().schemas(), "name");
+          case "convoy_searched_schemas" ->
+              caller -> formatArray(caller.searchPath.get().listSearchedSchemas(), "name");
+          case "convoy_session_key" -> caller -> formatText(caller.session.getKey());
+          case "pg_backend_pid" -> caller -> Integer.toString(caller.session.getProcessId());
+          default -> null;
+        };
+    return Optional.ofNullable(value);
   }
 
   private static String formatText(String text) {

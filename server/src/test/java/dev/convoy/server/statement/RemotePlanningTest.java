@@ -2,6 +2,11 @@ package dev.convoy.server.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.optimizer.binder.SqlFunctionProvider;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -18,7 +23,9 @@ import dev.convoy.types.time.EvaluationContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +68,9 @@ class RemotePlanningTest {
   private static final String SELF_JOIN =
       "SELECT a.key FROM events a JOIN events b ON a.key = b.key";
 
+  private static final BoundQuery SELF_JOIN_QUERY = bindQuery(SELF_JOIN, 0, WITH_INDEX);
+  private static final int SHARD_COUNT = 64;
+
   private final Transport clientTransport = startTransport(1);
   private final Transport plannerTransport = startTransport(2);
   private final RemotePlanning client =
@@ -101,7 +111,7 @@ class RemotePlanningTest {
   @BeforeEach
   void connectNodes() {
     clientTransport.setPeer(2, plannerTransport.getListenAddress());
-    client.setBasis(new PlanningBasis(1, 64, 1, 64, 1, true));
+    client.setBasis(new PlanningBasis(1, SHARD_COUNT, 1, 64, 1, true));
   }
 
   @AfterEach
@@ -113,7 +123,10 @@ class RemotePlanningTest {
   @Test
   void returnsThePlanItsColumnsAndItsReads() {
     try (var _ = startService()) {
-      RemotePlan remote = requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX).orElseThrow();
+      RemotePlan remote =
+          requestPlan(SELF_JOIN, 0)
+              .awaitPlan(SELF_JOIN_QUERY, WITH_INDEX, SHARD_COUNT)
+              .orElseThrow();
       assertThat(remote.entry().executable().root().toString()).contains("events_by_key");
       assertThat(remote.columns())
           .isEqualTo(new ResultColumns(List.of("key"), List.of(KEY.type())));
@@ -126,9 +139,21 @@ class RemotePlanningTest {
   void discardsAPlanForAnotherSchema() {
     try (var _ = startService()) {
       RemotePlanning.PendingPlan pending = requestPlan(SELF_JOIN, 0);
-      assertThat(pending.awaitPlan(new OneTable(TABLE, List.of()))).isEmpty();
-      assertThat(pending.awaitPlan(new OneTable(TABLE.withTableId(3), List.of(INDEX)))).isEmpty();
-      assertThat(pending.awaitPlan(new OneTable(TABLE, List.of(INDEX)))).isPresent();
+      assertThat(awaitPlan(pending, new OneTable(TABLE, List.of()))).isEmpty();
+      assertThat(awaitPlan(pending, new OneTable(TABLE.withTableId(3), List.of(INDEX)))).isEmpty();
+      assertThat(awaitPlan(pending, new OneTable(TABLE, List.of(INDEX)))).isPresent();
+    }
+  }
+
+  @Test
+  void discardsAPlanForAnotherShardCountOrBinding() {
+    try (var _ = startService()) {
+      RemotePlanning.PendingPlan pending = requestPlan(SELF_JOIN, 0);
+      BoundQuery query = bindQuery(SELF_JOIN, 0, WITH_INDEX);
+      BoundQuery otherQuery = bindQuery(SELF_JOIN + " AND a.id > 1", 0, WITH_INDEX);
+      assertThat(pending.awaitPlan(query, WITH_INDEX, SHARD_COUNT)).isPresent();
+      assertThat(pending.awaitPlan(query, WITH_INDEX, 2 * SHARD_COUNT)).isEmpty();
+      assertThat(pending.awaitPlan(otherQuery, WITH_INDEX, SHARD_COUNT)).isEmpty();
     }
   }
 
@@ -146,21 +171,28 @@ class RemotePlanningTest {
   void doesNotCacheAReplyThatDependsOnTheClock(String value) {
     try (var _ = startService()) {
       String sql = SELF_JOIN.replace("SELECT", "SELECT " + value + ",");
-      assertThat(requestPlan(sql, 0).awaitPlan(WITH_INDEX).orElseThrow())
-          .isNotEqualTo(requestPlan(sql, 2).awaitPlan(WITH_INDEX).orElseThrow());
+      assertThat(
+              requestPlan(sql, 0)
+                  .awaitPlan(bindQuery(sql, 0, WITH_INDEX), WITH_INDEX, SHARD_COUNT)
+                  .orElseThrow())
+          .isNotEqualTo(
+              requestPlan(sql, 2)
+                  .awaitPlan(bindQuery(sql, 2, WITH_INDEX), WITH_INDEX, SHARD_COUNT)
+                  .orElseThrow());
     }
   }
 
   @Test
   void resolvesNamesInTheSearchPathOfTheRequest() {
     try (var _ = startService()) {
-      assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX)).isPresent();
+      assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(SELF_JOIN_QUERY, WITH_INDEX, SHARD_COUNT))
+          .isPresent();
       Settings settings = Settings.DEFAULTS.withValue(Setting.SEARCH_PATH, "staging");
       assertThat(
               client
                   .requestPlan(SELF_JOIN, List.of(), settings, EvaluationContext.DEFAULT, false)
                   .orElseThrow()
-                  .awaitPlan(WITH_INDEX))
+                  .awaitPlan(SELF_JOIN_QUERY, WITH_INDEX, SHARD_COUNT))
           .isEmpty();
     }
   }
@@ -168,7 +200,9 @@ class RemotePlanningTest {
   @Test
   void refusesAFunctionOfTheSession() {
     try (var _ = startService()) {
-      assertThat(requestPlan(SELF_JOIN + " AND current_user = 'a'", 0).awaitPlan(WITH_INDEX))
+      assertThat(
+              requestPlan(SELF_JOIN + " AND current_user = 'a'", 0)
+                  .awaitPlan(SELF_JOIN_QUERY, WITH_INDEX, SHARD_COUNT))
           .isEmpty();
     }
   }
@@ -182,15 +216,17 @@ class RemotePlanningTest {
                   .requestPlan(
                       SELF_JOIN, List.of(), Settings.DEFAULTS, EvaluationContext.DEFAULT, true)
                   .orElseThrow()
-                  .awaitPlan(WITH_INDEX))
+                  .awaitPlan(SELF_JOIN_QUERY, WITH_INDEX, SHARD_COUNT))
           .isPresent();
-      assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX)).isEmpty();
+      assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(SELF_JOIN_QUERY, WITH_INDEX, SHARD_COUNT))
+          .isEmpty();
     }
   }
 
   @Test
   void avoidsAPlannerThatHasFailed() {
-    assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX)).isEmpty();
+    assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(SELF_JOIN_QUERY, WITH_INDEX, SHARD_COUNT))
+        .isEmpty();
     assertThat(
             client.requestPlan(
                 SELF_JOIN, List.of(), Settings.DEFAULTS, EvaluationContext.DEFAULT, false))
@@ -198,11 +234,31 @@ class RemotePlanningTest {
   }
 
   private RemotePlanning.PendingPlan requestPlan(String sql, int epochDay) {
-    long time = TimeUnit.DAYS.toMicros(epochDay);
     return client
-        .requestPlan(
-            sql, List.of(), Settings.DEFAULTS, new EvaluationContext("UTC", time, time), false)
+        .requestPlan(sql, List.of(), Settings.DEFAULTS, createEvaluation(epochDay), false)
         .orElseThrow();
+  }
+
+  private static Optional<RemotePlan> awaitPlan(
+      RemotePlanning.PendingPlan pending, Catalog catalog) {
+    return pending.awaitPlan(bindQuery(SELF_JOIN, 0, catalog), catalog, SHARD_COUNT);
+  }
+
+  private static BoundQuery bindQuery(String sql, int epochDay, Catalog catalog) {
+    return RemotePlan.bindWithoutSession(
+        new Statement.Select(SqlParser.parseQuery(sql)),
+        List.of(),
+        SqlFunctionProvider.NONE,
+        Map.of(),
+        catalog,
+        SearchPath.DEFAULT,
+        createEvaluation(epochDay),
+        new HashSet<>());
+  }
+
+  private static EvaluationContext createEvaluation(int epochDay) {
+    long time = TimeUnit.DAYS.toMicros(epochDay);
+    return new EvaluationContext("UTC", time, time);
   }
 
   private PlanningService startService() {
