@@ -2,10 +2,10 @@ package dev.convoy.cluster;
 
 import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.lock.RelationLock;
+import dev.convoy.cluster.schema.SchemaVersions;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /** The locks of one transaction on tables and views. They last until it ends. */
 public interface TableLocks {
@@ -36,15 +36,10 @@ public interface TableLocks {
       RelationDescriptor.Sequence sequence, Runnable cancellationCheck);
 
   /**
-   * Returns the test of whether an object has changed since the snapshot of REPEATABLE READ, or
-   * nothing under READ COMMITTED. Its first use makes a round trip.
+   * Returns nothing unless a schema change has committed since the snapshot of REPEATABLE READ. The
+   * first call for a later statement of such a transaction makes a round trip.
    */
-  Optional<Predicate<RelationDescriptor>> findRedefinitionTest();
-
-  /**
-   * Returns the latest definition of a table that is locked for writes, if the snapshot lacks it.
-   */
-  Optional<TableDescriptor> findLaterDefinition(long tableId);
+  Optional<SchemaVersions> findSchemaVersions();
 
   /**
    * Throws 40001 if the snapshot lacks a commit to {@code table}, on which this transaction holds a

@@ -30,6 +30,9 @@ final class TransactionContext {
   /** As {@link #hadUsedSnapshot}, with the current statement. */
   private boolean hasUsedSnapshot;
 
+  /** Whether this node has read the metadata since the current statement began. */
+  private volatile boolean hasReadLatestMetadata;
+
   private int statementNumber = 1;
   private boolean isClosed;
 
@@ -47,6 +50,7 @@ final class TransactionContext {
       return startStatementAtLatestVersion();
     }
     MetadataReader reader = gateway.getMetadataReader();
+    hasReadLatestMetadata = repeatableMetadata == null;
     if (repeatableMetadata == null) {
       repeatableMetadata = reader.readPinned();
     }
@@ -117,6 +121,17 @@ final class TransactionContext {
   /** Returns the schema of the current statement, without the transaction's own changes. */
   CatalogContents getCommittedSchema() {
     return getMetadata().catalog().schema();
+  }
+
+  /**
+   * Returns a schema with all commits that were acknowledged before the current statement began.
+   */
+  CatalogContents readLatestSchema() {
+    if (!hasReadLatestMetadata) {
+      var _ = gateway.readSchema();
+      hasReadLatestMetadata = true;
+    }
+    return gateway.getLatestSchema();
   }
 
   /** Gives the transaction an id, unless it has one. */

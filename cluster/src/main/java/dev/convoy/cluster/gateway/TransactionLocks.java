@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import com.google.common.base.Suppliers;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.cluster.lock.LockRequest;
@@ -8,6 +7,7 @@ import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.SchemaVersions;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
@@ -16,16 +16,12 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** The table locks that one transaction holds. */
 final class TransactionLocks implements TableLocks {
@@ -40,7 +36,11 @@ final class TransactionLocks implements TableLocks {
    */
   private final SequencedMap<RelationLock, LockRequest> heldLocks = new LinkedHashMap<>();
 
-  private final Map<Long, TableDescriptor> laterDefinitionsByTableId = new HashMap<>();
+  /**
+   * The {@link NodeLockTable#getChangeIndex change index} before the first of {@link #heldLocks}
+   * was requested.
+   */
+  private long initialChangeIndex;
 
   private boolean isClosed;
 
@@ -69,6 +69,7 @@ final class TransactionLocks implements TableLocks {
       return Outcome.NOT_NEEDED;
     }
     LockClient client = gateway.getLockClient();
+    long changeIndex = client.getTable().getChangeIndex();
     List<LockMode> heldModes =
         Arrays.stream(LockMode.values())
             .filter(mode -> holdsLock(new RelationLock(lock.relationId(), mode)))
@@ -87,6 +88,9 @@ final class TransactionLocks implements TableLocks {
       synchronized (this) {
         if (isClosed) {
           throw new SqlException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "the transaction has ended");
+        }
+        if (heldLocks.isEmpty()) {
+          initialChangeIndex = changeIndex;
         }
         heldLocks.put(lock, acquisition.getRequest());
       }
@@ -110,9 +114,14 @@ final class TransactionLocks implements TableLocks {
         !mode.isLocal()
             || context.getMetadata().index() < gateway.getLockClient().getTable().getChangeIndex();
     boolean needsSnapshot = isSnapshotOld && context.discardUnusedSnapshot();
-    // The snapshot still has the rows of a source that has been redefined.
-    if (context.isRepeatableRead() && mode != LockMode.ACCESS_SHARE) {
-      requireUsableDefinition(relation, mode);
+    // Under a local lock, each statement checks whether it depends on what has changed.
+    if (context.isRepeatableRead()
+        && !mode.isLocal()
+        && !gateway
+            .readSchema()
+            .findRelation(relation.relationId())
+            .equals(Optional.of(relation))) {
+      throw SchemaVersions.createConflict(relation.name());
     }
     return needsSnapshot ? Outcome.ACQUIRED_AFTER_SNAPSHOT : Outcome.ACQUIRED;
   }
@@ -139,45 +148,11 @@ final class TransactionLocks implements TableLocks {
   }
 
   @Override
-  public Optional<Predicate<RelationDescriptor>> findRedefinitionTest() {
-    if (!context.isRepeatableRead()) {
-      return Optional.empty();
-    }
-    CatalogContents schema = context.getCommittedSchema();
-    Supplier<CatalogContents> latestSchema = Suppliers.memoize(gateway::readSchema);
-    return Optional.of(
-        object ->
-            !schema
-                .findRelation(object.relationId())
-                .equals(latestSchema.get().findRelation(object.relationId())));
-  }
-
-  /** Under a local lock, each write checks whether it depends on the changed columns. */
-  private void requireUsableDefinition(RelationDescriptor relation, LockMode mode) {
-    CatalogContents latestSchema =
-        mode.isLocal() ? gateway.getLatestSchema() : gateway.readSchema();
-    RelationDescriptor latest = latestSchema.findRelation(relation.relationId()).orElse(null);
-    if (relation.equals(latest)) {
-      return;
-    }
-    if (mode.isLocal()
-        && latest instanceof RelationDescriptor.Table latestTable
-        && relation instanceof RelationDescriptor.Table table
-        && latestTable.descriptor().tableId() == table.descriptor().tableId()
-        && latestTable.constraints().equals(table.constraints())
-        && latest.name().equals(relation.name())) {
-      laterDefinitionsByTableId.put(table.descriptor().tableId(), latestTable.descriptor());
-    } else {
-      throw SqlException.createConflict(
-          ConflictReason.TRANSACTION_INVALID,
-          CatalogContents.createConcurrentChangeFailure(relation.name()).getMessage(),
-          null);
-    }
-  }
-
-  @Override
-  public Optional<TableDescriptor> findLaterDefinition(long tableId) {
-    return Optional.ofNullable(laterDefinitionsByTableId.get(tableId));
+  public Optional<SchemaVersions> findSchemaVersions() {
+    return context.isRepeatableRead()
+        ? Optional.of(new SchemaVersions(context.getCommittedSchema(), context.readLatestSchema()))
+            .filter(versions -> !versions.snapshot().equals(versions.latest()))
+        : Optional.empty();
   }
 
   @Override
@@ -230,7 +205,8 @@ final class TransactionLocks implements TableLocks {
   }
 
   /**
-   * Throws 40001 if the end of the epoch has released a logged request. A commit checks that too.
+   * Throws 40001 if the end of the epoch has released the locks. A commit with changes checks that
+   * too.
    */
   void requireLoggedLocks() {
     LockRequest logged =
@@ -243,6 +219,24 @@ final class TransactionLocks implements TableLocks {
       if (gateway.getLockClient().getTable().findPredecessors(logged).isEmpty()) {
         throw gateway.getLease().handleEndedEpoch(logged.transaction().epoch());
       }
+    } else if (mayHaveMissedRequest()) {
+      requireLiveEpoch();
+    }
+  }
+
+  /**
+   * Only a logged request conflicts with a local lock. A node that knows of none since its first
+   * lock has read nothing that the holder of one has committed.
+   */
+  private synchronized boolean mayHaveMissedRequest() {
+    return !heldLocks.isEmpty()
+        && gateway.getLockClient().getTable().getChangeIndex() != initialChangeIndex;
+  }
+
+  private void requireLiveEpoch() {
+    long epoch = context.getParticipants().getTransaction().epoch();
+    if (Futures.await(gateway.getLockClient().hasEpochEnded(epoch))) {
+      throw gateway.getLease().handleEndedEpoch(epoch);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The tables that one transaction has read. A query takes no lock, so the transaction may hold a
@@ -102,16 +104,37 @@ final class TransactionReads {
    * column.
    */
   void checkAddedColumns(long tableId) {
-    RelationDescriptor target =
+    RelationDescriptor.Table target =
         context.getCommittedSchema().findRelationOfTable(tableId).orElse(null);
     RelationDescriptor.Table table = target == null ? null : definitions.get(target.relationId());
     if (target != null
         && table != null
         && !table.equals(target)
         && !table.columnIds().containsAll(target.columnIds())
-        && hasChangedRows(table, context.getMetadata())) {
+        && (hasChangedRows(table, context.getMetadata())
+            || (rowVersions.containsKey(table.relationId()) && !appendsOnlyNulls(table, target)))) {
       throw createStaleReadFailure(table);
     }
+  }
+
+  /**
+   * Returns whether {@code latest} has the columns of {@code table} at their positions, and its
+   * further columns are NULL both in the old rows and in an inserted row that omits them.
+   */
+  private static boolean appendsOnlyNulls(
+      RelationDescriptor.Table table, RelationDescriptor.Table latest) {
+    TableDescriptor descriptor = latest.descriptor();
+    return latest.columnIds().containsAll(table.columnIds())
+        && descriptor.tableId() == table.descriptor().tableId()
+        && IntStream.range(table.columnIds().size(), descriptor.columns().size())
+            .allMatch(
+                ordinal ->
+                    descriptor.columns().get(ordinal).defaultSql() == null
+                        && descriptor.columns().get(ordinal).domainId() == null
+                        && descriptor
+                                .getHistory()
+                                .getInitialValue(descriptor.getStoredOrdinal(ordinal))
+                            == null);
   }
 
   /** Adding or dropping a column is no migration by itself. */

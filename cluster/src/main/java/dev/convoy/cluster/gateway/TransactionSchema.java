@@ -156,7 +156,7 @@ final class TransactionSchema {
   CatalogContents readLatestSchema() {
     if (latestSchema == null) {
       latestSchema =
-          !context.isRepeatableRead() ? context.getCommittedSchema() : gateway.readSchema();
+          !context.isRepeatableRead() ? context.getCommittedSchema() : context.readLatestSchema();
     }
     checkPreconditions(latestSchema);
     return !context.isRepeatableRead() ? getSchema() : schemaChanges.applyToLatest(latestSchema);

@@ -246,13 +246,6 @@ public final class Binder {
         .checkBody(FunctionInvocation.createWithColumns(context, function));
   }
 
-  /** Returns the ALTER statement that DROP with CASCADE implies for a remaining table or domain. */
-  public BoundStatement bindCascade(
-      RelationDescriptor object, List<RelationDescriptor> droppedObjects) {
-    return new CascadeBinder(createContext(Parameters.createValues(List.of())), droppedObjects)
-        .bindRemoval(object);
-  }
-
   public RelationDescriptor getTypeOrFunction(ObjectKind kind, QualifiedName name) {
     return new ObjectBinder(createContext(Parameters.createValues(List.of())))
         .getTypeOrFunction(kind, name);

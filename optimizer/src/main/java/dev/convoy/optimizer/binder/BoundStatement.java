@@ -205,10 +205,14 @@ public sealed interface BoundStatement
   /**
    * DROP. {@code objects} are {@code namedObjects} and those that CASCADE reaches, with the
    * sequences first and the schemas last.
+   *
+   * @param alterations those of the remaining tables and domains that use a dropped type or
+   *     function
    */
   record Drop(
       List<RelationDescriptor> namedObjects,
       List<RelationDescriptor> objects,
+      List<BoundStatement> alterations,
       String commandTag,
       List<String> notices)
       implements BoundStatement {}

@@ -5,6 +5,7 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.types.SqlException;
 import java.util.ArrayList;
@@ -36,13 +37,18 @@ record CascadeBinder(BindingContext context, List<RelationDescriptor> droppedObj
     TableConstraint.RowSecurity.of(table).policies().stream()
         .filter(
             policy ->
-                namesDroppedObject(policy.usingSql()) || namesDroppedObject(policy.checkSql()))
+                namesDroppedObject(policy.usingSql())
+                    || namesDroppedObject(policy.checkSql())
+                    || droppedObjects.stream()
+                        .anyMatch(dropped -> policy.dependsOn(dropped.relationId())))
         .forEach(policy -> changes.add(new TableChange.DropPolicy(policy.name(), true)));
     for (ColumnDescriptor column : table.descriptor().columns()) {
       if (droppedObjects.stream()
           .anyMatch(dropped -> Objects.equals(column.findUserTypeId(), dropped.relationId()))) {
         changes.add(new TableChange.DropColumn(column.name(), false, true));
-      } else if (namesDroppedObject(column.defaultSql())) {
+      } else if (namesDroppedObject(column.defaultSql())
+          || droppedObjects.stream()
+              .anyMatch(dropped -> SequenceReferences.usesSequence(column, dropped))) {
         changes.add(new TableChange.SetDefault(column.name(), null));
       }
     }

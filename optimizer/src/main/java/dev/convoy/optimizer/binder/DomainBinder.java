@@ -1,11 +1,14 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Iterables;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.DependencyGraph;
 import dev.convoy.plan.catalog.DomainDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
@@ -74,7 +77,14 @@ record DomainBinder(BindingContext context) {
                 .toList());
     List<BoundStatement.Validation> validations = new ArrayList<>();
     if (!addedRules.checks().isEmpty() || !addedRules.value().isNullable()) {
-      for (TableDescriptor table : context.catalog.getTables()) {
+      // Unlike the catalog's list of tables, the dependents include the temporary tables of other
+      // sessions.
+      for (RelationDescriptor.Table relation :
+          Iterables.filter(
+              new DependencyGraph(context.catalog)
+                  .addDependents(List.of(previous), (_, used) -> used instanceof DomainDescriptor),
+              RelationDescriptor.Table.class)) {
+        TableDescriptor table = relation.descriptor();
         table.columns().stream()
             .filter(column -> usesDomain(column, domain))
             .forEach(

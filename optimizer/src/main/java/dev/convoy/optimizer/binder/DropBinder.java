@@ -52,7 +52,7 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
         bindObjects(List.copyOf(objects), drop.isCascade(), "DROP " + drop.kind().getKeywords());
     notices.addAll(bound.notices());
     return new BoundStatement.Drop(
-        bound.namedObjects(), bound.objects(), bound.commandTag(), notices);
+        bound.namedObjects(), bound.objects(), bound.alterations(), bound.commandTag(), notices);
   }
 
   /** Raises 2BP01 if another object depends on one of {@code objects}, unless {@code isCascade}. */
@@ -63,7 +63,7 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
             .filter(RelationDescriptor.Schema.class::isInstance)
             .flatMap(schema -> catalog.listMembers(schema.name()).stream())
             .toList();
-    BoundStatement.Drop drop = bindCascade(objects, members, commandTag);
+    BoundStatement.Drop drop = bindRemovals(objects, members, commandTag);
     Set<Long> droppedIds =
         drop.objects().stream().map(RelationDescriptor::relationId).collect(Collectors.toSet());
     for (RelationDescriptor.Sequence sequence :
@@ -89,11 +89,32 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
               .toList());
       expected.forEach(object -> rejectDefaults(object, (table, _) -> expected.contains(table)));
     }
-    return drop;
+    return addAlterations(drop);
   }
 
   /** {@code impliedObjects} are dropped because of what the statement names. */
   BoundStatement.Drop bindCascade(
+      List<RelationDescriptor> namedObjects,
+      List<RelationDescriptor> impliedObjects,
+      String commandTag) {
+    return addAlterations(bindRemovals(namedObjects, impliedObjects, commandTag));
+  }
+
+  private BoundStatement.Drop addAlterations(BoundStatement.Drop drop) {
+    return new BoundStatement.Drop(
+        drop.namedObjects(),
+        drop.objects(),
+        listAlteredObjects(catalog, drop.objects()).stream()
+            .map(
+                object ->
+                    new CascadeBinder(storedViews.createContext(catalog), drop.objects())
+                        .bindRemoval(object))
+            .toList(),
+        drop.commandTag(),
+        drop.notices());
+  }
+
+  private BoundStatement.Drop bindRemovals(
       List<RelationDescriptor> namedObjects,
       List<RelationDescriptor> impliedObjects,
       String commandTag) {
@@ -109,6 +130,7 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
                         RelationDescriptor.Schema.class::isInstance)
                     .thenComparing(object -> object.getKind() != ObjectKind.SEQUENCE))
             .toList(),
+        List.of(),
         commandTag,
         objects.stream()
             .skip(namedObjects.size())
@@ -190,7 +212,7 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
    * Returns the remaining tables and domains that use a type or function among {@code
    * droppedObjects}.
    */
-  public static List<RelationDescriptor> listAlteredObjects(
+  private static List<RelationDescriptor> listAlteredObjects(
       Catalog catalog, List<RelationDescriptor> droppedObjects) {
     Set<Long> droppedIds =
         droppedObjects.stream().map(RelationDescriptor::relationId).collect(Collectors.toSet());

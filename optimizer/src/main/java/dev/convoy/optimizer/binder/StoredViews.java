@@ -255,7 +255,7 @@ public final class StoredViews {
     return relations;
   }
 
-  private BindingContext createContext(Catalog viewCatalog) {
+  BindingContext createContext(Catalog viewCatalog) {
     return new BindingContext(
         viewCatalog, EvaluationContext.DEFAULT, functions, Parameters.createValues(List.of()));
   }

@@ -202,6 +202,7 @@ final class DataStatementRunner {
     try (LockedStatement locked =
         LockedStatement.bindAndLock(
             boundStatement,
+            parameters,
             preparedWrites.createBinder(parsed.withStatement(boundStatement), parameters),
             firstContext,
             () -> contexts.openContext(firstContext.trace()))) {

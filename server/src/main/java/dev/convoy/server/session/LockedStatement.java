@@ -5,6 +5,7 @@ import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.StatementEffects;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.statement.OutdatedWriteChecker;
@@ -40,6 +41,7 @@ record LockedStatement(
       Supplier<StatementContext> contextOpener) {
     return bindAndLock(
         statement,
+        parameters,
         (context, readNames) -> context.bindStatement(statement, parameters, readNames),
         firstContext,
         contextOpener);
@@ -48,6 +50,7 @@ record LockedStatement(
   /** {@code binder} does the work of {@link StatementContext#bindStatement}. */
   static LockedStatement bindAndLock(
       Statement.Bindable statement,
+      List<Constant> parameters,
       BiFunction<StatementContext, Set<CatalogContents.Name>, BoundStatement> binder,
       StatementContext firstContext,
       Supplier<StatementContext> contextOpener) {
@@ -55,7 +58,7 @@ record LockedStatement(
     for (StatementContext context = firstContext; ; context = contextOpener.get()) {
       LockedStatement locked = null;
       try {
-        locked = tryBind(statement, binder, context, acquiredLocks);
+        locked = tryBind(statement, parameters, binder, context, acquiredLocks);
         if (locked != null) {
           return locked;
         }
@@ -73,6 +76,7 @@ record LockedStatement(
    */
   private static @Nullable LockedStatement tryBind(
       Statement.Bindable statement,
+      List<Constant> parameters,
       BiFunction<StatementContext, Set<CatalogContents.Name>, BoundStatement> binder,
       StatementContext context,
       Set<RelationLock> acquiredLocks) {
@@ -98,7 +102,7 @@ record LockedStatement(
     if (!acquireLocks(required, locks, acquiredLocks)) {
       return null;
     }
-    new OutdatedWriteChecker(context, statement).checkWrite(bound);
+    new OutdatedWriteChecker(context, statement, parameters).checkChanges(bound);
     return new LockedStatement(bound, context, readNames);
   }
 
@@ -127,18 +131,14 @@ record LockedStatement(
 
   /** Call once the attempt has succeeded: a repeated one reads a later snapshot. */
   void recordReads() {
-    switch (bound) {
-      case BoundStatement.CreateTable create ->
-          readNames.forEach(name -> context.recordRead(name, create.rows() != null));
-      case BoundStatement.Write write -> {
-        readNames.forEach(name -> context.recordRead(name, true));
-        if (write.deletesRows()
-            && (write.kind() != BoundStatement.WriteKind.DELETE
-                || !write.returningNames().isEmpty())) {
-          context.recordRead(CatalogContents.Name.of(write.table()), true);
-        }
-      }
-      default -> {}
+    StatementEffects effects = StatementEffects.of(context.getCatalog(), bound);
+    if (effects.storesRows() || bound instanceof BoundStatement.CreateTable) {
+      readNames.forEach(name -> context.recordRead(name, effects.storesRows()));
+    }
+    if (bound instanceof BoundStatement.Write write
+        && write.deletesRows()
+        && (write.kind() != BoundStatement.WriteKind.DELETE || !write.returningNames().isEmpty())) {
+      context.recordRead(CatalogContents.Name.of(write.table()), true);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.statement.OutdatedWriteChecker;
 import dev.convoy.server.statement.PolicySelector;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.StatementContext;
@@ -219,6 +220,7 @@ final class WriteSetRunner {
           LockedStatement first =
               LockedStatement.bindAndLock(
                   member.getStatement(),
+                  member.parameters(),
                   preparedWrites.createBinder(member.parsed(), member.parameters()),
                   context,
                   () -> contexts.openContext(firstContext.trace()));
@@ -226,10 +228,24 @@ final class WriteSetRunner {
           context = first.context();
         }
       }
+      if (isFirstRound && hasOutdatedMember(candidates, locked, context)) {
+        return new Round(Map.of(), List.of());
+      }
       return runSets(candidates, isFirstRound, locked, context);
     } finally {
       locked.values().forEach(LockedStatement::close);
     }
+  }
+
+  /** Such a statement must run by itself, so that it gets its own 40001. */
+  private static boolean hasOutdatedMember(
+      Candidates candidates, Map<Integer, LockedStatement> locked, StatementContext context) {
+    return context.transaction().getLocks().findSchemaVersions().isPresent()
+        && !candidates.members().stream()
+            .allMatch(
+                member ->
+                    new OutdatedWriteChecker(context, member.getStatement(), member.parameters())
+                        .isCurrent(requireNonNull(locked.get(member.setIndex())).bound()));
   }
 
   /** A later statement may propose the key that ON CONFLICT DO UPDATE has assigned. */

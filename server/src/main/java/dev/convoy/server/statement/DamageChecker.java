@@ -1,11 +1,13 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.TableDamage;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.ReadListener;
-import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.optimizer.binder.StatementEffects;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +22,8 @@ record DamageChecker(CatalogContents contents) implements ReadListener {
 
   /** DROP and TRUNCATE pass, because they end the damage. */
   void checkChanges(BoundStatement bound) {
-    TableDescriptor table =
-        switch (bound) {
-          case BoundStatement.Write write -> write.table();
-          case BoundStatement.CopyFrom copy -> copy.table();
-          case BoundStatement.AlterTable alter -> alter.oldTable();
-          case BoundStatement.CreateIndex create -> create.table();
-          default -> null;
-        };
-    if (table != null) {
-      handleRead(table.schema(), table.name(), null);
-    }
+    StatementEffects.of(new SchemaCatalog(contents, Map.of()), bound)
+        .scannedTables()
+        .forEach(table -> handleRead(table.schema(), table.name(), null));
   }
 }

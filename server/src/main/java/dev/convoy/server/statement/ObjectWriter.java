@@ -8,7 +8,6 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundStatement;
-import dev.convoy.optimizer.binder.DropBinder;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.CommentKeys;
@@ -20,6 +19,7 @@ import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
@@ -85,7 +85,21 @@ public record ObjectWriter(StatementContext context) {
     }
   }
 
+  /**
+   * The rows of a temporary table may be in the memory of its session, and no lock protects them.
+   */
+  private void requireAccessibleRows(TableDescriptor table) {
+    if (TemporarySchema.isTemporary(table.schema())
+        && !table.schema().equals(context.session().getTemporarySchema())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter or validate a column of temporary table \"%s\" of another session; repeat the statement after that session has dropped the table or ended"
+              .formatted(table.name()));
+    }
+  }
+
   private void validateRows(BoundStatement.Validation validation) {
+    requireAccessibleRows(validation.table());
     context.transaction().getLocks().requireLatestRows(validation.table());
     try (BatchSource source = new QueryRunner(context).openQuery(validation.query())) {
       var _ = source.readBatch();
@@ -118,13 +132,16 @@ public record ObjectWriter(StatementContext context) {
   }
 
   public StatementResult dropObjects(BoundStatement.Drop drop) {
+    for (BoundStatement.AlterTable alter :
+        Iterables.filter(drop.alterations(), BoundStatement.AlterTable.class)) {
+      if (!alter.droppedOrdinals().isEmpty()) {
+        requireAccessibleRows(alter.oldTable());
+      }
+    }
     drop.notices().forEach(context::sendNotice);
     SchemaWriter tables = new SchemaWriter(context);
     Set<RelationDescriptor> objects = new LinkedHashSet<>();
-    List<BoundStatement> alterations =
-        DropBinder.listAlteredObjects(context.getCatalog(), drop.objects()).stream()
-            .map(object -> context.createBinder().bindCascade(object, drop.objects()))
-            .toList();
+    List<BoundStatement> alterations = drop.alterations();
     for (BoundStatement.AlterTable alter :
         Iterables.filter(alterations, BoundStatement.AlterTable.class)) {
       tables.prepareAlteration(alter);

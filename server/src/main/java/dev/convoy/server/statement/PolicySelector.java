@@ -1,7 +1,10 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.SchemaVersions;
 import dev.convoy.optimizer.binder.PolicyProvider;
+import dev.convoy.optimizer.binder.StoredViews;
+import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
@@ -13,6 +16,7 @@ import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.format.ObjectKeys;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,37 @@ public record PolicySelector(StatementContext context) implements PolicyProvider
 
   @Override
   public Optional<List<RowPolicy>> findPolicies(
+      String schema, String name, @Nullable ViewDescriptor enclosingView) {
+    Optional<List<RowPolicy>> policies = selectPolicies(schema, name, enclosingView);
+    if (policies.isPresent()) {
+      context
+          .transaction()
+          .getLocks()
+          .findSchemaVersions()
+          .ifPresent(
+              versions ->
+                  requireSameMeaning(versions, ObjectKeys.formatName(schema, name), enclosingView));
+    }
+    return policies;
+  }
+
+  /**
+   * The latest policies of {@code tableName} are bound in the snapshot, so all that they use must
+   * be unchanged.
+   */
+  private void requireSameMeaning(
+      SchemaVersions versions, String tableName, @Nullable ViewDescriptor enclosingView) {
+    CatalogLookups lookups = new CatalogLookups(context);
+    Statement.Select query = new Statement.Select(SqlParser.parseQuery("TABLE " + tableName));
+    PolicyProvider policies =
+        (schema, name, view) -> selectPolicies(schema, name, view == null ? enclosingView : view);
+    var _ =
+        StoredViews.tryBinding(
+            () -> lookups.createBinder().bind(query, List.of(), (_, _, _) -> {}, policies));
+    lookups.requireUnchanged(versions);
+  }
+
+  private Optional<List<RowPolicy>> selectPolicies(
       String schema, String name, @Nullable ViewDescriptor enclosingView) {
     Authorizer authorizer = context.authorizer();
     if (enclosingView == null && authorizer.bypassesRowSecurity()) {

@@ -5,7 +5,6 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
-import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.DropBinder;
@@ -206,8 +205,9 @@ record PrivilegeWriter(
                     .toList(),
                 drop.isCascade(),
                 "DROP OWNED");
-    acquireLocks(
-        RequiredLocks.createObjectLocks(context, bound.objects(), LockMode.ACCESS_EXCLUSIVE));
+    new DamageChecker(context.snapshot().getContents()).checkChanges(bound);
+    new SubscribedTableGuard(context).checkChanges(bound);
+    acquireLocks(RequiredLocks.createEffectLocks(context, bound));
     var _ = new ObjectWriter(context).dropObjects(bound);
   }
 

@@ -10,16 +10,20 @@ import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
-import dev.convoy.optimizer.binder.DropBinder;
+import dev.convoy.optimizer.binder.StatementEffects;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.ObjectKind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +38,14 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
   public List<RelationLock> listLocks(
       @Nullable BoundStatement bound, Set<CatalogContents.Name> readNames) {
     return Stream.concat(
-            bound == null ? listNamedTarget() : listTargets(bound),
+            bound == null
+                ? listNamedTarget()
+                : Stream.concat(
+                    listTargets(bound),
+                    createLocks(
+                        context,
+                        listAttachmentTargets(bound).map(CatalogContents.Name::of),
+                        ACCESS_SHARE)),
             createLocks(
                 context,
                 readNames.stream(),
@@ -99,16 +110,8 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
               statement instanceof Statement.Refresh refresh && refresh.isConcurrent()
                   ? LockMode.EXCLUSIVE
                   : ACCESS_EXCLUSIVE);
-      case BoundStatement.AlterTable alter ->
-          Stream.concat(
-              createLocks(
-                  context, Stream.of(CatalogContents.Name.of(alter.oldTable())), ACCESS_EXCLUSIVE),
-              createObjectLocks(
-                  context,
-                  Stream.of(alter.dependents().objects(), alter.sequences().altered())
-                      .<RelationDescriptor>flatMap(List::stream)
-                      .toList(),
-                  ACCESS_EXCLUSIVE));
+      case BoundStatement.AlterTable _, BoundStatement.Truncate _, BoundStatement.Drop _ ->
+          createEffectLocks(context, bound);
       case BoundStatement.DropIndex drop ->
           createLocks(
               context,
@@ -119,23 +122,59 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
                               .anyMatch(index -> index.tableId() == table.tableId()))
                   .map(CatalogContents.Name::of),
               getIndexMode(ACCESS_EXCLUSIVE));
-      case BoundStatement.Truncate truncate ->
-          createLocks(
-              context,
-              Stream.concat(
-                  truncate.tables().stream().map(CatalogContents.Name::of),
-                  truncate.restartedSequences().stream().map(CatalogContents.Name::of)),
-              ACCESS_EXCLUSIVE);
-      case BoundStatement.Drop drop ->
-          createObjectLocks(
-              context,
-              Stream.concat(
-                      drop.objects().stream(),
-                      DropBinder.listAlteredObjects(context.getCatalog(), drop.objects()).stream())
-                  .sorted(Comparator.comparing(object -> object.getKind() != ObjectKind.SCHEMA))
-                  .toList(),
-              ACCESS_EXCLUSIVE);
     };
+  }
+
+  /**
+   * Locks each object that {@code bound} drops or alters: the schemas first, and an ALTER TABLE's
+   * own table next.
+   */
+  static Stream<RelationLock> createEffectLocks(StatementContext context, BoundStatement bound) {
+    StatementEffects effects = StatementEffects.of(context.getCatalog(), bound);
+    List<RelationDescriptor> objects =
+        bound instanceof BoundStatement.Drop
+            ? effects.listRedefinedObjects()
+            : ImmutableLists.concatenate(effects.alteredObjects(), effects.droppedObjects());
+    return createObjectLocks(
+        context,
+        objects.stream()
+            .sorted(Comparator.comparing(object -> object.getKind() != ObjectKind.SCHEMA))
+            .toList(),
+        ACCESS_EXCLUSIVE);
+  }
+
+  /**
+   * Returns the sequences that new defaults call, and the tables that come to own a sequence. A
+   * DROP of those must see this statement's commit, or precede its binding.
+   */
+  private Stream<? extends RelationDescriptor> listAttachmentTargets(BoundStatement bound) {
+    return switch (bound) {
+      case BoundStatement.CreateTable create -> listCalledSequences(create.table());
+      case BoundStatement.AlterTable alter ->
+          listCalledSequences(alter.newTable())
+              .filter(Predicate.not(listCalledSequences(alter.oldTable()).toList()::contains));
+      case BoundStatement.CreateSequence create -> findOwnerTable(create.sequence());
+      case BoundStatement.Replace(RelationDescriptor.Sequence sequence, _)
+          when statement instanceof Statement.AlterSequence ->
+          findOwnerTable(sequence);
+      default -> Stream.of();
+    };
+  }
+
+  private Stream<RelationDescriptor.Sequence> listCalledSequences(TableDescriptor table) {
+    return table.columns().stream()
+        .flatMap(column -> SequenceReferences.listSequences(context.getCatalog(), column).stream());
+  }
+
+  private Stream<RelationDescriptor> findOwnerTable(RelationDescriptor.Sequence sequence) {
+    Catalog catalog = context.getCatalog();
+    return Stream.ofNullable(sequence.ownerColumn())
+        .filter(
+            owner ->
+                !(catalog.findRelation(sequence.relationId()).orElse(null)
+                        instanceof RelationDescriptor.Sequence previous
+                    && owner.equals(previous.ownerColumn())))
+        .flatMap(owner -> catalog.findRelation(owner.relationId()).stream());
   }
 
   static Stream<RelationLock> createObjectLocks(
