@@ -4,6 +4,7 @@ import dev.convoy.types.Cancellation;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.ValueMemory;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +39,7 @@ public final class SessionScheduler {
   /**
    * Calls {@code action}, which must not block. After its first time slice, it yields at {@link
    * Cancellation#checkCancellation} to the computations that have had fewer slices. A long action
-   * reserves query memory, or raises 53200.
+   * and its {@link ValueMemory} reserve query memory, or raise 53200.
    */
   public <T> T callInSlices(Runnable cancellationCheck, Supplier<T> action) {
     try (Computation computation = new Computation(cancellationCheck)) {
@@ -67,6 +68,7 @@ public final class SessionScheduler {
     private CpuScheduler.@Nullable Rank heldRank;
     private long sliceStartNanos = System.nanoTime();
     private long sliceCount;
+    private @Nullable QueryResources budget;
     private @Nullable MemoryReservation memory;
 
     Computation(Runnable cancellationCheck) {
@@ -79,7 +81,17 @@ public final class SessionScheduler {
             cancellationCheck.run();
             yieldAfterSlice();
           },
-          () -> CurrentPermit.callWithRelease(this::releasePermit, action));
+          () ->
+              CurrentPermit.callWithRelease(
+                  this::releasePermit,
+                  () -> ValueMemory.callWithBudget(this::createReservation, action)));
+    }
+
+    private MemoryReservation createReservation() {
+      if (budget == null) {
+        budget = resources.openQuery(0);
+      }
+      return budget.createReservation();
     }
 
     private void yieldAfterSlice() {
@@ -96,7 +108,7 @@ public final class SessionScheduler {
     private void reserveMemory() {
       if (sliceCount > UNRESERVED_SLICE_COUNT) {
         if (memory == null) {
-          memory = resources.openQuery(0).createReservation();
+          memory = createReservation();
         }
         memory.resize(
             Math.min(
@@ -131,8 +143,8 @@ public final class SessionScheduler {
     @Override
     public void close() {
       releasePermit();
-      if (memory != null) {
-        memory.close();
+      if (budget != null) {
+        budget.close();
       }
     }
 

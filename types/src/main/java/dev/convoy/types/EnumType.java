@@ -1,5 +1,7 @@
 package dev.convoy.types;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +19,15 @@ public record EnumType(
 
   /** Leaves most of a gap for further labels that are added beside the same neighbor. */
   private static final long MAX_INSERTION_STEP = 1L << 14;
+
+  private static final Interner<List<String>> LABEL_LISTS = Interners.newWeakInterner();
+  private static final Interner<List<Long>> KEY_LISTS = Interners.newWeakInterner();
+
+  /** Equal definitions share their lists, so a copy takes constant space and time to compare. */
+  public EnumType {
+    labels = LABEL_LISTS.intern(List.copyOf(labels));
+    sortKeys = KEY_LISTS.intern(List.copyOf(sortKeys));
+  }
 
   public static List<Long> listInitialKeys(int labelCount) {
     return IntStream.range(0, labelCount).mapToObj(index -> index * KEY_SPACING).toList();

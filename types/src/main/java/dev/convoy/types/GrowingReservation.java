@@ -11,6 +11,11 @@ public final class GrowingReservation {
   public void reserveAtLeast(long byteCount) {
     if (byteCount > coveredBytes) {
       Cancellation.checkCancellation();
+      if (reservation != null && ValueMemory.hasBudget()) {
+        // The buffer may have outlived the budget in which it last grew.
+        reservation.close();
+        reservation = null;
+      }
       if (reservation == null) {
         reservation = ValueMemory.createReservation();
       }

@@ -4,11 +4,16 @@ import java.util.HexFormat;
 
 /** Writes JSON text as PostgreSQL does. */
 public final class JsonOutput {
+  private static final int CHECKPOINT_LENGTH = 1 << 16;
+
   private JsonOutput() {}
 
   public static String format(Jsonb value, boolean isIndented) {
     StringBuilder output = new StringBuilder();
-    appendValue(value, isIndented ? 0 : -1, output);
+    JsonbCursor cursor = new JsonbCursor(value);
+    do {
+      appendToken(cursor, isIndented, output);
+    } while (cursor.advance());
     return output.toString();
   }
 
@@ -19,37 +24,37 @@ public final class JsonOutput {
     return output.toString();
   }
 
-  /** A negative {@code depth} writes one line. */
-  private static void appendValue(Jsonb value, int depth, StringBuilder output) {
+  private static void appendToken(JsonbCursor cursor, boolean isIndented, StringBuilder output) {
+    boolean isEnd = cursor.isContainerEnd();
+    boolean isChildStart = !isEnd && cursor.getDepth() > 0;
+    if (isChildStart && cursor.getChildIndex() > 0) {
+      output.append(isIndented ? "," : ", ");
+    }
+    if (isIndented && (isEnd || isChildStart)) {
+      appendIndentation(cursor.getDepth(), output);
+    }
+    if (cursor.isMemberStart()) {
+      appendString(cursor.getKey(), output);
+      output.append(": ");
+    }
+    Jsonb value = cursor.getValue();
     switch (value.getKind()) {
       case STRING -> appendString(value.getText(), output);
       case NULL, NUMBER, BOOLEAN -> output.append(value.getText());
-      case ARRAY, OBJECT -> {
-        boolean isObject = value.getKind() == Jsonb.Kind.OBJECT;
-        int childDepth = depth < 0 ? depth : depth + 1;
-        output.append(isObject ? '{' : '[');
-        for (int index = 0; index < value.getChildCount(); index++) {
-          output.append(index == 0 ? "" : depth < 0 ? ", " : ",");
-          appendIndentation(childDepth, output);
-          if (isObject) {
-            appendString(value.getKey(index), output);
-            output.append(": ");
-          }
-          appendValue(value.getChild(index), childDepth, output);
-        }
-        appendIndentation(depth, output);
-        output.append(isObject ? '}' : ']');
-      }
+      case ARRAY -> output.append(isEnd ? ']' : '[');
+      case OBJECT -> output.append(isEnd ? '}' : '{');
     }
   }
 
   private static void appendIndentation(int depth, StringBuilder output) {
-    if (depth >= 0) {
-      if (output.length() + 4L * depth >= output.capacity()) {
-        ValueMemory.checkAllocation(2L * output.capacity());
-      }
-      output.append('\n').repeat(' ', 4 * depth);
+    long lineEnd = output.length() + 4L * depth;
+    if (lineEnd / CHECKPOINT_LENGTH != (output.length() - 1L) / CHECKPOINT_LENGTH
+        || lineEnd >= output.capacity()) {
+      Cancellation.checkCancellation();
+      // The buffer, its doubled successor, and the string of that.
+      ValueMemory.checkAllocation(5 * lineEnd);
     }
+    output.append('\n').repeat(' ', 4 * depth);
   }
 
   private static void appendString(String text, StringBuilder output) {

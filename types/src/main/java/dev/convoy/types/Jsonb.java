@@ -47,6 +47,9 @@ public final class Jsonb implements Comparable<Jsonb> {
     }
   }
 
+  /** The most levels of an input or of a new document. Release 0.3.0 could store deeper ones. */
+  public static final int MAX_DEPTH = 10_000;
+
   /** The order of the keys of an object. */
   private static final Comparator<byte[]> KEY_ORDER =
       Comparator.<byte[]>comparingInt(key -> key.length).thenComparing(Arrays::compareUnsigned);
@@ -91,26 +94,55 @@ public final class Jsonb implements Comparable<Jsonb> {
     for (Jsonb slot : slots) {
       slotBytes += slot.getByteCount();
     }
-    if (slotBytes >= 1 << 28) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "total size of jsonb elements exceeds the maximum of 268435455 bytes");
-    }
-    long maximum = Math.max(slotBytes, slots.size());
-    int width = maximum <= 0xFF ? 1 : maximum <= 0xFFFF ? 2 : 4;
-    int dataStart = 1 + width * (1 + slots.size());
+    int width = chooseOffsetWidth(slotBytes, slots.size());
+    int dataStart = getHeaderBytes(width, slots.size());
     ValueMemory.checkAllocation(dataStart + slotBytes);
     byte[] output = new byte[dataStart + (int) slotBytes];
-    output[0] = (byte) (kind.ordinal() | (width << 4));
-    writeUnsigned(output, 1, width, slots.size());
+    writeHeaderStart(output, 0, kind, width, slots.size());
     int offset = 0;
     for (int index = 0; index < slots.size(); index++) {
       Jsonb slot = slots.get(index);
       System.arraycopy(slot.bytes, slot.start, output, dataStart + offset, slot.getByteCount());
       offset += slot.getByteCount();
-      writeUnsigned(output, 1 + width * (1 + index), width, offset);
+      writeSlotEnd(output, 0, width, index, offset);
     }
     return new Jsonb(output);
+  }
+
+  /** Raises 54000 for a container that is too large. */
+  static void checkSlotBytes(long slotBytes) {
+    if (slotBytes >= 1 << 28) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "total size of jsonb elements exceeds the maximum of 268435455 bytes");
+    }
+  }
+
+  static int chooseOffsetWidth(long slotBytes, int slotCount) {
+    checkSlotBytes(slotBytes);
+    long maximum = Math.max(slotBytes, slotCount);
+    return maximum <= 0xFF ? 1 : maximum <= 0xFFFF ? 2 : 4;
+  }
+
+  /** As {@link #KEY_ORDER}, for two ranges of {@code bytes}. */
+  static int compareKeys(byte[] bytes, int leftStart, int leftEnd, int rightStart, int rightEnd) {
+    int order = Integer.compare(leftEnd - leftStart, rightEnd - rightStart);
+    return order != 0
+        ? order
+        : Arrays.compareUnsigned(bytes, leftStart, leftEnd, bytes, rightStart, rightEnd);
+  }
+
+  static int getHeaderBytes(int width, int slotCount) {
+    return 1 + width * (1 + slotCount);
+  }
+
+  static void writeHeaderStart(byte[] output, int start, Kind kind, int width, int slotCount) {
+    output[start] = (byte) (kind.ordinal() | (width << 4));
+    writeUnsigned(output, start + 1, width, slotCount);
+  }
+
+  static void writeSlotEnd(byte[] output, int start, int width, int index, int endOffset) {
+    writeUnsigned(output, start + getHeaderBytes(width, index), width, endOffset);
   }
 
   private static void writeUnsigned(byte[] output, int position, int width, int value) {
@@ -267,23 +299,66 @@ public final class Jsonb implements Comparable<Jsonb> {
   }
 
   private int compareNested(Jsonb other) {
+    int order = compareShallow(other);
+    if (order != 0 || getKind().isScalar()) {
+      return order;
+    }
+    // Up to the first difference, both documents have the same structure.
+    JsonbCursor left = new JsonbCursor(this);
+    JsonbCursor right = new JsonbCursor(other);
+    while (order == 0 && left.advance() && right.advance()) {
+      if (left.isMemberStart()) {
+        int index = left.getChildIndex();
+        order = left.getParent().getSlot(index).compareBytes(right.getParent().getSlot(index));
+      }
+      order = order != 0 ? order : left.getValue().compareShallow(right.getValue());
+    }
+    return order;
+  }
+
+  /** Compares two scalars, or else the kinds and the numbers of children. */
+  private int compareShallow(Jsonb other) {
     Kind kind = getKind();
     if (kind != other.getKind()) {
       return kind.compareTo(other.getKind());
     }
-    if (kind.isScalar()) {
-      int order = compareBytes(other);
-      return order != 0 && kind == Kind.NUMBER
-          ? new BigDecimal(getText()).compareTo(new BigDecimal(other.getText()))
-          : order;
+    if (!kind.isScalar()) {
+      return Integer.compare(getChildCount(), other.getChildCount());
     }
-    int count = getChildCount();
-    int order = Integer.compare(count, other.getChildCount());
-    for (int index = 0; order == 0 && index < count; index++) {
-      order = kind == Kind.OBJECT ? getSlot(index).compareBytes(other.getSlot(index)) : 0;
-      order = order != 0 ? order : getChild(index).compareNested(other.getChild(index));
+    int order = compareBytes(other);
+    return order != 0 && kind == Kind.NUMBER
+        ? new BigDecimal(getText()).compareTo(new BigDecimal(other.getText()))
+        : order;
+  }
+
+  /** Returns this document, or raises 54001 if it has more than {@link #MAX_DEPTH} levels. */
+  public Jsonb requireDepth() {
+    if (isDeeperThan(MAX_DEPTH)) {
+      throw createDepthError(null);
     }
-    return order;
+    return this;
+  }
+
+  /** Returns whether more than {@code maxDepth} containers are nested. */
+  public boolean isDeeperThan(int maxDepth) {
+    // Each level takes at least two bytes.
+    if (getByteCount() <= 2L * maxDepth) {
+      return false;
+    }
+    JsonbCursor cursor = new JsonbCursor(this);
+    do {
+      if (cursor.getDepth() + (cursor.getValue().getKind().isScalar() ? 0 : 1) > maxDepth) {
+        return true;
+      }
+    } while (cursor.advance());
+    return false;
+  }
+
+  public static SqlException createDepthError(@Nullable Throwable cause) {
+    return new SqlException(
+        SqlState.STATEMENT_TOO_COMPLEX,
+        "JSON nesting depth exceeds the maximum of " + MAX_DEPTH,
+        cause);
   }
 
   private int compareBytes(Jsonb other) {

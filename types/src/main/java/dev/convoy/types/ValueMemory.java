@@ -1,6 +1,9 @@
 package dev.convoy.types;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The memory budget for wide values that functions and vectors build on the current thread. */
 public final class ValueMemory {
@@ -12,15 +15,17 @@ public final class ValueMemory {
 
   private static final ScopedValue<Supplier<MemoryReservation>> BUDGET = ScopedValue.newInstance();
 
-  private record FixedLimit(long maxByteCount) implements MemoryReservation {
+  /** Also reserves in {@code parent}, if that is not null. */
+  private record FixedLimit(long maxByteCount, @Nullable MemoryReservation parent)
+      implements MemoryReservation {
     @Override
     public boolean tryResize(long byteCount) {
-      return byteCount <= maxByteCount;
+      return byteCount <= maxByteCount && (parent == null || parent.tryResize(byteCount));
     }
 
     @Override
     public void resize(long byteCount) {
-      if (!tryResize(byteCount)) {
+      if (byteCount > maxByteCount) {
         throw new SqlException(
             SqlState.OUT_OF_MEMORY,
             "out of memory: an expression needs "
@@ -28,10 +33,17 @@ public final class ValueMemory {
                 + " bytes, and its limit is "
                 + maxByteCount);
       }
+      if (parent != null) {
+        parent.resize(byteCount);
+      }
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      if (parent != null) {
+        parent.close();
+      }
+    }
   }
 
   private ValueMemory() {}
@@ -41,9 +53,24 @@ public final class ValueMemory {
     return ScopedValue.where(BUDGET, budget).call(action::get);
   }
 
-  /** Calls {@code action}, during which each reservation is limited to {@code maxByteCount}. */
+  /**
+   * Calls {@code action}, during which each reservation is limited to {@code maxByteCount}, and
+   * counts against the thread's budget if it has one. All are closed afterwards.
+   */
   public static <T> T callWithLimit(long maxByteCount, Supplier<T> action) {
-    return callWithBudget(() -> new FixedLimit(maxByteCount), action);
+    Supplier<MemoryReservation> parentBudget = BUDGET.isBound() ? BUDGET.get() : null;
+    List<MemoryReservation> reservations = new ArrayList<>();
+    try {
+      return callWithBudget(
+          () -> {
+            reservations.add(
+                new FixedLimit(maxByteCount, parentBudget == null ? null : parentBudget.get()));
+            return reservations.getLast();
+          },
+          action);
+    } finally {
+      reservations.forEach(MemoryReservation::close);
+    }
   }
 
   public static boolean hasBudget() {
@@ -52,7 +79,7 @@ public final class ValueMemory {
 
   /** Returns an empty reservation. */
   public static MemoryReservation createReservation() {
-    return BUDGET.isBound() ? BUDGET.get().get() : new FixedLimit(DEFAULT_LIMIT_BYTES);
+    return BUDGET.isBound() ? BUDGET.get().get() : new FixedLimit(DEFAULT_LIMIT_BYTES, null);
   }
 
   /** Raises 53200 if the thread has a budget without room for {@code byteCount} more bytes. */

@@ -8,7 +8,6 @@ import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.AcceptedLosses;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
@@ -81,8 +80,9 @@ final class Committer {
   /** Throws 54000 for a request whose log entry would be too large for the members to exchange. */
   private static WeightedRequest weighRequest(CommitRequest request) {
     long byteCount = 0;
-    for (SchemaChange change : request.schemaChanges()) {
-      byteCount += RecordCodec.encode(change).length;
+    for (var sizes = RecordCodec.measureEach(request.schemaChanges()).iterator();
+        sizes.hasNext(); ) {
+      byteCount += sizes.nextInt();
       if (byteCount > MAX_SCHEMA_BYTES) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -106,7 +106,7 @@ final class StateApplier extends StateMachineAdapter {
             command.length == 0
                 ? command
                 : state.apply(command, new LogPosition(entries.getTerm(), entries.getIndex()));
-      } catch (RuntimeException | OutOfMemoryError e) {
+      } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
         LOG.error("Cannot apply entry {} of {}", entries.getIndex(), node.getGroupId(), e);
         reportIfFatal(e);
         entries.setErrorAndRollback(1, new Status(RaftError.ESTATEMACHINE, "%s", e));

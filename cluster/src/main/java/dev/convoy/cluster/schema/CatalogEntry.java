@@ -29,7 +29,7 @@ public sealed interface CatalogEntry {
    * this.
    */
   default long measureBytes() {
-    return RecordCodec.encode(this).length;
+    return RecordCodec.measureExpanded(this);
   }
 
   @Tag("Relation")

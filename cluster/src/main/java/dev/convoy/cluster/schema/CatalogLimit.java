@@ -131,7 +131,7 @@ public final class CatalogLimit {
               + measureConstraints(table.constraints())
               + table.findQuery().map(CatalogLimit::measureView).orElse(0L);
       case RelationDescriptor.Sequence _, RelationDescriptor.TypeOrFunction _ ->
-          RecordCodec.encode(relation).length;
+          RecordCodec.measureExpanded(relation);
       case RelationDescriptor.View view -> measureView(view.descriptor());
     };
   }
@@ -163,7 +163,7 @@ public final class CatalogLimit {
 
   private static long measureConstraints(List<TableConstraint> constraints) {
     return constraints.stream()
-        .mapToLong(constraint -> RecordCodec.encode((Record) constraint).length)
+        .mapToLong(constraint -> RecordCodec.measureExpanded(constraint))
         .sum();
   }
 }

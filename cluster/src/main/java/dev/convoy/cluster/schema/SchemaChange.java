@@ -1,6 +1,7 @@
 package dev.convoy.cluster.schema;
 
 import com.google.common.base.CaseFormat;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -216,10 +217,10 @@ public sealed interface SchemaChange {
                 RelationDescriptor.Sequence _ ->
                 (Record) relation.withName("", "");
           };
+      Hasher hasher = Hashing.sha256().newHasher();
+      RecordCodec.writeExpanded(definition, hasher);
       return new RequireDefinition(
-          relation.relationId(),
-          relation.name(),
-          Hashing.sha256().hashBytes(RecordCodec.encode(definition)).toString());
+          relation.relationId(), relation.name(), hasher.hash().toString());
     }
 
     @Override

@@ -69,6 +69,22 @@ public record ColumnHistory(
     return addColumn(SqlType.BOOLEAN, null).dropColumn(storedOrdinals.size());
   }
 
+  /**
+   * Returns whether the first {@code count} columns of both histories store the same values. The
+   * labels and the name of an enum are those of the time when a history began, so they may differ.
+   */
+  public boolean hasSamePrefix(ColumnHistory other, int count) {
+    return getPrefix(count).initialValues.equals(other.getPrefix(count).initialValues)
+        && IntStream.range(0, count)
+            .allMatch(ordinal -> isSameType(types.get(ordinal), other.types.get(ordinal)));
+  }
+
+  private static boolean isSameType(SqlType left, SqlType right) {
+    return left.getScalarType().enumType() == null
+        ? left.equals(right)
+        : left.kind() == right.kind() && left.getScalarType().hasSameEnum(right.getScalarType());
+  }
+
   /** Returns the history of the first {@code count} columns, with none dropped. */
   public ColumnHistory getPrefix(int count) {
     return of(types.subList(0, count), initialValues.subList(0, count - getOriginalCount()));

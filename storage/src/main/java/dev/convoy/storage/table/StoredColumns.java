@@ -7,6 +7,7 @@ import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.Vector;
@@ -70,7 +71,19 @@ public final class StoredColumns {
     int count = other.columns().size();
     return other.history() == null
         || (count <= table.columns().size()
-            && table.getHistory().getPrefix(count).equals(other.history()));
+            && table.getHistory().hasSamePrefix(other.history(), count));
+  }
+
+  /**
+   * As {@link #startsWith}, by the rule that decides at {@code version} whether a write may be
+   * stored as recent rows. Below version 5, the labels of enums must be equal too.
+   */
+  public static boolean startsWith(
+      TableDescriptor table, TableDescriptor other, ClusterVersion version) {
+    return startsWith(table, other)
+        && (version.isAtLeast(ClusterVersion.V5)
+            || other.history() == null
+            || table.getHistory().getPrefix(other.columns().size()).equals(other.history()));
   }
 
   /**
@@ -82,7 +95,7 @@ public final class StoredColumns {
       return;
     }
     int count = Math.min(committed.history().types().size(), requested.history().types().size());
-    if (!committed.history().getPrefix(count).equals(requested.history().getPrefix(count))) {
+    if (!committed.history().hasSamePrefix(requested.history(), count)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access due to a concurrent change of relation \""

@@ -17,8 +17,6 @@ import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.format.TextFormat;
-import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.KeyIndex;
@@ -195,11 +193,7 @@ final class ConflictChecks {
     for (int i = 0; i < table.primaryKey().size(); i++) {
       ColumnDescriptor column = table.columns().get(table.primaryKey().get(i));
       names.add(column.name());
-      values.add(
-          TextFormat.format(
-              column.type(),
-              requireNonNull(keys.getVector(i).getValue(row)),
-              EvaluationContext.DEFAULT));
+      values.add(KeyText.formatValue(column.type(), keys.getVector(i), row));
     }
     String conflict = "(" + names + ")=(" + values + ") already exists";
     String keyName = table.isIndexStorage() ? table.name() : table.getPrimaryKeyName();

@@ -244,7 +244,7 @@ final class PrepareExecution {
   private CommandResult insertPayload(StoredTable table, byte[] payload) {
     TableDescriptor columns = StoredColumns.describe(prepare.table());
     table.recordDroppedColumns(columns.columns().size() - prepare.table().columns().size());
-    if (StoredColumns.startsWith(table.getDescriptor(), columns)) {
+    if (StoredColumns.startsWith(table.getDescriptor(), columns, state.clusterVersion)) {
       return PayloadEncoder.isSegment(payload)
           ? insertSegment(table, payload)
           : insertRows(table, columns, payload);

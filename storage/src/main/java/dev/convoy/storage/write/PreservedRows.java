@@ -1,6 +1,7 @@
 package dev.convoy.storage.write;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.AcceptedLoss;
@@ -217,14 +218,10 @@ public final class PreservedRows {
 
   /** The id is a hash, so that it is equal on replicas that disagree about another transaction. */
   private StoredTable getOrCreateCopy(TableDescriptor columns) {
-    long hash =
-        Hashing.farmHashFingerprint64()
-            .newHasher()
-            .putLong(lossVersion)
-            .putLong(columns.tableId())
-            .putBytes(RecordCodec.encode(columns.getHistory()))
-            .hash()
-            .asLong();
+    Hasher hasher =
+        Hashing.farmHashFingerprint64().newHasher().putLong(lossVersion).putLong(columns.tableId());
+    RecordCodec.writeExpanded(columns.getHistory(), hasher);
+    long hash = hasher.hash().asLong();
     return state.tables.computeIfAbsent(
         FIRST_COPY_ID | (hash >>> 2),
         copyId -> {

@@ -6,30 +6,26 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.google.common.base.CharMatcher;
 import dev.convoy.types.JsonOutput;
 import dev.convoy.types.Jsonb;
+import dev.convoy.types.JsonbBuilder;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.ValueMemory;
 import dev.convoy.types.numeric.Decimals;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON text. */
 public final class JsonText {
-  private static final int MAX_DEPTH = 1000;
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
-                  .maxNestingDepth(MAX_DEPTH)
+                  .maxNestingDepth(Jsonb.MAX_DEPTH)
                   .maxNameLength(Integer.MAX_VALUE)
                   .maxNumberLength(Integer.MAX_VALUE)
                   .maxStringLength(Integer.MAX_VALUE)
@@ -60,11 +56,10 @@ public final class JsonText {
   }
 
   public static Jsonb parse(String json) {
-    // The worst case is an array of digits, with a view and an array for each two characters.
-    ValueMemory.checkAllocation(
-        3L * json.length()
-            + 56L * (json.length() < 1 << 16 ? 0 : CharMatcher.is(',').countIn(json)));
-    return readDocument(json, JsonText::readJsonb);
+    // The parser has a copy of the text, and another of its current token.
+    try (JsonbBuilder builder = new JsonbBuilder(4L * json.length())) {
+      return readDocument(json, parser -> readJsonb(parser, builder));
+    }
   }
 
   /** Returns the kind of the valid {@code json}. */
@@ -133,40 +128,32 @@ public final class JsonText {
       }
       return value;
     } catch (StreamConstraintsException e) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "JSON nesting depth exceeds the maximum of " + MAX_DEPTH,
-          e);
+      throw Jsonb.createDepthError(e);
     } catch (IOException e) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json", e);
     }
   }
 
-  private static Jsonb readJsonb(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> {
-        Map<String, Jsonb> members = new HashMap<>();
-        while (parser.nextToken() != JsonToken.END_OBJECT) {
-          members.put(readKey(parser), readJsonb(parser));
-        }
-        yield Jsonb.createObject(members);
+  private static Jsonb readJsonb(JsonParser parser, JsonbBuilder builder) throws IOException {
+    while (true) {
+      switch (parser.currentToken()) {
+        case START_OBJECT -> builder.startContainer(Jsonb.Kind.OBJECT);
+        case START_ARRAY -> builder.startContainer(Jsonb.Kind.ARRAY);
+        case END_OBJECT, END_ARRAY -> builder.finishContainer();
+        case FIELD_NAME -> builder.addKey(readString(parser));
+        case VALUE_STRING -> builder.addScalar(Jsonb.Kind.STRING, readString(parser));
+        case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+            builder.addScalar(
+                Jsonb.Kind.NUMBER, Decimals.parseText(parser.getText()).toPlainString());
+        case VALUE_TRUE, VALUE_FALSE -> builder.addScalar(Jsonb.Kind.BOOLEAN, parser.getText());
+        default -> builder.addScalar(Jsonb.Kind.NULL, Jsonb.NULL.getText());
       }
-      case START_ARRAY -> {
-        List<Jsonb> elements = new ArrayList<>();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readJsonb(parser));
-        }
-        yield Jsonb.createArray(elements);
+      if (!builder.hasOpenContainer()) {
+        return builder.build();
       }
-      case VALUE_STRING -> Jsonb.createScalar(Jsonb.Kind.STRING, readString(parser));
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
-        String digits = Decimals.parseText(parser.getText()).toPlainString();
-        yield Jsonb.createScalar(Jsonb.Kind.NUMBER, digits);
-      }
-      case VALUE_TRUE, VALUE_FALSE -> Jsonb.createScalar(Jsonb.Kind.BOOLEAN, parser.getText());
-      default -> Jsonb.NULL;
-    };
+      parser.nextToken();
+    }
   }
 
   /** Returns the current key, and advances to its value. */

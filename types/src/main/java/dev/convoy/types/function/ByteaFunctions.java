@@ -57,7 +57,12 @@ final class ByteaFunctions {
         "strpos",
         INTEGER,
         List.of(BYTEA, BYTEA),
-        call -> Bytes.indexOf(call.getBytes(0), call.getBytes(1)) + 1L);
+        // In Latin-1 each byte is one character.
+        call ->
+            call.getCompiled(
+                        new String(call.getBytes(1), ISO_8859_1), TextSearch.class, TextSearch::new)
+                    .findIndex(new String(call.getBytes(0), ISO_8859_1), 0)
+                + 1L);
     table
         .define(
             "substr substring",
@@ -233,12 +238,16 @@ final class ByteaFunctions {
 
   private static ByteString trimBytes(Arguments call, boolean trimsStart, boolean trimsEnd) {
     byte[] bytes = call.getBytes(0);
+    BitSet trimmedBytes = new BitSet();
+    for (byte trimmed : call.getBytes(1)) {
+      trimmedBytes.set(trimmed & 0xFF);
+    }
     int start = 0;
     int end = bytes.length;
-    while (trimsStart && start < end && Bytes.contains(call.getBytes(1), bytes[start])) {
+    while (trimsStart && start < end && trimmedBytes.get(bytes[start] & 0xFF)) {
       start++;
     }
-    while (trimsEnd && start < end && Bytes.contains(call.getBytes(1), bytes[end - 1])) {
+    while (trimsEnd && start < end && trimmedBytes.get(bytes[end - 1] & 0xFF)) {
       end--;
     }
     return new ByteString(Arrays.copyOfRange(bytes, start, end));

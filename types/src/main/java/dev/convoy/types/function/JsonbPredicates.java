@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The containment and existence operators of jsonb. */
 final class JsonbPredicates {
+  private static final int ELEMENTS_PER_CHECKPOINT = 256;
+
   private JsonbPredicates() {}
 
   static void register(FunctionTable table) {
@@ -95,6 +97,9 @@ final class JsonbPredicates {
 
   private static boolean containsElement(Jsonb array, Jsonb element) {
     for (int index = 0; index < array.getChildCount(); index++) {
+      if (index % ELEMENTS_PER_CHECKPOINT == ELEMENTS_PER_CHECKPOINT - 1) {
+        Cancellation.checkCancellation();
+      }
       if (containsValue(array.getChild(index), element)) {
         return true;
       }

@@ -12,8 +12,10 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.JsonStep;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +33,13 @@ final class JsonbUpdates {
   private record PathUpdate(List<?> path, Action action, Jsonb value) {
     Jsonb updateDocument(Jsonb document) {
       checkContainer(document, action == Action.DELETE ? "delete path in" : "set path in");
-      return path.isEmpty() || (document.getChildCount() == 0 && !addsMissing())
-          ? document
-          : updateValue(document, 0);
+      if (path.isEmpty() || (document.getChildCount() == 0 && !addsMissing())) {
+        return document;
+      }
+      Jsonb updated = updateValue(document, 0);
+      return action != Action.DELETE && value.isDeeperThan(Jsonb.MAX_DEPTH - path.size())
+          ? updated.requireDepth()
+          : updated;
     }
 
     private boolean addsMissing() {
@@ -208,16 +214,24 @@ final class JsonbUpdates {
                 value ->
                     value.getKind() == Kind.ARRAY
                         ? value.copyChildren().stream()
-                        : Stream.of(value))
+                        : Stream.of(requireElementDepth(value)))
             .toList());
+  }
+
+  private static Jsonb requireElementDepth(Jsonb element) {
+    if (element.isDeeperThan(Jsonb.MAX_DEPTH - 1)) {
+      throw Jsonb.createDepthError(null);
+    }
+    return element;
   }
 
   private static Jsonb deleteKeys(Jsonb document, List<?> keys) {
     checkContainer(document, "delete from");
     if (document.getKind() == Kind.ARRAY) {
       List<Jsonb> elements = document.copyChildren();
+      Set<?> keySet = new HashSet<>(keys);
       elements.removeIf(
-          element -> element.getKind() == Kind.STRING && keys.contains(element.getText()));
+          element -> element.getKind() == Kind.STRING && keySet.contains(element.getText()));
       return Jsonb.createArray(elements);
     }
     Map<String, Jsonb> members = document.copyMembers();

@@ -2,6 +2,8 @@ package dev.convoy.types.io;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.PrimitiveSink;
+import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
@@ -21,8 +23,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +39,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Components are encoded by position; enum constants and members of a sealed interface by a hash
  * of their {@link Tag}. Adding a constant or a member therefore keeps stored bytes readable;
  * changing a tag or the components does not, except by {@link Appended}.
+ *
+ * <p>Each column and constant of an enum has its {@link EnumType}. An encoding has the labels once,
+ * and references to them, which every release can decode.
  */
 public final class RecordCodec {
   private static final int NULL = 0;
   private static final int INLINE = 1;
   private static final int REFERENCE = 2;
+
+  private static final int EXPANDED_CHUNK_BYTES = 64 << 10;
 
   private static final ClassValue<Codec> CODECS =
       new ClassValue<>() {
@@ -62,6 +72,43 @@ public final class RecordCodec {
     ByteWriter output = new ByteWriter();
     writeRoot(record, new Encoder(output, new IdentityHashMap<>(), null));
     return output.toByteArray();
+  }
+
+  /**
+   * Returns the size of each of {@code records} as a part of one encoding. It encodes each only
+   * when the stream reaches it.
+   */
+  public static IntStream measureEach(List<?> records) {
+    Encoder encoder = new Encoder(new ByteWriter(), null, null);
+    return records.stream()
+        .mapToInt(
+            record -> {
+              encoder.output().clear();
+              writeRoot(record, encoder);
+              return encoder.output().getSize();
+            });
+  }
+
+  /**
+   * Passes the encoding without references to {@code sink}, in bounded memory. The hashes and sizes
+   * that decide the result of a log entry are those of this form.
+   */
+  public static void writeExpanded(Object record, PrimitiveSink sink) {
+    writeExpanded(record, (bytes, byteCount) -> sink.putBytes(bytes, 0, byteCount));
+  }
+
+  /** Returns the number of bytes that {@link #writeExpanded} passes on. */
+  public static long measureExpanded(Object record) {
+    LongAdder totalBytes = new LongAdder();
+    writeExpanded(record, (_, byteCount) -> totalBytes.add(byteCount));
+    return totalBytes.sum();
+  }
+
+  private static void writeExpanded(Object record, ObjIntConsumer<byte[]> chunkConsumer) {
+    Encoder encoder = new Encoder(new ByteWriter(), null, null);
+    encoder.chunkConsumer = chunkConsumer;
+    writeRoot(record, encoder);
+    chunkConsumer.accept(encoder.output().getBuffer(), encoder.output().getSize());
   }
 
   public static void write(Object record, ByteWriter output) {
@@ -111,10 +158,52 @@ public final class RecordCodec {
     CODECS.get(type).writer().accept(value, encoder);
   }
 
-  private record Encoder(
-      ByteWriter output,
-      @Nullable IdentityHashMap<Object, Integer> indexes,
-      @Nullable Function<Object, @Nullable Object> substitution) {}
+  /** Numbers the records in the order of their ends, as {@link Decoder#records} does. */
+  private static final class Encoder {
+    private final ByteWriter output;
+    private final @Nullable IdentityHashMap<Object, Integer> indexes;
+    private final @Nullable Function<Object, @Nullable Object> substitution;
+    private @Nullable Map<EnumType, Integer> enumIndexes;
+    // Set for the expanded form, in which it takes the output.
+    private @Nullable ObjIntConsumer<byte[]> chunkConsumer;
+    private int recordCount;
+
+    Encoder(
+        ByteWriter output,
+        @Nullable IdentityHashMap<Object, Integer> indexes,
+        @Nullable Function<Object, @Nullable Object> substitution) {
+      this.output = output;
+      this.indexes = indexes;
+      this.substitution = substitution;
+    }
+
+    ByteWriter output() {
+      return output;
+    }
+
+    /** Returns the index of an earlier record that {@code value} may refer to. */
+    @Nullable Integer findIndex(@Nullable Object value) {
+      if (value instanceof EnumType type) {
+        return enumIndexes == null ? null : enumIndexes.get(type);
+      }
+      return indexes == null ? null : indexes.get(value);
+    }
+
+    void finishRecord(Object value) {
+      int index = recordCount++;
+      if (chunkConsumer != null) {
+        if (output.getSize() >= EXPANDED_CHUNK_BYTES) {
+          chunkConsumer.accept(output.getBuffer(), output.getSize());
+          output.clear();
+        }
+      } else if (value instanceof EnumType type) {
+        enumIndexes = enumIndexes == null ? new HashMap<>() : enumIndexes;
+        enumIndexes.put(type, index);
+      } else if (indexes != null) {
+        indexes.put(value, index);
+      }
+    }
+  }
 
   private record Decoder(ByteReader input, List<Object> records) {}
 
@@ -286,11 +375,10 @@ public final class RecordCodec {
     layouts.values().forEach(layout -> layout.registerTags(layoutsByTag));
     return new Codec(
         (original, encoder) -> {
-          Function<Object, @Nullable Object> substitution = encoder.substitution();
+          Function<Object, @Nullable Object> substitution = encoder.substitution;
           Object value =
               substitution == null || original == null ? original : substitution.apply(original);
-          IdentityHashMap<Object, Integer> indexes = encoder.indexes();
-          Integer index = indexes == null ? null : indexes.get(value);
+          Integer index = encoder.findIndex(value);
           if (value == null) {
             encoder.output().writeByte(NULL);
           } else if (index != null) {
@@ -299,9 +387,7 @@ public final class RecordCodec {
           } else {
             encoder.output().writeByte(INLINE);
             requireNonNull(layouts.get(value.getClass())).write(value, encoder);
-            if (indexes != null) {
-              indexes.put(value, indexes.size());
-            }
+            encoder.finishRecord(value);
           }
         },
         decoder ->

@@ -1,8 +1,10 @@
 package dev.convoy.types.vector;
 
+import com.google.common.primitives.Longs;
 import dev.convoy.types.ByteString;
 import dev.convoy.types.Interval;
 import dev.convoy.types.Jsonb;
+import dev.convoy.types.JsonbCursor;
 import dev.convoy.types.PaddedText;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
@@ -179,22 +181,36 @@ public final class VectorHasher {
     return hashLong(canonical.unscaledValue().longValue() + canonical.scale() * MULTIPLIER);
   }
 
-  private static long hashJsonb(Jsonb value) {
-    Jsonb.Kind kind = value.getKind();
-    if (kind == Jsonb.Kind.NUMBER) {
-      return hashDecimal(new BigDecimal(value.getText()));
+  private static long hashJsonb(Jsonb document) {
+    if (document.getKind().isScalar()) {
+      return hashJsonbScalar(document);
     }
-    if (kind.isScalar()) {
-      return hashBytes(
-          value.getBuffer(), value.getOffset(), value.getOffset() + value.getByteCount());
-    }
-    long hash = kind.ordinal();
-    for (int index = 0; index < value.getChildCount(); index++) {
-      hash =
-          kind == Jsonb.Kind.OBJECT ? combineHashes(hash, hashObject(value.getKey(index))) : hash;
-      hash = combineHashes(hash, hashJsonb(value.getChild(index)));
-    }
-    return hashLong(hash);
+    // The hashes of the open containers so far, by depth.
+    long[] hashes = new long[8];
+    JsonbCursor cursor = new JsonbCursor(document);
+    do {
+      Jsonb value = cursor.getValue();
+      int depth = cursor.getDepth();
+      if (cursor.isMemberStart()) {
+        hashes[depth - 1] = combineHashes(hashes[depth - 1], hashObject(cursor.getKey()));
+      }
+      if (!cursor.isValueComplete()) {
+        hashes = Longs.ensureCapacity(hashes, depth + 1, depth);
+        hashes[depth] = value.getKind().ordinal();
+      } else if (depth > 0) {
+        hashes[depth - 1] =
+            combineHashes(
+                hashes[depth - 1],
+                cursor.isContainerEnd() ? hashLong(hashes[depth]) : hashJsonbScalar(value));
+      }
+    } while (cursor.advance());
+    return hashLong(hashes[0]);
+  }
+
+  private static long hashJsonbScalar(Jsonb value) {
+    return value.getKind() == Jsonb.Kind.NUMBER
+        ? hashDecimal(new BigDecimal(value.getText()))
+        : hashBytes(value.getBuffer(), value.getOffset(), value.getOffset() + value.getByteCount());
   }
 
   private static long hashObject(@Nullable Object value) {

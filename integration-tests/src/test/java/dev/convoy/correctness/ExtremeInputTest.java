@@ -1,0 +1,100 @@
+package dev.convoy.correctness;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Small statements that could take much memory or time, on a node with a small heap. */
+@Timeout(120)
+final class ExtremeInputTest {
+  private static TestCluster cluster;
+  private SqlClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(1, 2, "--memory", "768m");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void connectClient() throws SQLException {
+    client = new SqlClient(cluster.connect(1));
+  }
+
+  @AfterEach
+  void closeClient() throws SQLException {
+    client.close();
+  }
+
+  private static String joinItems(int count, IntFunction<String> formatter) {
+    return IntStream.range(0, count).mapToObj(formatter).collect(joining(", "));
+  }
+
+  @Test
+  void acceptsManyColumnsAndConstantsOfLargeEnum() throws SQLException {
+    String labels = joinItems(8000, "'postal_code_%06d'"::formatted);
+    client.execute("CREATE TYPE postal_code AS ENUM (" + labels + ")");
+    for (int table = 0; table < 20; table++) {
+      client.execute(
+          "CREATE TABLE routes%d (%s)"
+              .formatted(table, joinItems(500, "stop%d postal_code"::formatted)));
+    }
+    client.execute("INSERT INTO routes0 (stop0) VALUES ('postal_code_007999')");
+    assertThat(client.queryValue("SELECT count(*) FROM routes0 WHERE stop0 IN (" + labels + ")"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void limitsDepthOfNewDocumentsLikeThatOfInput() throws SQLException {
+    client.execute("CREATE TABLE trees (body jsonb)");
+    client.execute(
+        """
+        INSERT INTO trees
+        SELECT jsonb_set('{"a": 0}', '{a}', (repeat('[', 9999) || repeat(']', 9999))::jsonb)\
+        """);
+    assertThat(client.queryValue("SELECT body::text::jsonb = body FROM trees")).isEqualTo("t");
+    client.assertFails("54001", "UPDATE trees SET body = jsonb_set('[0]', '{0}', body)");
+    client.assertFails("54001", "UPDATE trees SET body = jsonb_insert('[0]', '{0}', body)");
+    client.assertFails("54001", "UPDATE trees SET body = body || '[]'");
+    client.assertFails("54001", "UPDATE trees SET body = jsonb_build_array(body)");
+    assertThat(client.queryValue("SELECT jsonb_set('{}', '{a,b}', body) FROM trees"))
+        .isEqualTo("{}");
+  }
+
+  @Test
+  void finishesOrCancelsFunctionsOfTwoLongOperands() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE operands AS
+        SELECT jsonb_agg('a' || i) AS document, array_agg('b' || i) AS keys,
+          repeat('a', 2000000)::bytea AS content, (repeat('a', 900000) || 'b')::bytea AS target,
+          (repeat('b', 900000) || 'a')::bytea AS alphabet
+        FROM generate_series(1, 200000) i\
+        """);
+    client.execute("SET statement_timeout = '20s'");
+    assertThat(
+            client.queryRows(
+                """
+                SELECT jsonb_array_length(document - keys) + position(target IN content)
+                  + length(btrim(content, alphabet)) FROM operands\
+                """))
+        .containsExactly("200000");
+    client.execute("SET statement_timeout = '500ms'");
+    client.assertFails("57014", "SELECT document ?| keys FROM operands");
+  }
+}
