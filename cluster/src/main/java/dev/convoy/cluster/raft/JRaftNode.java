@@ -85,7 +85,7 @@ final class JRaftNode extends NodeImpl implements LogView {
   /** JRaft starts five threads for each group. Those of the host take over their work. */
   private void replaceThreads() {
     if (groupId >= 0) {
-      log.setSharedLog(host.getSharedLog());
+      log.setSharedLog(host.getSharedLog(), groupId);
     }
     LogWriter writer = host.getThreads(groupId).writer();
     EventQueue.replaceThread(this, "applyDisruptor", queue -> writer.submitProposals(this, queue));
@@ -116,7 +116,7 @@ final class JRaftNode extends NodeImpl implements LogView {
    * file.
    */
   RaftLog.@Nullable SharedAppend prepareSharedAppend(List<LogEntry> entries) {
-    return hasPeers && !isOnlyGroupOfWriter() ? log.prepareSharedAppend(groupId, entries) : null;
+    return hasPeers && !isOnlyGroupOfWriter() ? log.prepareSharedAppend(entries) : null;
   }
 
   /** Returns whether an event is unlikely to wait for the lock, or for room in the apply queue. */

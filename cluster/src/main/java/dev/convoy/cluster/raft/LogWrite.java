@@ -1,5 +1,7 @@
 package dev.convoy.cluster.raft;
 
+import java.util.List;
+import java.nio.ByteBuffer;
 import dev.convoy.types.Tag;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -11,8 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 
 /**
- * A batch in {@link LogFormat} at {@code offset} of a log file. A replay requires the header of the
- * preceding record, so it cannot extend a restored log that has other entries.
+ * A batch in {@link LogFormat} at {@code offset} of a log file. A replay skips a log that has
+ * another preceding record, so it cannot extend a restored log that has other entries.
  *
  * @param fileIndex the first index of the file
  * @param records the batch without its padding
@@ -26,29 +28,39 @@ record LogWrite(
     int offset,
     byte[] records) {
   /**
-   * Repeats the write without a sync. A log that has lost the preceding record is repaired from its
-   * peers.
+   * Repeats {@code writes} in the file {@code path}, and syncs it. A sync alone would not suffice:
+   * after a failed write-back the pages are clean, and the kernel reports the error only to the
+   * descriptors that were open. If a preceding record is missing, the log has a gap, which {@link
+   * DamagedLog} repairs.
    */
-  void replay(Path path) throws IOException {
+  static void replayAndSync(Path path, List<LogWrite> writes) throws IOException {
     try (FileChannel file =
         FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      if (hasPreviousRecord(file)) {
-        Channels.newOutputStream(file.position(offset)).write(LogFormat.addPadding(records));
+      for (LogWrite write : writes) {
+        if (write.hasOtherPreviousRecord(file)) {
+          break;
+        }
+        ByteBuffer batch = ByteBuffer.wrap(LogFormat.addPadding(write.records));
+        while (batch.hasRemaining()) {
+          file.write(batch, write.offset + batch.position());
+        }
       }
+      file.force(false);
     } catch (NoSuchFileException _) {
       // A snapshot has replaced the file.
     }
   }
 
-  private boolean hasPreviousRecord(FileChannel file) throws IOException {
+  private boolean hasOtherPreviousRecord(FileChannel file) throws IOException {
+    byte[] header = new byte[previousHeader.length];
     try {
-      return Arrays.equals(
-          previousHeader,
-          Channels.newInputStream(file.position(previousOffset)).readNBytes(previousHeader.length));
+      file.read(ByteBuffer.wrap(header), previousOffset);
     } catch (ClosedChannelException e) {
       throw e;
     } catch (IOException _) {
       return false;
     }
+    return !Arrays.equals(previousHeader, header)
+        && LogFormat.isHeaderValid(ByteBuffer.wrap(header), 0);
   }
 }

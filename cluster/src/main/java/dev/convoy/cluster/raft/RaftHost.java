@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import com.google.common.primitives.Ints;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.convoy.runtime.DurableFiles;
@@ -154,6 +155,16 @@ public final class RaftHost implements AutoCloseable {
     return Files.exists(getGroupDirectory(groupId));
   }
 
+  /** Returns the shards of which this node has files, open or not, by ascending group id. */
+  public List<Integer> listStoredShardIds() {
+    return listFiles(directory.toFile())
+        .map(File::getName)
+        .filter(name -> name.startsWith(SHARD_PREFIX))
+        .flatMap(name -> Stream.ofNullable(Ints.tryParse(name.substring(SHARD_PREFIX.length()))))
+        .sorted()
+        .toList();
+  }
+
   /** Returns the size of the snapshot files of {@code groupId}, those of a copy in progress too. */
   public long measureSnapshotBytes(int groupId) {
     // File, unlike Files, tolerates entries that vanish meanwhile.
@@ -218,7 +229,7 @@ public final class RaftHost implements AutoCloseable {
     if (replicas.containsKey(groupId)) {
       throw Futures.createUnavailable(getGroupName(groupId) + " is still open");
     }
-    sharedLog.checkpoint();
+    sharedLog.checkpointClosedLog(groupId);
     StoredReplica stored = new StoredReplica(getGroupDirectory(groupId));
     S state = factory.createState(getGroupDirectory(groupId).resolve("work"), () -> {});
     try {
@@ -236,8 +247,12 @@ public final class RaftHost implements AutoCloseable {
 
   /** Moves the files of a closed replica to the returned directory, which nothing reads. */
   public Path archiveReplica(int groupId) throws IOException {
-    sharedLog.checkpoint();
+    sharedLog.checkpointClosedLog(groupId);
     Path archive = directory.resolve(getGroupName(groupId) + ".recovered");
+    // A lost switch can bring back a group that was archived before.
+    for (int number = 2; Files.exists(archive); number++) {
+      archive = directory.resolve(getGroupName(groupId) + "-" + number + ".recovered");
+    }
     Files.move(getGroupDirectory(groupId), archive, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(directory);
     return archive;
@@ -245,7 +260,7 @@ public final class RaftHost implements AutoCloseable {
 
   /** Deletes the files of a closed replica. Call after {@link #saveSuccessors}. */
   public void deleteReplica(int groupId) throws IOException {
-    sharedLog.checkpoint();
+    sharedLog.checkpointClosedLog(groupId);
     DurableFiles.deleteDirectory(getTrashDirectory());
     // An earlier call may have failed after the move.
     if (hasFiles(groupId)) {

@@ -67,6 +67,7 @@ final class RaftLog implements LogStorage {
   private volatile SyncListener syncListener = SyncListener.NONE;
 
   private volatile @Nullable SharedLog sharedLog;
+  private volatile int groupId;
 
   /**
    * The entries at the end that a {@link SharedAppend} has written, and JRaft has yet to append.
@@ -147,13 +148,14 @@ final class RaftLog implements LogStorage {
     this.syncsMarker = syncsMarker;
   }
 
-  void setSharedLog(SharedLog sharedLog) {
+  void setSharedLog(SharedLog sharedLog, int groupId) {
+    this.groupId = groupId;
     this.sharedLog = sharedLog;
   }
 
   /** Returns null if {@code entries} need a sync of their own. */
-  @Nullable SharedAppend prepareSharedAppend(int groupId, List<LogEntry> entries) {
-    if (failure != null || entries.getFirst().getId().getIndex() != lastIndex + 1) {
+  @Nullable SharedAppend prepareSharedAppend(List<LogEntry> entries) {
+    if (findFailure() != null || entries.getFirst().getId().getIndex() != lastIndex + 1) {
       return null;
     }
     LogFile file = files.lastEntry().getValue();
@@ -165,8 +167,12 @@ final class RaftLog implements LogStorage {
   /** A replay would bring back the entries that are about to be removed. */
   private void checkpointSharedLog() throws IOException {
     if (sharedLog != null) {
-      sharedLog.checkpoint();
+      sharedLog.checkpointLog(groupId);
     }
+  }
+
+  private @Nullable IOException findFailure() {
+    return failure != null || sharedLog == null ? failure : sharedLog.findFailure(groupId);
   }
 
   SyncMarker getMarker() {
@@ -463,7 +469,7 @@ final class RaftLog implements LogStorage {
 
   private boolean tryWrite(long byteCount, Write write) {
     try {
-      IOException earlierFailure = failure;
+      IOException earlierFailure = findFailure();
       if (earlierFailure != null) {
         throw earlierFailure;
       }
@@ -472,9 +478,6 @@ final class RaftLog implements LogStorage {
       return true;
     } catch (IOException e) {
       failure = e;
-      if (sharedLog != null) {
-        sharedLog.requireReplay();
-      }
       LOG.error("Cannot write the log in {}: {}", directory, e.toString());
       return false;
     } finally {

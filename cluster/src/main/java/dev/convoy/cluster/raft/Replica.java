@@ -402,7 +402,7 @@ public final class Replica<S extends ReplicatedState> {
 
   private ReplicaDisk openDisk(GroupOptions options) throws IOException {
     if (groupId >= 0) {
-      host.getSharedLog().checkpoint();
+      host.getSharedLog().checkpointClosedLog(groupId);
     } else if (!hasPeers()) {
       SyncRecorder.restoreMarker(host.getSyncRecordFile(), directory);
     }

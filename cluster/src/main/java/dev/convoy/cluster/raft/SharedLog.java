@@ -1,5 +1,7 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.runtime.DurableFiles;
+import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,8 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A write-ahead log for the Raft logs of a node's shards, so that their small appends share one
- * sync. Each append then goes to the page cache of its own file. A <em>checkpoint</em> syncs those
- * files, and empties one of the two files of this log. Thread-safe. See
+ * sync. Each append then goes to the page cache of its own file. A <em>checkpoint</em> writes the
+ * appends to those files again, syncs them, and removes the appends from this log. It keeps those
+ * of a group whose log fails, which affects no other group. Thread-safe. See
  * journal/decisions/cluster/cheap_shards.md.
  */
 final class SharedLog {
@@ -26,9 +29,10 @@ final class SharedLog {
 
   private final Executor executor;
   private final Object checkpointLock = new Object();
+  private final List<SharedLogFile> files;
   private SharedLogFile activeFile;
   private SharedLogFile previousFile;
-  private boolean isRecovered;
+  private volatile boolean isRecovered;
   private boolean isClosed;
   private boolean isCheckpointScheduled;
 
@@ -39,6 +43,7 @@ final class SharedLog {
     this.executor = executor;
     activeFile = new SharedLogFile(directory, "shared-log-0");
     previousFile = new SharedLogFile(directory, "shared-log-1");
+    files = List.of(activeFile, previousFile);
   }
 
   /**
@@ -46,12 +51,14 @@ final class SharedLog {
    * Returns false if the caller must sync the same bytes itself.
    */
   synchronized boolean tryAppend(List<LogWrite> writes, Runnable cacheWriter) {
-    if ((activeFile.getByteCount() >= CHECKPOINT_BYTES || activeFile.needsReplay())
-        && !isCheckpointScheduled) {
+    if (!isRecovered) {
+      return false;
+    }
+    if (activeFile.getByteCount() >= CHECKPOINT_BYTES && !isCheckpointScheduled) {
       isCheckpointScheduled = true;
       executor.execute(this::checkpointInBackground);
     }
-    if (activeFile.getByteCount() >= MAX_FILE_BYTES || activeFile.needsReplay()) {
+    if (activeFile.getByteCount() >= MAX_FILE_BYTES) {
       return false;
     }
     try {
@@ -64,32 +71,85 @@ final class SharedLog {
     return true;
   }
 
-  /** Call when a write to a log has failed. The kernel may have dropped its cached writes too. */
-  synchronized void requireReplay() {
-    activeFile.requireReplay();
-    previousFile.requireReplay();
+  /** Returns why the last checkpoint could not sync the log of {@code groupId}, or null. */
+  @Nullable IOException findFailure(int groupId) {
+    for (SharedLogFile file : files) {
+      IOException failure = file.getFailures().get(groupId);
+      if (failure != null) {
+        return failure;
+      }
+    }
+    return null;
+  }
+
+  /** Runs a checkpoint, and throws if the appends of any group remain. */
+  void checkpoint() throws IOException {
+    synchronized (checkpointLock) {
+      checkpointFiles();
+      for (SharedLogFile file : files) {
+        for (IOException failure : file.getFailures().values()) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /**
-   * Makes all earlier appends durable in their own files, and prevents their replay. Call before a
-   * log is opened, truncated at its end or deleted.
+   * Makes all earlier appends of {@code groupId} durable in its log, and prevents their replay.
+   * Call before that log is truncated at its end.
    */
-  void checkpoint() throws IOException {
+  void checkpointLog(int groupId) throws IOException {
     synchronized (checkpointLock) {
-      if (isClosed) {
-        return;
+      if (!isRecovered || files.stream().anyMatch(file -> file.containsGroup(groupId))) {
+        checkpointFiles();
       }
-      // Either file of an earlier process may be the older one.
-      SharedLogFile.checkpoint(
-          isRecovered ? List.of(previousFile) : List.of(previousFile, activeFile));
-      isRecovered = true;
-      synchronized (this) {
-        SharedLogFile emptyFile = previousFile;
-        previousFile = activeFile;
-        activeFile = emptyFile;
+      IOException failure = findFailure(groupId);
+      if (failure != null) {
+        throw failure;
       }
-      SharedLogFile.checkpoint(List.of(previousFile));
     }
+  }
+
+  /**
+   * As {@link #checkpointLog}, but moves a failing log to new files, and so to other disk blocks.
+   * Call before the log is opened, read or deleted.
+   */
+  void checkpointClosedLog(int groupId) throws IOException {
+    synchronized (checkpointLock) {
+      try {
+        checkpointLog(groupId);
+      } catch (IOException e) {
+        if (findFailure(groupId) == null) {
+          throw e;
+        }
+        for (SharedLogFile file : files) {
+          for (Path path : file.listLogPaths(groupId)) {
+            LOG.warn("Copying {} to a new file: {}", path, e.toString());
+            DurableFiles.replaceFile(path, StoredLog.readPages(path));
+          }
+        }
+        checkpointLog(groupId);
+      }
+    }
+  }
+
+  private void checkpointFiles() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    if (!isRecovered) {
+      activeFile.loadWrites();
+      previousFile.loadWrites();
+      activeFile.checkpoint();
+    }
+    previousFile.checkpoint();
+    synchronized (this) {
+      SharedLogFile nextFile = previousFile;
+      previousFile = activeFile;
+      activeFile = nextFile;
+      isRecovered = true;
+    }
+    previousFile.checkpoint();
   }
 
   /** Call after all logs are closed. */

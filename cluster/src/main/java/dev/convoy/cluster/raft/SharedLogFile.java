@@ -1,5 +1,10 @@
 package dev.convoy.cluster.raft;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.UUID;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.runtime.DurableFiles;
@@ -30,35 +35,45 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>block = checksum:32 length:32 generation:64 writes padding</pre>
  *
- * <p>The content ends at the first block that is torn, or has another generation than the first.
+ * <p>The content is the intact blocks of one generation, also those after a corrupt block. A
+ * checkpoint overwrites all blocks with zeros. Release 0.3.0 overwrote only the first page, and
+ * used positive generations: such blocks are stale unless the first block has their generation.
  */
 final class SharedLogFile {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedLogFile.class);
   private static final int HEADER_BYTES = 16;
+  private static final int MAX_CLEARED_BYTES = 1 << 20;
 
-  /**
-   * Random, so that no stale bytes pass for a block. The files of an earlier process are emptied
-   * before any append.
-   */
+  /** Random, so that no stale bytes pass for a block. */
   private static final AtomicLong NEXT_GENERATION =
-      new AtomicLong(new SecureRandom().nextLong(1, Long.MAX_VALUE / 2));
+      new AtomicLong(new SecureRandom().nextLong(Long.MIN_VALUE, Long.MIN_VALUE / 2));
 
   @Tag("SharedLogBlock")
   private record Block(List<LogWrite> writes) {}
 
   private record Target(int groupId, long fileIndex) {}
 
+  private record BlockLocation(int offset, int length, long generation) {}
+
   private final Path directory;
   private final Path path;
-  private final Set<Target> unsyncedTargets = new HashSet<>();
+
+  /** The synced writes that their own logs may lack. */
+  private final List<LogWrite> writes = new ArrayList<>();
+
+  /** The groups of all writes that a replay may find, including those of a failed append. */
+  private final Set<Integer> groupIds = ConcurrentHashMap.newKeySet();
+
+  private volatile Map<Integer, IOException> failuresByGroupId = Map.of();
   private @Nullable RandomAccessFile writer;
-  private long generation;
+  private long generation = NEXT_GENERATION.getAndIncrement();
   private int byteCount;
 
-  /** Whether the file is known to be empty on the disk, and not only in the page cache. */
-  private boolean isCleared;
+  /** The file has only zeros from this offset on. */
+  private int usedByteCount;
 
-  /** Whether the page cache may lack writes of this file. */
-  private volatile boolean needsReplay = true;
+  /** Whether the file has a second link, whose content must stay. */
+  private boolean isArchived;
 
   SharedLogFile(Path directory, String name) {
     this.directory = directory;
@@ -69,33 +84,53 @@ final class SharedLogFile {
     return byteCount;
   }
 
-  boolean needsReplay() {
-    return needsReplay;
+  boolean containsGroup(int groupId) {
+    return groupIds.contains(groupId);
   }
 
-  void requireReplay() {
-    needsReplay = true;
+  /** Returns why the last checkpoint has kept writes, by group id. */
+  Map<Integer, IOException> getFailures() {
+    return failuresByGroupId;
   }
 
-  void append(List<LogWrite> writes) throws IOException {
-    isCleared = false;
+  /** Returns the existing files of the log of {@code groupId} that lack writes. */
+  synchronized List<Path> listLogPaths(int groupId) {
+    return writes.stream()
+        .filter(write -> write.groupId() == groupId)
+        .map(this::getLogPath)
+        .distinct()
+        .filter(Files::exists)
+        .toList();
+  }
+
+  synchronized void append(List<LogWrite> newWrites) throws IOException {
     if (writer == null) {
-      writer = new RandomAccessFile(path.toFile(), "rwd");
-      generation = NEXT_GENERATION.getAndIncrement();
+      RandomAccessFile file = new RandomAccessFile(path.toFile(), "rwd");
+      try {
+        DurableFiles.syncPath(directory);
+      } catch (IOException e) {
+        file.close();
+        throw e;
+      }
+      writer = file;
     }
-    if (byteCount == 0) {
-      DurableFiles.syncPath(directory);
-    }
-    byte[] body = RecordCodec.encode(new Block(writes));
-    int length = HEADER_BYTES + body.length;
-    byte[] block = new byte[LogFormat.alignToPage(length)];
-    ByteBuffer buffer =
-        ByteBuffer.wrap(block).putInt(0).putInt(length).putLong(generation).put(body);
-    buffer.putInt(0, computeChecksum(block, 0, length));
+    byte[] block = encodeBlock(newWrites, generation);
+    newWrites.forEach(write -> groupIds.add(write.groupId()));
+    usedByteCount = Math.max(usedByteCount, byteCount + block.length);
     writer.seek(byteCount);
     writer.write(block);
     byteCount += block.length;
-    writes.forEach(write -> unsyncedTargets.add(new Target(write.groupId(), write.fileIndex())));
+    writes.addAll(newWrites);
+  }
+
+  private static byte[] encodeBlock(List<LogWrite> blockWrites, long blockGeneration) {
+    byte[] body = RecordCodec.encode(new Block(blockWrites));
+    int length = HEADER_BYTES + body.length;
+    byte[] block = new byte[LogFormat.alignToPage(length)];
+    ByteBuffer buffer =
+        ByteBuffer.wrap(block).putInt(0).putInt(length).putLong(blockGeneration).put(body);
+    buffer.putInt(0, computeChecksum(block, 0, length));
+    return block;
   }
 
   private static int computeChecksum(byte[] content, int blockOffset, int length) {
@@ -103,89 +138,134 @@ final class SharedLogFile {
         content, blockOffset + Integer.BYTES, length - Integer.BYTES);
   }
 
-  /**
-   * Syncs the writes of {@code files} in their logs, and empties the files. No append may run
-   * meanwhile.
-   */
-  static void checkpoint(List<SharedLogFile> files) throws IOException {
+  /** Reads what an earlier process has left. A {@link #checkpoint} must precede any append. */
+  synchronized void loadWrites() throws IOException {
+    byte[] content = readContent();
+    usedByteCount = content.length;
+    writes.clear();
+    int expectedOffset = 0;
+    for (BlockLocation block : selectCurrentBlocks(findBlocks(content))) {
+      if (block.offset() != expectedOffset) {
+        LOG.warn("The bytes {} to {} of {} are corrupt", expectedOffset, block.offset(), path);
+      }
+      byte[] body =
+          Arrays.copyOfRange(
+              content, block.offset() + HEADER_BYTES, block.offset() + block.length());
+      writes.addAll(RecordCodec.decode(body, Block.class).writes());
+      expectedOffset = block.offset() + LogFormat.alignToPage(block.length());
+    }
+    writes.forEach(write -> groupIds.add(write.groupId()));
+  }
+
+  private byte[] readContent() throws IOException {
     try {
-      Map<SharedLogFile, List<LogWrite>> writesByFile = new HashMap<>();
-      for (SharedLogFile file : files) {
-        writesByFile.put(file, file.takeUncachedWrites());
-      }
-      for (SharedLogFile file :
-          files.stream().sorted(Comparator.comparingLong(file -> file.generation)).toList()) {
-        file.syncTargets(requireNonNull(writesByFile.get(file)));
-      }
+      return Files.readAllBytes(path);
+    } catch (NoSuchFileException _) {
+      return new byte[0];
     } catch (IOException e) {
-      files.forEach(SharedLogFile::requireReplay);
-      throw e;
+      byte[] content = StoredLog.readPages(path);
+      // The unreadable pages may have the last copy of an entry, and the error may be transient.
+      Path archive = path.resolveSibling("archived-" + path.getFileName() + "-" + UUID.randomUUID());
+      LOG.warn("Cannot read all of {}, which is kept as {}: {}", path, archive, e.toString());
+      Files.createLink(archive, path);
+      isArchived = true;
+      return content;
     }
   }
 
-  private List<LogWrite> takeUncachedWrites() throws IOException {
-    if (!needsReplay) {
-      return List.of();
-    }
-    needsReplay = false;
-    return Files.notExists(path) ? List.of() : readWrites();
-  }
-
-  private List<LogWrite> readWrites() throws IOException {
-    byte[] content = StoredLog.readPages(path);
-    List<LogWrite> writes = new ArrayList<>();
+  private static List<BlockLocation> findBlocks(byte[] content) {
+    List<BlockLocation> blocks = new ArrayList<>();
     for (int offset = 0; offset + HEADER_BYTES <= content.length; ) {
       ByteBuffer header = ByteBuffer.wrap(content, offset, HEADER_BYTES);
       int checksum = header.getInt();
       int length = header.getInt();
-      long blockGeneration = header.getLong();
-      if (length <= HEADER_BYTES
-          || length > content.length - offset
-          || checksum != computeChecksum(content, offset, length)
-          || (offset > 0 && blockGeneration != generation)) {
-        break;
-      }
-      generation = blockGeneration;
-      writes.addAll(
-          RecordCodec.decode(
-                  Arrays.copyOfRange(content, offset + HEADER_BYTES, offset + length), Block.class)
-              .writes());
-      offset += LogFormat.alignToPage(length);
-    }
-    return writes;
-  }
-
-  private void syncTargets(List<LogWrite> uncachedWrites) throws IOException {
-    for (LogWrite write : uncachedWrites) {
-      Target target = new Target(write.groupId(), write.fileIndex());
-      unsyncedTargets.add(target);
-      write.replay(getPath(target));
-    }
-    for (Target target : unsyncedTargets) {
-      try (FileChannel file = FileChannel.open(getPath(target))) {
-        file.force(false);
-      } catch (NoSuchFileException _) {
-        // A snapshot has replaced the file.
+      if (length > HEADER_BYTES
+          && length <= content.length - offset
+          && checksum == computeChecksum(content, offset, length)) {
+        blocks.add(new BlockLocation(offset, length, header.getLong()));
+        offset += LogFormat.alignToPage(length);
+      } else {
+        offset += LogFormat.PAGE_BYTES;
       }
     }
-    if (needsReplay) {
-      throw new IOException("a write to a log failed during the checkpoint of " + path);
-    }
-    if (!isCleared && Files.exists(path)) {
-      clear();
-    }
+    return blocks;
   }
 
-  private void clear() throws IOException {
-    try (RandomAccessFile file =
-        writer == null ? new RandomAccessFile(path.toFile(), "rwd") : writer) {
+  private static List<BlockLocation> selectCurrentBlocks(List<BlockLocation> blocks) {
+    if (blocks.isEmpty() || (blocks.getFirst().offset() > 0 && blocks.getFirst().generation() > 0)) {
+      return List.of();
+    }
+    long currentGeneration = blocks.getFirst().generation();
+    return blocks.stream().filter(block -> block.generation() == currentGeneration).toList();
+  }
+
+  /**
+   * Syncs the writes in their logs, and removes them from this file, except those of the groups in
+   * {@link #getFailures}. No append may run meanwhile.
+   */
+  synchronized void checkpoint() throws IOException {
+    Map<Integer, IOException> failures = new HashMap<>();
+    writes.stream()
+        .collect(Collectors.groupingBy(write -> new Target(write.groupId(), write.fileIndex())))
+        .values()
+        .forEach(
+            logWrites -> {
+              Path logPath = getLogPath(logWrites.getFirst());
+              try {
+                LogWrite.replayAndSync(logPath, logWrites);
+              } catch (IOException e) {
+                failures.put(
+                    logWrites.getFirst().groupId(),
+                    new IOException("cannot sync " + logPath + ": " + e.getMessage(), e));
+              }
+            });
+    failuresByGroupId = Map.copyOf(failures);
+    if (writer != null) {
+      RandomAccessFile file = writer;
       writer = null;
-      file.seek(0);
-      file.write(new byte[(int) Math.min(file.length(), LogFormat.PAGE_BYTES)]);
+      file.close();
     }
-    unsyncedTargets.clear();
-    byteCount = 0;
-    isCleared = true;
+    replaceWrites(writes.stream().filter(write -> failures.containsKey(write.groupId())).toList());
+  }
+
+  private void replaceWrites(List<LogWrite> keptWrites) throws IOException {
+    long nextGeneration = NEXT_GENERATION.getAndIncrement();
+    if (keptWrites.isEmpty()) {
+      clearBlocks();
+      byteCount = 0;
+    } else {
+      byte[] block = encodeBlock(keptWrites, nextGeneration);
+      DurableFiles.replaceFile(path, block);
+      byteCount = block.length;
+    }
+    isArchived = false;
+    generation = nextGeneration;
+    usedByteCount = byteCount;
+    writes.clear();
+    writes.addAll(keptWrites);
+    groupIds.retainAll(failuresByGroupId.keySet());
+  }
+
+  private void clearBlocks() throws IOException {
+    if (usedByteCount == 0 || (!isArchived && tryWriteZeros())) {
+      return;
+    }
+    Files.deleteIfExists(path);
+    DurableFiles.syncPath(directory);
+  }
+
+  private boolean tryWriteZeros() {
+    byte[] zeros = new byte[Math.min(usedByteCount, MAX_CLEARED_BYTES)];
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      for (int offset = 0; offset < usedByteCount; offset += zeros.length) {
+        file.write(zeros, 0, Math.min(zeros.length, usedByteCount - offset));
+      }
+      file.getFD().sync();
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot overwrite {}, so it is deleted: {}", path, e.toString());
+      return false;
+    }
   }
 
   /** Frees the space of an empty file, if it can. */
@@ -193,9 +273,9 @@ final class SharedLogFile {
     var _ = path.toFile().delete();
   }
 
-  private Path getPath(Target target) {
+  private Path getLogPath(LogWrite write) {
     return LogFile.getPath(
-        directory.resolve(RaftHost.getGroupName(target.groupId()), ReplicaDisk.LOG_DIRECTORY),
-        target.fileIndex());
+        directory.resolve(RaftHost.getGroupName(write.groupId()), ReplicaDisk.LOG_DIRECTORY),
+        write.fileIndex());
   }
 }

@@ -27,7 +27,7 @@ final class SharedLogTest {
     sharedLog = new SharedLog(directory, _ -> {});
     sharedLog.checkpoint();
     log = new RaftLog(new StoredLog(getLogFile().getParent()));
-    log.setSharedLog(sharedLog);
+    log.setSharedLog(sharedLog, 0);
   }
 
   @AfterEach
@@ -113,7 +113,7 @@ final class SharedLogTest {
 
   private void appendShared(long term) {
     List<LogEntry> entries = createNextEntry(term);
-    RaftLog.SharedAppend append = log.prepareSharedAppend(0, entries);
+    RaftLog.SharedAppend append = log.prepareSharedAppend(entries);
     assertThat(sharedLog.tryAppend(List.of(append.getWrite()), append::writeToCache)).isTrue();
     assertThat(log.appendEntries(entries)).isOne();
   }
