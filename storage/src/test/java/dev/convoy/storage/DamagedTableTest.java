@@ -1,5 +1,7 @@
 package dev.convoy.storage;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.convoy.storage.TestShard.assertSameRows;
 import static dev.convoy.storage.TestShard.createRow;
 import static dev.convoy.storage.TestShard.createRows;
@@ -279,6 +281,34 @@ final class DamagedTableTest {
     reloadState();
     assertSameRows(shard.scan(requestAll(TABLE)), createEvenKeys(1, ROW_COUNT + 1));
     assertSameRows(shard.scan(requestAll(OTHER)), NEW_ROW);
+  }
+
+  /** Neither kind of delete fails if it finds no row. The range has the first key, 0. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversRangeOrOptionalDeleteThatWasReplayedWhileHeaderWasCorrupt(boolean isRange)
+      throws IOException {
+    reloadWithFlippedHeaderBit();
+    TransactionId replayed = shard.begin();
+    assertCorrupt(
+        shard.apply(
+            new ShardCommand.Prepare(
+                replayed,
+                0,
+                0,
+                TABLE,
+                isRange ? new long[0] : new long[] {1},
+                0,
+                new byte[0],
+                new long[0],
+                !isRange,
+                isRange ? new DeletedRange(0, 0, 1, shard.version) : null)));
+    shard.commit(replayed);
+    assertRefusesCheckpoint();
+
+    flipHeaderBit(lastCheckpoint);
+    replayLog();
+    assertSameRows(shard.scan(requestAll(TABLE)), createEvenKeys(1, ROW_COUNT));
   }
 
   @Test

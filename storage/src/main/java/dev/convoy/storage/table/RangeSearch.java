@@ -26,6 +26,7 @@ public final class RangeSearch {
 
   /** The snapshot of {@code range} must be resolved, and not below the horizon. */
   public RangeSearch(StoredTable table, DeletedRange range) {
+    table.requireReadableSegments();
     this.table = table;
     this.range = range;
     values = ValueSet.ofRange(range.minimum(), range.maximum());

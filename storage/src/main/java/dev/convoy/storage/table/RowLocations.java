@@ -33,6 +33,9 @@ public record RowLocations(int[] recentRows, List<SegmentRows> segmentRows, int 
     long[] sortedIds = SearchKeys.ofValues(rowIds).getValues();
     boolean followsPredecessors =
         table.getDescriptor().isIndexStorage() && RowIds.isSuccessor(sortedIds[0]);
+    if (followsPredecessors || areOptional) {
+      table.requireReadableSegments();
+    }
     RowSearch search = new RowSearch(table, transaction, followsPredecessors || areOptional);
     long[] missingIds = search.addRows(sortedIds);
     // No row may be found for two of the ids.

@@ -154,6 +154,16 @@ public final class StoredTable {
                         .formatted(segment.id(), table.name(), segment.failureMessage())));
   }
 
+  /**
+   * Throws XX001 if a segment is unreadable. Call before a search that succeeds without its rows: a
+   * checkpoint would store that partial result, and truncate the log that can repeat the search.
+   */
+  void requireReadableSegments() {
+    if (!unreadableSegments.isEmpty()) {
+      throw findDamageError(descriptor).orElseThrow();
+    }
+  }
+
   public static SqlException createDamageError(TableDescriptor table) {
     return new SqlException(
         SqlState.DATA_CORRUPTED,
