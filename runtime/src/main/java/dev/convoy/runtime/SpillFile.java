@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A temporary sequence of batches: written by one thread, then read any number of times, also
  * concurrently.
+ *
+ * <pre>block = length:32 checksum:32 batches</pre>
  */
 public final class SpillFile implements AutoCloseable {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int BUFFER_BYTES = 32 << 10;
   // Spilling stops before the volume is so full that the Raft logs cannot grow.
   private static final long MIN_USABLE_BYTES = 512L << 20;
@@ -39,6 +42,7 @@ public final class SpillFile implements AutoCloseable {
   private long byteCount;
   private long nextSpaceCheck;
   private long rowCount;
+  private int maxBlockLength;
 
   SpillFile(List<SqlType> types, NodeResources node, QueryResources query) {
     this.types = types;
@@ -52,6 +56,7 @@ public final class SpillFile implements AutoCloseable {
       return;
     }
     if (buffer.getSize() == 0) {
+      buffer.writeInt(0);
       buffer.writeInt(0);
     }
     BatchCodec.write(batch, buffer);
@@ -116,7 +121,11 @@ public final class SpillFile implements AutoCloseable {
     }
     byteCount += size;
     query.addSpilledBytes(size);
-    buffer.setInt(0, size - Integer.BYTES);
+    int length = size - HEADER_BYTES;
+    maxBlockLength = Math.max(maxBlockLength, length);
+    buffer.setInt(0, length);
+    buffer.setInt(
+        Integer.BYTES, computeChecksum(buffer.getBuffer(), HEADER_BYTES, length, byteCount - size));
     try {
       FileChannel output = channel == null ? openChannel() : channel;
       checkUsableSpace();
@@ -131,6 +140,11 @@ public final class SpillFile implements AutoCloseable {
           e);
     }
     buffer.clear();
+  }
+
+  /** Covers {@code position}, so that a block which the disk has misplaced is corrupt too. */
+  private static int computeChecksum(byte[] bytes, int offset, int length, long position) {
+    return DurableFiles.computeChecksum(bytes, offset, length) ^ Long.hashCode(position);
   }
 
   private FileChannel openChannel() throws IOException {
@@ -159,7 +173,7 @@ public final class SpillFile implements AutoCloseable {
         types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
     private final long endPosition;
     private long position;
-    private byte[] bytes = new byte[Integer.BYTES];
+    private byte[] bytes = new byte[HEADER_BYTES];
     private ByteReader block = new ByteReader(bytes, 0, 0);
 
     Reader(long position, long endPosition) {
@@ -173,13 +187,30 @@ public final class SpillFile implements AutoCloseable {
         if (position == endPosition) {
           return null;
         }
-        block = readBytes(readBytes(Integer.BYTES).readInt());
+        block = readBlock();
       }
       return BatchCodec.readInto(block, vectors);
     }
 
     @Override
     public void close() {}
+
+    private ByteReader readBlock() {
+      long blockPosition = position;
+      ByteReader header = readBytes(HEADER_BYTES);
+      int length = header.readInt();
+      int checksum = header.readInt();
+      if (length > 0 && length <= Math.min(maxBlockLength, endPosition - position)) {
+        ByteReader body = readBytes(length);
+        if (checksum == computeChecksum(bytes, 0, length, blockPosition)) {
+          return body;
+        }
+      }
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "the block at offset %d of a spill file in %s has a wrong checksum"
+              .formatted(blockPosition, node.getSpillDirectory()));
+    }
 
     private ByteReader readBytes(int length) {
       if (bytes.length < length) {
