@@ -3,6 +3,7 @@ package dev.convoy.cluster;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,13 +17,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes and Raft groups of a cluster, as the metadata leader knows them. */
+/**
+ * The nodes and Raft groups of a cluster, as the metadata leader knows them.
+ *
+ * @param inactiveShards the shards of a running resharding and of retired maps. The receiver adds
+ *     them from its topology, so they are null in a message.
+ */
 @Tag("ClusterStatus")
 public record ClusterStatus(
     List<NodeStatus> nodes,
     List<Integer> metadataNodeIds,
     int metadataLeaderId,
-    List<ShardStatus> shards) {
+    List<ShardStatus> shards,
+    @Appended @Nullable List<ShardStatus> inactiveShards) {
   /**
    * A node; {@code isLeaving} while its replicas move to other nodes. {@code build} is null if
    * unknown.
@@ -83,7 +90,7 @@ public record ClusterStatus(
                     <= memberIds.size() / 2;
     return Stream.concat(
             Stream.of("the metadata group").filter(_ -> isDependent.test(metadataNodeIds)),
-            shards.stream()
+            Stream.concat(shards.stream(), Stream.ofNullable(inactiveShards).flatMap(List::stream))
                 .filter(shard -> isDependent.test(shard.replicaNodeIds()))
                 .map(shard -> "shard " + shard.shardId()))
         .toList();

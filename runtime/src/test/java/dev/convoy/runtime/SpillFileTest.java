@@ -3,11 +3,11 @@ package dev.convoy.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,7 +25,8 @@ final class SpillFileTest {
     FlatVector values = FlatVector.create(SqlType.BIGINT);
     new Random(1).longs(ROW_COUNT).forEach(values::appendValue);
     Batch batch = new Batch(ROW_COUNT, values);
-    try (QueryResources query = new NodeResources(1, 1 << 20, directory, 1 << 20).openQuery(1 << 20)) {
+    try (QueryResources query =
+        new NodeResources(1, 1 << 20, directory, 1 << 20).openQuery(1 << 20)) {
       SpillFile file = query.createSpillFile(batch.getTypes());
       file.writeBatch(batch);
       long byteCount = file.markPosition();

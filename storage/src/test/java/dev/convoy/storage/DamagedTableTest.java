@@ -1,7 +1,5 @@
 package dev.convoy.storage;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.convoy.storage.TestShard.assertSameRows;
 import static dev.convoy.storage.TestShard.createRow;
 import static dev.convoy.storage.TestShard.createRows;
@@ -31,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A corrupt block without another replica, or a missing write, affects only its table. */
 final class DamagedTableTest {

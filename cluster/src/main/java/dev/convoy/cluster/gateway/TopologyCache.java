@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class TopologyCache implements TopologyHolder {
   private final Transport transport;
 
   private volatile Topology topology;
+  private volatile @Nullable Topology displacedTopology;
 
   /** The nodes that are known to have an address which {@link #topology} lacks, by id. */
   private final Map<Integer, NodeDescriptor> movedNodes = new HashMap<>();
@@ -48,8 +50,19 @@ public final class TopologyCache implements TopologyHolder {
       candidate.retiredNodeIds().stream()
           .filter(nodeId -> candidate.findNode(nodeId).isEmpty())
           .forEach(transport::removePeer);
+      if (topology.hasNewerShardMapThan(candidate)) {
+        displacedTopology = topology;
+      }
       topology = candidate;
     }
+  }
+
+  /**
+   * Returns the last topology that one with an older shard map has replaced. That happens if the
+   * metadata group begins a new era without the entry of a switch.
+   */
+  public Optional<Topology> findDisplacedTopology() {
+    return Optional.ofNullable(displacedTopology);
   }
 
   /** Takes the address that the current process of {@code node} advertises, if it is a new one. */

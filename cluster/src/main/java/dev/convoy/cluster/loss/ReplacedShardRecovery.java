@@ -24,13 +24,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies this node's shards of an earlier map to recovered tables. A node has such shards if it
- * missed a resharding, and a loss was accepted before it had caught up.
+ * Copies this node's shards that no map names to recovered tables. An accepted loss leaves such
+ * shards: those of a retired or target map, of lost metadata entries, and of an earlier map on a
+ * node that had missed the resharding.
  */
 public final class ReplacedShardRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ReplacedShardRecovery.class);
@@ -79,21 +79,24 @@ public final class ReplacedShardRecovery {
             .map(NodeDescriptor::nodeId)
             .filter(id -> !current.retiredNodeIds().contains(id))
             .toList();
-    return current.getLayout().current().firstGroupId() > 0
-        && Futures.await(
-                Futures.collectSuccesses(
-                    nodeIds, id -> transport.call(id, LIST_SHARDS, new Request(), REPLY_TIMEOUT)))
-            .values()
-            .stream()
-            .anyMatch(reply -> !reply.groupIds().isEmpty());
+    return Futures.await(
+            Futures.collectSuccesses(
+                nodeIds, id -> transport.call(id, LIST_SHARDS, new Request(), REPLY_TIMEOUT)))
+        .values()
+        .stream()
+        .anyMatch(reply -> !reply.groupIds().isEmpty());
   }
 
   /** Blocks. Call periodically from one thread; after a failure, the next call starts again. */
   public void recoverRows() {
-    List<Integer> groupIds = listGroupIds();
-    if (groupIds.isEmpty()
+    if (listGroupIds().isEmpty()
         || !gateway.hasRegistered()
         || PendingLoss.isInspectionPending(gateway.readSchema())) {
+      return;
+    }
+    // The read may have brought a topology that names some of the groups.
+    List<Integer> groupIds = listGroupIds();
+    if (groupIds.isEmpty()) {
       return;
     }
     try {
@@ -128,13 +131,12 @@ public final class ReplacedShardRecovery {
     }
   }
 
-  /** An accepted loss removes the earlier maps from the released ones. */
   private List<Integer> listGroupIds() {
+    // In this order: a node creates the files of a group after its topology names the group.
+    List<Integer> storedIds = host.listStoredShardIds();
     Topology current = topology.getTopology();
-    return IntStream.range(0, current.getLayout().current().firstGroupId())
-        .filter(
-            id -> !current.hasGroup(id) && !current.getLayout().isReleased(id) && host.hasFiles(id))
-        .boxed()
+    return storedIds.stream()
+        .filter(id -> !current.hasGroup(id) && !current.getLayout().isReleased(id))
         .toList();
   }
 }

@@ -342,7 +342,8 @@ final class GatewayMonitor {
                         groupId,
                         topology.getGroup(groupId).nodeIds(),
                         leaderIds.getOrDefault(groupId, 0)))
-            .toList());
+            .toList(),
+        null);
   }
 
   private boolean isDown(int nodeId) {

@@ -193,7 +193,7 @@ public final class MetadataState implements ReplicatedState {
   }
 
   private void acceptLoss(List<Integer> groupIds, boolean isMetadataLoss) {
-    List<Integer> currentIds = resharding.acceptLoss(groupIds, index);
+    List<Integer> currentIds = resharding.acceptLoss(groupIds, index, clusterVersion);
     if (groupIds.isEmpty() || !currentIds.isEmpty()) {
       losses.acceptLoss(currentIds, isMetadataLoss, index);
     }
@@ -225,7 +225,7 @@ public final class MetadataState implements ReplicatedState {
     }
     Topology knownTopology = command.knownTopology();
     if (knownTopology != null) {
-      resharding.restoreLostSwitch(knownTopology, index);
+      resharding.restoreLostSwitch(knownTopology, index, clusterVersion);
     }
     acceptLoss(getShardMap().listGroupIds(), true);
   }

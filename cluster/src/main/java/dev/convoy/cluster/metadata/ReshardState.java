@@ -13,6 +13,7 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +198,7 @@ final class ReshardState {
    * Switches to the map of {@code known}, if lost entries had done so. Its shards have all rows,
    * and those of the logged map may be deleted. Call before {@link #acceptLoss}.
    */
-  void restoreLostSwitch(Topology known, long index) {
+  void restoreLostSwitch(Topology known, long index, ClusterVersion clusterVersion) {
     if (known.hasNewerShardMapThan(topology.getTopology())) {
       restoreProgress(
           new ReshardProgress(
@@ -210,15 +211,18 @@ final class ReshardState {
               ReshardStatus.State.FINISHED,
               null));
       publishTopology(topology.getTopology().withShardsOf(known), index);
+      List<ShardMap> inactiveMaps = getLayout().listInactiveMaps();
       publishLayout(getLayout().releaseTarget().releaseRetiredMaps(Long.MAX_VALUE), index);
+      preserveMaps(inactiveMaps, index, clusterVersion);
     }
   }
 
   /**
-   * Releases every map but the current one, since each may disagree with what remains after a loss.
+   * Removes every map but the current one, since each may disagree with what remains after a loss.
    * Returns those of {@code groupIds} that still exist.
    */
-  List<Integer> acceptLoss(List<Integer> groupIds, long index) {
+  List<Integer> acceptLoss(List<Integer> groupIds, long index, ClusterVersion clusterVersion) {
+    List<ShardMap> inactiveMaps = getLayout().listInactiveMaps();
     // A node that has missed the switch may have the last copy of some rows.
     publishLayout(getLayout().forgetReplacedMaps(), index);
     if (getLayout().target() != null) {
@@ -233,7 +237,17 @@ final class ReshardState {
                         CatalogMap.RETAINED_SNAPSHOTS.createEntry(entry.getKey(), null)))
             .toList());
     releaseRetiredMaps(Long.MAX_VALUE, index);
+    if (groupIds.stream().anyMatch(getLayout().current()::containsGroup)) {
+      preserveMaps(inactiveMaps, index, clusterVersion);
+    }
     return groupIds.stream().filter(commitLog::containsGroup).toList();
+  }
+
+  /** Makes the nodes copy the released {@code maps} to recovered tables, and not delete them. */
+  private void preserveMaps(List<ShardMap> maps, long index, ClusterVersion clusterVersion) {
+    if (clusterVersion.isAtLeast(ClusterVersion.V5)) {
+      publishLayout(getLayout().forgetMaps(maps), index);
+    }
   }
 
   void releaseRetiredMaps(long horizon, long index) {

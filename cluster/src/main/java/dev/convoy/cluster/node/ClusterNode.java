@@ -188,7 +188,9 @@ public final class ClusterNode implements Cluster {
         new HealthTracker(host, gateway, heartbeats, topology, replicas, shardService, resources);
     gateway.addHeartbeatListener(health::recordClusterHealth);
     groups = new GroupReconciler(nodeId, host, topology, gateway, metadata, health::isSuspect);
-    commands = new RecoveryCommands(transport, exchange, peers, metadata);
+    commands =
+        new RecoveryCommands(
+            transport, exchange, peers, metadata, new LostSwitchSearch(transport, topology, host));
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
     replacedShards =
@@ -464,7 +466,7 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public ClusterStatus getStatus() {
-    return Futures.await(metadata.getStatus());
+    return health.addInactiveShards(Futures.await(metadata.getStatus()));
   }
 
   @Override

@@ -20,9 +20,11 @@ import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.UnsupportedClusterVersionException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The health that this node reports in its heartbeats, and that of the cluster from the replies.
@@ -114,19 +116,39 @@ final class HealthTracker {
 
   private ClusterStatus describeMembers(IntFunction<NodeState> states) {
     Topology known = topology.getTopology();
+    return addInactiveShards(
+        new ClusterStatus(
+            known.nodes().stream()
+                .map(
+                    node ->
+                        new ClusterStatus.NodeStatus(
+                            node,
+                            states.apply(node.nodeId()),
+                            known.leavingNodeIds().contains(node.nodeId()),
+                            null))
+                .toList(),
+            known.metadataGroup().nodeIds(),
+            0,
+            known.listCurrentGroupIds().stream()
+                .map(id -> new ClusterStatus.ShardStatus(id, known.getGroup(id).nodeIds(), 0))
+                .toList(),
+            null));
+  }
+
+  /** Adds the shards of this node's topology that {@code status} does not list. */
+  ClusterStatus addInactiveShards(ClusterStatus status) {
+    Topology known = topology.getTopology();
+    Set<Integer> listedIds =
+        status.shards().stream()
+            .map(ClusterStatus.ShardStatus::shardId)
+            .collect(Collectors.toSet());
     return new ClusterStatus(
-        known.nodes().stream()
-            .map(
-                node ->
-                    new ClusterStatus.NodeStatus(
-                        node,
-                        states.apply(node.nodeId()),
-                        known.leavingNodeIds().contains(node.nodeId()),
-                        null))
-            .toList(),
-        known.metadataGroup().nodeIds(),
-        0,
-        known.listCurrentGroupIds().stream()
+        status.nodes(),
+        status.metadataNodeIds(),
+        status.metadataLeaderId(),
+        status.shards(),
+        known.listShardGroupIds().stream()
+            .filter(id -> !listedIds.contains(id))
             .map(id -> new ClusterStatus.ShardStatus(id, known.getGroup(id).nodeIds(), 0))
             .toList());
   }

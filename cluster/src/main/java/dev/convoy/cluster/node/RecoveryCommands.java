@@ -47,6 +47,7 @@ final class RecoveryCommands {
   private final HistoryTracker history;
   private final PeerDirectory peers;
   private final MetadataClient metadata;
+  private final LostSwitchSearch lostSwitches;
 
   /** The metadata era of the last confirmation that this process has received, or 0. */
   private volatile long confirmedEra;
@@ -87,7 +88,9 @@ final class RecoveryCommands {
       Transport transport,
       PeerStateExchange exchange,
       PeerDirectory peers,
-      MetadataClient metadata) {
+      MetadataClient metadata,
+      LostSwitchSearch lostSwitches) {
+    this.lostSwitches = lostSwitches;
     this.transport = transport;
     this.exchange = exchange;
     history = exchange.getHistory();
@@ -241,7 +244,8 @@ final class RecoveryCommands {
   /** Returns the names of the groups that had lost data. */
   List<String> acceptDataLoss() {
     Set<Integer> groupIds = new TreeSet<>();
-    for (Report report : inspectNodes(List.of()).values()) {
+    Map<Integer, Report> reports = inspectNodes(List.of());
+    for (Report report : reports.values()) {
       groupIds.addAll(
           Maps.filterValues(
                   report.waits(), wait -> wait.severity() == RecoveryDecision.Severity.LOST)
@@ -253,6 +257,7 @@ final class RecoveryCommands {
           "no group has lost data for certain; start or abandon the nodes that the replicas wait for");
     }
     if (groupIds.contains(Topology.METADATA_GROUP_ID)) {
+      lostSwitches.adoptNewestMap(reports.keySet());
       history.acceptMetadataLoss();
     } else {
       // A gate fences its shard before it reports a loss, so these eras follow the lost entries.

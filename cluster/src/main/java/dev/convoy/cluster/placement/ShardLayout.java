@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retired the earlier maps that snapshots may still read, oldest first
  * @param target the map that a resharding is filling
- * @param released the maps whose replicas every node deletes. A group that no map names may belong
- *     to lost metadata entries, and keeps its files.
+ * @param released the maps whose replicas every node deletes. A group that no map names may have
+ *     the last copy of lost rows, and keeps its files until they are in recovered tables.
  */
 @Tag("ShardLayout")
 public record ShardLayout(
@@ -106,6 +106,29 @@ public record ShardLayout(
         current,
         target,
         released.stream().filter(map -> !precedesCurrentMap(map)).toList());
+  }
+
+  /**
+   * Takes {@code maps} out of the released ones, so that the nodes keep their files. A map without
+   * shards keeps their group ids from being used again.
+   */
+  public ShardLayout forgetMaps(List<ShardMap> maps) {
+    int nextGroupId = computeNextGroupId();
+    return new ShardLayout(
+        retired,
+        current,
+        target,
+        Stream.concat(
+                released.stream().filter(map -> !maps.contains(map)),
+                maps.stream()
+                    .filter(map -> !precedesCurrentMap(map))
+                    .map(_ -> new ShardMap(nextGroupId, nextGroupId, 0)))
+            .toList());
+  }
+
+  /** Returns the retired maps and the target map. */
+  public List<ShardMap> listInactiveMaps() {
+    return streamMaps().filter(map -> !map.equals(current)).toList();
   }
 
   public boolean precedesCurrentMap(ShardMap map) {

@@ -1,16 +1,15 @@
 package dev.convoy.cluster.raft;
 
-import java.util.List;
-import java.nio.ByteBuffer;
 import dev.convoy.types.Tag;
 import java.io.IOException;
-import java.nio.channels.Channels;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A batch in {@link LogFormat} at {@code offset} of a log file. A replay skips a log that has

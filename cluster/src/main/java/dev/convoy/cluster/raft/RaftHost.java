@@ -1,7 +1,7 @@
 package dev.convoy.cluster.raft;
 
-import com.google.common.primitives.Ints;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.transport.Endpoint;

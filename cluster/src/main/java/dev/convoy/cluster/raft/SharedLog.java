@@ -1,13 +1,13 @@
 package dev.convoy.cluster.raft;
 
-import dev.convoy.runtime.DurableFiles;
-import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

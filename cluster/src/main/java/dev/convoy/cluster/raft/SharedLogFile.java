@@ -1,33 +1,28 @@
 package dev.convoy.cluster.raft;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.UUID;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One file of a {@link SharedLog}, which is overwritten from its start after each checkpoint. Each
@@ -165,7 +160,8 @@ final class SharedLogFile {
     } catch (IOException e) {
       byte[] content = StoredLog.readPages(path);
       // The unreadable pages may have the last copy of an entry, and the error may be transient.
-      Path archive = path.resolveSibling("archived-" + path.getFileName() + "-" + UUID.randomUUID());
+      Path archive =
+          path.resolveSibling("archived-" + path.getFileName() + "-" + UUID.randomUUID());
       LOG.warn("Cannot read all of {}, which is kept as {}: {}", path, archive, e.toString());
       Files.createLink(archive, path);
       isArchived = true;
@@ -192,7 +188,8 @@ final class SharedLogFile {
   }
 
   private static List<BlockLocation> selectCurrentBlocks(List<BlockLocation> blocks) {
-    if (blocks.isEmpty() || (blocks.getFirst().offset() > 0 && blocks.getFirst().generation() > 0)) {
+    if (blocks.isEmpty()
+        || (blocks.getFirst().offset() > 0 && blocks.getFirst().generation() > 0)) {
       return List.of();
     }
     long currentGeneration = blocks.getFirst().generation();

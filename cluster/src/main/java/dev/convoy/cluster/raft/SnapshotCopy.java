@@ -171,7 +171,10 @@ final class SnapshotCopy extends SnapshotCopier {
       throws IOException {
     try (SnapshotReader local = storage.open()) {
       for (LocalSnapshotPbMeta.File file : manifest.getFilesList()) {
-        if (local != null && hasFile(local, file) && Files.exists(getPath(local, file))) {
+        if (local != null
+            && !hasFile(writer, file)
+            && hasFile(local, file)
+            && Files.exists(getPath(local, file))) {
           Files.createLink(getPath(writer, file), getPath(local, file));
           writer.addFile(file.getName(), file.getMeta());
         }

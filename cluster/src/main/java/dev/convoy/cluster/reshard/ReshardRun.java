@@ -9,8 +9,6 @@ import dev.convoy.cluster.metadata.CopyPass;
 import dev.convoy.cluster.metadata.ReshardCommand;
 import dev.convoy.cluster.metadata.ReshardProgress;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.cluster.shard.Resolution;
-import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
@@ -33,17 +31,14 @@ record ReshardRun(
 
   /** Returns after the switch. After a failure, another run resumes from the logged progress. */
   void copyAndSwitch(Runnable roundListener) {
-    ShardEntry emptyEntry = new ShardEntry(Resolution.NONE, List.of(), List.of());
-    // Even an empty cluster must not switch before each new group has a leader.
-    Futures.await(
-        Futures.collectAll(
-            target.listGroupIds().stream()
-                .map(groupId -> services.shards().append(groupId, emptyEntry))
-                .toList()));
     copyRemainingUnits();
     GatePolicy policy = new GatePolicy();
     try {
       while (true) {
+        if (!gate.isClosed()) {
+          // A round need not write to every new group, and none may lack a majority at the switch.
+          services.requireMajorities(target);
+        }
         Stopwatch stopwatch = Stopwatch.createStarted();
         boolean isComplete = runRound();
         roundListener.run();
@@ -155,8 +150,11 @@ record ReshardRun(
     }
   }
 
-  /** Throws if this node no longer leads, or if the resharding has ended. */
+  /** Throws if the term of {@link #gate} or the resharding has ended. */
   private ReshardProgress readProgress() {
+    if (!gate.equals(services.metadataService().getLeadership().commitGate())) {
+      throw Futures.createUnavailable("the metadata group has begun another term");
+    }
     return services
         .findRunningResharding()
         .filter(progress -> progress.target().equals(target))

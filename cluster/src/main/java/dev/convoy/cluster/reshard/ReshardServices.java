@@ -10,8 +10,11 @@ import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.ReshardCommand;
 import dev.convoy.cluster.metadata.ReshardProgress;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 
@@ -34,6 +37,16 @@ public record ReshardServices(
                 MetadataReply.ReshardResult.class,
                 MetadataClient.TIMEOUT))
         .requireSuccess();
+  }
+
+  /** Throws unless each group of {@code map} commits an entry. */
+  void requireMajorities(ShardMap map) {
+    ShardEntry emptyEntry = new ShardEntry(Resolution.NONE, List.of(), List.of());
+    Futures.await(
+        Futures.collectAll(
+            map.listGroupIds().stream()
+                .map(groupId -> shards.append(groupId, emptyEntry))
+                .toList()));
   }
 
   /** Throws 57P03 unless this node leads the metadata group. */

@@ -239,6 +239,9 @@ public final class Resharder implements Resharding {
           && !services.dispatcher().isPermanentCorruption(failure)) {
         LOG.warn("The resharding was interrupted: {}", failure.getMessage());
       } else {
+        // The cancellation deletes the new shards, which may have the last rows of a lost shard.
+        services.requireMajorities(
+            services.metadataService().getLeadership().state().getTopology().getLayout().current());
         LOG.warn("The resharding failed", failure);
         services.executeCommand(target, new ReshardCommand.Cancel(failure.getMessage()));
       }

@@ -225,7 +225,7 @@ final class ReshardingTest {
   }
 
   /** Returns an index whose build takes minutes, and delays the switch. */
-  private static IndexDescriptor startBlockedResharding(TestCluster cluster, int shardCount) {
+  static IndexDescriptor startBlockedResharding(TestCluster cluster, int shardCount) {
     IndexDescriptor index =
         IndexBuildTest.createIndex(Accounts.create(cluster, "blocker"), 600_000, SlowPredicate.SQL);
     try (Transaction transaction =
@@ -239,26 +239,26 @@ final class ReshardingTest {
     return index;
   }
 
-  private static void dropIndex(Accounts accounts, IndexDescriptor index) {
+  static void dropIndex(Accounts accounts, IndexDescriptor index) {
     try (Transaction transaction = accounts.begin(1)) {
       transaction.dropIndex(index);
       transaction.commit();
     }
   }
 
-  private static void reshard(TestCluster cluster, int shardCount) {
+  static void reshard(TestCluster cluster, int shardCount) {
     cluster.getNode(1).getResharding().startResharding(shardCount);
     waitUntilState(cluster, ReshardStatus.State.FINISHED);
     assertThat(cluster.getNode(1).getStatus().shards()).hasSize(shardCount);
   }
 
-  private static void waitUntilState(TestCluster cluster, ReshardStatus.State expected) {
+  static void waitUntilState(TestCluster cluster, ReshardStatus.State expected) {
     TestCluster.waitUntil(
         "the resharding is " + expected,
         () -> cluster.getNode(1).getResharding().findStatus().orElseThrow().state() == expected);
   }
 
-  private static void waitUntilOnlyGroups(TestCluster cluster, int nodeId, List<Integer> expected) {
+  static void waitUntilOnlyGroups(TestCluster cluster, int nodeId, List<Integer> expected) {
     TestCluster.waitUntil(
         "node " + nodeId + " stores only the groups " + expected,
         () ->

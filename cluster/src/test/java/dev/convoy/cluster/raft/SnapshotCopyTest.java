@@ -132,6 +132,26 @@ final class SnapshotCopyTest {
     assertThat(offeredNames).hasSizeLessThanOrEqualTo(12);
   }
 
+  @Test
+  void resumesCopyThatHasLinkedFileOfLocalSnapshot() throws Exception {
+    String sharedName = NAMES.getFirst();
+    try (SnapshotWriter writer = storage.create()) {
+      writer.saveMeta(createMetadata(4));
+      Files.writeString(Path.of(writer.getPath(), sharedName), sharedName);
+      writer.addFile(sharedName, LocalFileMeta.newBuilder().setChecksum(sharedName).build());
+    }
+    SnapshotCopy interrupted =
+        startCopy(
+            _ -> {
+              throw Futures.createUnavailable("the peer has stopped");
+            });
+    interrupted.join();
+    assertThat(interrupted.getRaftError()).isEqualTo(RaftError.ECANCELED);
+
+    assertComplete(startCopy(_ -> {}));
+    assertThat(offeredNames).doesNotContain(sharedName);
+  }
+
   private void assertComplete(SnapshotCopy copy) throws InterruptedException {
     copy.join();
     assertThat(copy.isOk()).isTrue();

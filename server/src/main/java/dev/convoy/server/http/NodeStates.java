@@ -51,6 +51,7 @@ public final class NodeStates {
             .toList(),
         members.metadataNodeIds(),
         0,
-        members.shards());
+        members.shards(),
+        members.inactiveShards());
   }
 }

@@ -1,0 +1,10 @@
+package dev.convoy.cluster.raft;
+
+/** Lets the tests of other packages depose a leader. */
+public final class TermChanges {
+  private TermChanges() {}
+
+  public static void raiseTerm(RunningReplica<?> replica) {
+    replica.raiseTerm(replica.getTerm() + 1);
+  }
+}
