@@ -218,14 +218,7 @@ public interface Transaction extends AutoCloseable {
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);
 
-  /**
-   * As {@link #rollbackToSavepoint}, for a statement that runs again after a conflict. The small
-   * writes that shards have accepted become invisible but keep their locks, and are not sent again
-   * if the statement repeats them.
-   */
-  void restartStatement(Savepoint savepoint);
-
-  /** As {@link #flush}, and discards the writes that a restarted statement has not repeated. */
+  /** As {@link #flush}, for a statement that will not run again. */
   void finishStatement();
 
   /** Releases the later table locks. What was done under them must not be committed. */

@@ -2,10 +2,9 @@ package dev.convoy.cluster.gateway;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import dev.convoy.cluster.metadata.CommitRequest.TableChange;
 import dev.convoy.cluster.shard.LockSet;
-import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.DeletedRange;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
@@ -17,35 +16,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all.
  *
+ * @param change the rows that the write adds to the totals of its statement
  * @param isPipelined whether the statement may end on the provisional reply of the leader
  */
 record EncodedWrite(
     TableDescriptor table,
     int statementNumber,
     int writeNumber,
+    TableChange change,
     long[] deletedRowIds,
     byte[] payload,
     long[] checkedRowIds,
     boolean isDeleteOptional,
     LockSet locks,
     boolean isPipelined,
-    long firstRowId,
     @Nullable DeletedRange deletedRange) {
   private static final int OVERHEAD_BYTES = 256;
 
   static EncodedWrite createRangeDelete(
-      TableDescriptor table, int statementNumber, int writeNumber, DeletedRange range) {
+      TableDescriptor table,
+      int statementNumber,
+      int writeNumber,
+      DeletedRange range,
+      long rowCount) {
     return new EncodedWrite(
         table,
         statementNumber,
         writeNumber,
+        new TableChange(table.tableId(), 0, rowCount),
         new long[0],
         new byte[0],
         new long[0],
         false,
         new LockSet(table.tableId(), null),
         false,
-        0,
         range);
   }
 
@@ -61,23 +65,14 @@ record EncodedWrite(
             last.table,
             last.statementNumber,
             last.writeNumber,
+            writes.stream().map(EncodedWrite::change).reduce(TableChange::add).orElseThrow(),
             Longs.concat(writes.stream().map(EncodedWrite::deletedRowIds).toArray(long[][]::new)),
             RowLists.concatenatePayloads(Lists.transform(writes, EncodedWrite::payload)),
             new long[0],
             writes.stream().anyMatch(EncodedWrite::isDeleteOptional),
             new LockSet(last.table.tableId(), null),
             false,
-            0,
             null);
-  }
-
-  /** See {@link RetainedWrites}. A checked row is not locked, so its check does not last. */
-  boolean isRetainable() {
-    return table.distribution() == TableDistribution.SHARDED
-        && !table.isIndexStorage()
-        && checkedRowIds.length == 0
-        && deletedRange == null
-        && estimateBytes() <= ShardClient.MAX_CONTROL_BYTES;
   }
 
   long estimateBytes() {

@@ -127,11 +127,11 @@ public final class Gateway {
     return new GatewayTransaction(this, isolationLevel, writeMemory.openAccount(), encoder);
   }
 
-  /** Commits {@code change} in a transaction of its own. */
-  public void changeSchema(SchemaChange change) {
+  /** Commits {@code changes} in a transaction of their own. */
+  public void changeSchema(SchemaChange... changes) {
     try (GatewayTransaction transaction =
         createTransaction(IsolationLevel.READ_COMMITTED, encodingExecutor)) {
-      transaction.changeSchema(change);
+      List.of(changes).forEach(transaction::changeSchema);
       var _ = transaction.commit();
     }
   }

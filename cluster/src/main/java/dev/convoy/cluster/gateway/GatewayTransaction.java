@@ -114,7 +114,7 @@ final class GatewayTransaction implements Transaction {
     return new GatewaySnapshot.OwnWrites(
         -gateway.allocateIds(1),
         participants,
-        participants.getFirstHiddenStatement(context.getStatementNumber()),
+        context.getStatementNumber(),
         writes.getChangedTableIds(),
         schema.getSchema(),
         maintainedIndexes.listUnusableIds(context.getCommittedSchema(), gateway.getLatestSchema()));
@@ -338,26 +338,16 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void rollbackToSavepoint(Savepoint target) {
-    rollBack(target, false);
-  }
-
-  @Override
-  public void restartStatement(Savepoint target) {
-    rollBack(target, true);
-  }
-
-  @Override
   public void finishStatement() {
     flush();
-    context.findParticipants().ifPresent(Participants::discardRetainedWrites);
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
   }
 
-  private void rollBack(Savepoint target, boolean retainsWrites) {
+  @Override
+  public void rollbackToSavepoint(Savepoint target) {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
-    writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges(), retainsWrites);
+    writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges());
     context.getLockWaits().failAttempt();
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
     context.advanceStatementNumber();

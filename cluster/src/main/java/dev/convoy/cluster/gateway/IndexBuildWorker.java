@@ -9,22 +9,21 @@ import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.index.IndexRouter;
 import dev.convoy.cluster.index.KeySample;
 import dev.convoy.cluster.index.RemoteScan;
+import dev.convoy.cluster.index.RunningBuild;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexBuild;
-import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.expression.Expression;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 
 /** Runs the steps of index builds on this node. Each is one transaction, and may be repeated. */
 public final class IndexBuildWorker {
@@ -68,12 +67,6 @@ public final class IndexBuildWorker {
   }
 
   private void runStep(Step step) {
-    CatalogContents schema = gateway.readSchema();
-    IndexState index = schema.findIndex(step.indexId()).orElse(null);
-    IndexBuild build = index == null ? null : index.build();
-    if (index == null || build == null) {
-      return;
-    }
     try (BackgroundStep job = new BackgroundStep(resources);
         GatewayTransaction transaction =
             gateway.createTransaction(IsolationLevel.READ_COMMITTED, job)) {
@@ -82,43 +75,64 @@ public final class IndexBuildWorker {
           "index " + step.indexId() + " was dropped",
           transaction::cancelWrites,
           () -> {
-            applyStep(
-                step,
-                schema.findTable(index.descriptor().tableId()).orElseThrow(),
-                index.descriptor(),
-                build,
-                transaction);
+            applyStep(step, transaction);
             var _ = transaction.commit();
           });
     }
   }
 
-  private void applyStep(
-      Step step,
-      TableDescriptor table,
-      IndexDescriptor index,
-      IndexBuild build,
-      GatewayTransaction transaction) {
+  private void applyStep(Step step, GatewayTransaction transaction) {
     switch (step) {
-      case SampleKeys _ -> sampleKeys(table, index, build.startVersion());
-      case CopyUnit(long indexId, int unit) -> {
-        if (!build.isUnitCopied(unit)) {
-          shards.requireBuildSpace();
-          IndexBuild.Units units = requireNonNull(build.units());
-          Expression filter = BuildPlanner.createFilter(table, units, unit);
-          transaction.changeSchema(new SchemaChange.FinishBuildUnit(indexId, unit));
-          transaction.writeIndex(
-              indexId,
-              writer ->
-                  writer.copyVersion(
-                      listGroupIds(writer.getShardMap(), units, unit),
-                      build.startVersion(),
-                      filter));
-        }
-      }
+      case SampleKeys(long indexId) ->
+          RunningBuild.find(gateway.readSchema(), indexId)
+              .ifPresent(
+                  build ->
+                      sampleKeys(
+                          build.table().descriptor(),
+                          build.index(),
+                          build.progress().startVersion()));
+      case CopyUnit(long indexId, int unit) ->
+          writeIndex(
+              transaction, indexId, (build, writer) -> copyUnit(transaction, build, unit, writer));
       case RemoveDeletedRows(long indexId, int groupId) ->
-          transaction.writeIndex(
-              indexId, writer -> writer.copyDeletes(List.of(groupId), build.startVersion()));
+          writeIndex(
+              transaction,
+              indexId,
+              (build, writer) ->
+                  writer.copyDeletes(List.of(groupId), build.progress().startVersion()));
+    }
+  }
+
+  /**
+   * Runs {@code statement} only if the build is running in the snapshot that the writer reads: in a
+   * ready index, the id of a deleted table row may belong to a live row. The commit requires the
+   * table's definition and the shard map of that snapshot.
+   */
+  private static void writeIndex(
+      GatewayTransaction transaction,
+      long indexId,
+      BiConsumer<RunningBuild, IndexWriter> statement) {
+    transaction.writeIndex(
+        indexId,
+        writer ->
+            RunningBuild.find(transaction.readLatestSchema(), indexId)
+                .ifPresent(
+                    build -> {
+                      transaction.addPrecondition(SchemaChange.RequireDefinition.of(build.table()));
+                      statement.accept(build, writer);
+                    }));
+  }
+
+  private void copyUnit(
+      GatewayTransaction transaction, RunningBuild build, int unit, IndexWriter writer) {
+    if (!build.progress().isUnitCopied(unit)) {
+      shards.requireBuildSpace();
+      IndexBuild.Units units = requireNonNull(build.progress().units());
+      transaction.changeSchema(new SchemaChange.FinishBuildUnit(build.index().getIndexId(), unit));
+      writer.copyVersion(
+          listGroupIds(writer.getShardMap(), units, unit),
+          build.progress().startVersion(),
+          BuildPlanner.createFilter(build.table().descriptor(), units, unit));
     }
   }
 

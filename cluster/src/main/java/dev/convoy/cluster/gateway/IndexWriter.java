@@ -238,9 +238,18 @@ final class IndexWriter {
   /**
    * Repeats the deletes of the transaction's earlier statements, and their inserts if {@code
    * includesInserts}.
+   *
+   * @param startStatement awaits the queued writes, and makes them visible to later lookups
    */
-  void copyOwnWrites(List<Integer> groupIds, boolean includesInserts) {
-    copyDeletes(groupIds, context.metadata().version());
+  void copyOwnWrites(List<Integer> groupIds, boolean includesInserts, Runnable startStatement) {
+    // Several deleted versions of a row find one index row, which only the first lookup may return.
+    copyDeletes(
+        groupIds,
+        context.metadata().version(),
+        () -> {
+          storage.sendBuffers();
+          startStatement.run();
+        });
     if (includesInserts) {
       copyRows(
           groupIds,
@@ -262,6 +271,10 @@ final class IndexWriter {
 
   /** Deletes the index rows, if there are any, of the table rows deleted after {@code version}. */
   void copyDeletes(List<Integer> groupIds, long version) {
+    copyDeletes(groupIds, version, () -> {});
+  }
+
+  private void copyDeletes(List<Integer> groupIds, long version, Runnable betweenLookups) {
     List<Integer> ordinals = new ArrayList<>(projection.index().getRoutingOrdinals());
     ordinals.addFirst(TableDescriptor.ROW_ID_ORDINAL);
     deletes.expectMissingRows();
@@ -277,6 +290,7 @@ final class IndexWriter {
           addDeletes(AddressedRows.appendShards(addresses, shardIndexes));
           if (isDeleteBufferFull()) {
             locateDeletes().run();
+            betweenLookups.run();
           }
         });
     locateDeletes().run();

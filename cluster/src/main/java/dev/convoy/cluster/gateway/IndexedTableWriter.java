@@ -121,10 +121,6 @@ final class IndexedTableWriter {
     }
   }
 
-  boolean tryAdoptWrites(RetainedWrites retained) {
-    return table.tryAdoptWrites(retained);
-  }
-
   /** Returns whether {@link #prepareTableRows} may be called. */
   boolean canDiscardShards() {
     return hasDeletes

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
@@ -9,7 +8,6 @@ import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardReply;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.WriteBatch;
@@ -21,13 +19,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +43,8 @@ final class Participants {
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final PendingRequests requests = new PendingRequests();
   private final PendingRequests backgroundRequests = new PendingRequests();
-  private volatile @Nullable RetainedWrites retainedWrites;
   private final PrepareSender sender;
   private final DeferredIndexWrites deferredWrites;
-  private int lastDeferringStatement;
   private CompletableFuture<Void> allRollbacks = CompletableFuture.allOf();
 
   private static final class Shard {
@@ -67,25 +61,20 @@ final class Participants {
 
     LogPosition position = LogPosition.START;
 
-    /** The fingerprint of the accepted writes through each statement that has some. */
-    final NavigableMap<Integer, Long> fingerprints = new TreeMap<>();
+    final AcceptedWrites acceptedWrites = new AcceptedWrites();
+
+    /** Whether a write has failed or was rolled back. */
+    boolean hasDiscardedWrite;
+
+    /** A written table; an index if there is one, because its scan checks the whole fingerprint. */
+    @Nullable TableDescriptor writtenTable;
 
     int lastSentStatement;
-
-    /** The highest statement among the writes that were sent before the last one. */
-    int previousSentStatement;
-
-    /** The last write that was sent, if it was accepted and a next attempt could adopt it. */
-    @Nullable EncodedWrite retainableWrite;
 
     long resolvedVersion;
 
     /** Whether the shard entered a new era between two writes, and may have dropped the first. */
     boolean hasChangedEra;
-
-    long getFingerprint() {
-      return fingerprints.isEmpty() ? 0 : fingerprints.lastEntry().getValue();
-    }
 
     CompletableFuture<Void> getIdleFuture() {
       return CompletableFuture.allOf(
@@ -97,16 +86,11 @@ final class Participants {
           backgroundWritesByTable.values().toArray(CompletableFuture<?>[]::new));
     }
 
-    void recordSend(int statementNumber) {
-      previousSentStatement = lastSentStatement;
+    void recordSend(TableDescriptor table, int statementNumber) {
       lastSentStatement = Math.max(lastSentStatement, statementNumber);
-      retainableWrite = null;
-    }
-
-    void addFingerprint(EncodedWrite write) {
-      fingerprints.put(
-          write.statementNumber(),
-          getFingerprint() + ReadSnapshot.hashWriteNumber(write.writeNumber()));
+      if (writtenTable == null || table.isIndexStorage()) {
+        writtenTable = table;
+      }
     }
 
     void advanceTo(ShardReply.Applied entry) {
@@ -167,7 +151,7 @@ final class Participants {
           keyHashes != null && !shard.pipelinedWrites.mayIntersect(keys, 0, Integer.MAX_VALUE)
               ? CompletableFuture.allOf()
               : shard.backgroundWritesByTable.getOrDefault(tableId, CompletableFuture.allOf());
-      shard.recordSend(statementNumber);
+      shard.recordSend(table, statementNumber);
     }
     if (!background.isDone()) {
       requestFinalReplies(id -> id == shardId);
@@ -179,9 +163,11 @@ final class Participants {
         .whenComplete(
             (_, cause) -> {
               if (cause != null) {
+                recordDiscard(shard);
                 fail(SqlException.from(cause));
               }
-              done.complete(null);
+              // After a failure the encoder may still run, and queue writes to the indexes.
+              var _ = write.whenComplete((_, _) -> done.complete(null));
             });
   }
 
@@ -191,11 +177,11 @@ final class Participants {
       return;
     }
     synchronized (this) {
-      lastDeferringStatement = writes.getFirst().write().statementNumber();
       writes.forEach(
           entry ->
               shards
                   .computeIfAbsent(entry.shardId(), _ -> new Shard())
+                  .acceptedWrites
                   .addFingerprint(entry.write()));
     }
     // Bounds the memory of the writes that were sent earlier.
@@ -209,7 +195,7 @@ final class Participants {
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (DeferredIndexWrites.ShardWrite entry : writes) {
       Shard shard = Objects.requireNonNull(shards.get(entry.shardId()));
-      shard.recordSend(entry.write().statementNumber());
+      shard.recordSend(entry.write().table(), entry.write().statementNumber());
       // This entry is urgent, and takes the lazy ones along.
       shard.hasLazyWrite = false;
       PendingRequests.Request request = backgroundRequests.startRequest();
@@ -221,13 +207,19 @@ final class Participants {
                     entry.shardId(),
                     entry.write(),
                     request,
-                    reply -> recordPosition(shard, reply.join()));
+                    reply -> recordDeferredWrite(shard, entry.write(), reply.join()));
           });
     }
     return () -> {
       PrepareSender.combineWrites(() -> sends.forEach(Runnable::run));
       return Futures.collectAll(results);
     };
+  }
+
+  private synchronized void recordDeferredWrite(
+      Shard shard, EncodedWrite write, ShardReply.Applied reply) {
+    shard.advanceTo(reply);
+    shard.acceptedWrites.addRows(write);
   }
 
   /** The result completes normally, after a failure of {@code request} has been recorded. */
@@ -276,12 +268,9 @@ final class Participants {
     List<DeferredIndexWrites.ShardWrite> absorbed = deferredWrites.mergeWrites();
     synchronized (this) {
       for (DeferredIndexWrites.ShardWrite entry : absorbed) {
-        NavigableMap<Integer, Long> fingerprints =
-            Objects.requireNonNull(shards.get(entry.shardId())).fingerprints;
-        fingerprints.merge(
-            fingerprints.lastKey(),
-            -ReadSnapshot.hashWriteNumber(entry.write().writeNumber()),
-            Long::sum);
+        Objects.requireNonNull(shards.get(entry.shardId()))
+            .acceptedWrites
+            .removeFingerprint(entry.write());
       }
     }
   }
@@ -343,12 +332,29 @@ final class Participants {
   synchronized List<CommitRequest.Participant> listPrepared() {
     requireUnchangedEras();
     return shards.entrySet().stream()
-        .filter(entry -> !entry.getValue().fingerprints.isEmpty())
+        .filter(entry -> !entry.getValue().acceptedWrites.isEmpty())
         .map(
             entry ->
                 new CommitRequest.Participant(
                     entry.getKey(), entry.getValue().position, entry.getValue().resolvedVersion))
         .toList();
+  }
+
+  /** Returns, for each shard, the rows of its accepted writes by table id. */
+  synchronized List<Map<Long, CommitRequest.TableChange>> listAcceptedChanges() {
+    return shards.values().stream().map(shard -> shard.acceptedWrites.sumChanges()).toList();
+  }
+
+  /** Returns a written table for each shard that has both accepted and discarded writes. */
+  synchronized Map<Integer, TableDescriptor> listShardsToVerify() {
+    Map<Integer, TableDescriptor> tablesByShard = new TreeMap<>();
+    shards.forEach(
+        (shardId, shard) -> {
+          if (shard.hasDiscardedWrite && !shard.acceptedWrites.isEmpty()) {
+            tablesByShard.put(shardId, Objects.requireNonNull(shard.writtenTable));
+          }
+        });
+    return tablesByShard;
   }
 
   synchronized void requireUnchangedEras() {
@@ -367,10 +373,9 @@ final class Participants {
   synchronized ReadToken createReadToken(
       MetadataSnapshot metadata, int shardId, int readingStatement) {
     requireUnchangedEras();
-    int statementNumber = getFirstHiddenStatement(readingStatement);
     Shard shard = shards.get(shardId);
-    Map.Entry<Integer, Long> fingerprint =
-        shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);
+    Long fingerprint =
+        shard == null ? null : shard.acceptedWrites.findFingerprintBefore(readingStatement);
     if (shard != null
         && fingerprint != null
         && shard.position.index() > 0
@@ -383,15 +388,12 @@ final class Participants {
             metadata.getPosition(shardId).max(shard.position),
             metadata.getResolution(shardId),
             transaction,
-            statementNumber,
-            fingerprint.getValue());
+            readingStatement,
+            fingerprint);
   }
 
-  /**
-   * Discards the writes of the statements in the inclusive range, and clears the failure. With
-   * {@code retainsWrites}, the accepted ones may become {@link RetainedWrites}.
-   */
-  void rollBack(int firstStatement, int lastStatement, boolean retainsWrites) {
+  /** Discards the writes of the statements in the inclusive range, and clears the failure. */
+  void rollBack(int firstStatement, int lastStatement) {
     fail(createRollbackFailure());
     Futures.await(drain());
 
@@ -400,13 +402,7 @@ final class Participants {
     deferredWrites.discardWrites(firstStatement);
     // A rollback that overtook a background write would make that fail.
     awaitBackgroundWrites(_ -> true, false);
-    Map<Integer, EncodedWrite> retained =
-        retainsWrites ? findRetainableWrites(firstStatement) : Map.of();
-    retainedWrites = retained.isEmpty() ? null : new RetainedWrites(firstStatement, retained);
-    sendRollback(
-        firstStatement,
-        lastStatement,
-        Maps.filterKeys(copyShards(), shardId -> !retained.containsKey(shardId)));
+    sendRollback(firstStatement, lastStatement);
   }
 
   /**
@@ -438,47 +434,8 @@ final class Participants {
     await(watchFuture(allRollbacks));
   }
 
-  /** Finds none if the statements have also written to an index, as a set of several tables may. */
-  private synchronized Map<Integer, EncodedWrite> findRetainableWrites(int firstStatement) {
-    Map<Integer, EncodedWrite> writes = new HashMap<>();
-    shards.forEach(
-        (shardId, shard) -> {
-          EncodedWrite write = shard.retainableWrite;
-          if (write != null
-              && write.statementNumber() >= firstStatement
-              && shard.previousSentStatement < firstStatement) {
-            writes.put(shardId, write);
-          }
-        });
-    return lastDeferringStatement < firstStatement ? writes : Map.of();
-  }
-
-  /** Keeps the retained writes, if there are any, only if {@code isAdopted} accepts them. */
-  void resolveRetainedWrites(Predicate<RetainedWrites> isAdopted) {
-    RetainedWrites retained = retainedWrites;
-    if (retained == null) {
-      return;
-    }
-    if (!isAdopted.test(retained)) {
-      Map<Integer, EncodedWrite> writes = retained.writesByShardId();
-      sendRollback(
-          retained.firstStatement(),
-          writes.values().stream().mapToInt(EncodedWrite::statementNumber).max().orElseThrow(),
-          Maps.filterKeys(copyShards(), writes::containsKey));
-    }
-    retainedWrites = null;
-  }
-
-  void discardRetainedWrites() {
-    resolveRetainedWrites(_ -> false);
-  }
-
-  /** Frees the payloads of a statement that can no longer conflict. */
-  synchronized void releaseRetainableWrites() {
-    shards.values().forEach(shard -> shard.retainableWrite = null);
-  }
-
-  private void sendRollback(int firstStatement, int lastStatement, Map<Integer, Shard> targets) {
+  private void sendRollback(int firstStatement, int lastStatement) {
+    Map<Integer, Shard> targets = copyShards();
     ShardCommand rollback = new ShardCommand.Rollback(transaction, firstStatement, lastStatement);
     PendingRequests.Request request = requests.startRequest();
     Map<Shard, CompletableFuture<ShardReply.Applied>> replies = new HashMap<>();
@@ -565,8 +522,8 @@ final class Participants {
       completeRequest(shard, request, reply);
     }
     synchronized (this) {
-      shard.addFingerprint(write);
-      shard.retainableWrite = write.isRetainable() ? write : null;
+      shard.acceptedWrites.addFingerprint(write);
+      shard.acceptedWrites.addRows(write);
       if (!write.table().isIndexStorage()) {
         shard.pipelinedWrites.addWrite(write.statementNumber(), keys, completion);
         shard.hasLazyWrite |= !completion.isDone();
@@ -630,20 +587,17 @@ final class Participants {
 
   private synchronized void recordRollback(Collection<Shard> targets, int firstStatement) {
     for (Shard shard : targets) {
-      shard.fingerprints.tailMap(firstStatement).clear();
-      shard.retainableWrite = null;
+      shard.acceptedWrites.removeStatements(firstStatement);
+      shard.hasDiscardedWrite |= shard.lastSentStatement >= firstStatement;
       shard.lastSentStatement = Math.min(shard.lastSentStatement, firstStatement - 1);
     }
   }
 
-  private synchronized void recordPosition(Shard shard, ShardReply.Applied entry) {
-    shard.advanceTo(entry);
+  private synchronized void recordDiscard(Shard shard) {
+    shard.hasDiscardedWrite = true;
   }
 
-  int getFirstHiddenStatement(int readingStatement) {
-    RetainedWrites retained = retainedWrites;
-    return retained == null
-        ? readingStatement
-        : Math.min(readingStatement, retained.firstStatement());
+  private synchronized void recordPosition(Shard shard, ShardReply.Applied entry) {
+    shard.advanceTo(entry);
   }
 }

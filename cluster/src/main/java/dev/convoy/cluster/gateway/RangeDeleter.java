@@ -72,13 +72,13 @@ record RangeDeleter(WriteContext context, long minimum, long maximum, Runnable b
       entry.getValue().readRows(batch -> rowCount.addAndGet(batch.getRowCount()));
       if (rowCount.get() > 0) {
         beforeWrite.run();
-        context.participants().discardRetainedWrites();
         EncodedWrite write =
             EncodedWrite.createRangeDelete(
                 storage,
                 context.statementNumber().getAsInt(),
                 context.lastWriteNumber().incrementAndGet(),
-                range);
+                range,
+                rowCount.get());
         var _ =
             context
                 .participants()

@@ -50,13 +50,13 @@ public final class SegmentTransaction implements AutoCloseable {
                 table,
                 context.getStatementNumber(),
                 writeNumber,
+                new CommitRequest.TableChange(table.tableId(), rowCount, 0),
                 new long[0],
                 payload,
                 new long[0],
                 false,
                 new LockSet(table.tableId(), null),
                 false,
-                0,
                 null));
     ShardMap shardMap = snapshot.getShardMap();
     for (int groupId :

@@ -33,7 +33,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -147,20 +146,27 @@ final class TableWriter {
   void deleteRows(Vector rowIds, int[] shardIndexes) {
     routeRows(
         shardIndexes,
-        (buffer, indexes, offset, count) -> buffer.addDeletes(rowIds, indexes, offset, count));
+        (buffer, indexes, offset, count) ->
+            buffer.addDeletes(rowIds, indexes, offset, count, false));
     deletedRowCount.add(shardIndexes.length);
   }
 
   void deleteRows(int shardIndex, Vector rowIds) {
-    int[] shardIndexes = new int[rowIds.getRowCount()];
+    deleteRows(rowIds, repeatShardIndex(shardIndex, rowIds.getRowCount()));
+  }
+
+  private static int[] repeatShardIndex(int shardIndex, int rowCount) {
+    int[] shardIndexes = new int[rowCount];
     Arrays.fill(shardIndexes, shardIndex);
-    deleteRows(rowIds, shardIndexes);
+    return shardIndexes;
   }
 
   /** Repeats the deletes of index rows on a further shard. Each row is on only one of the two. */
   void repeatDeletes(int shardIndex, Vector rowIds) {
-    deleteRows(shardIndex, rowIds);
-    deletedRowCount.add(-rowIds.getRowCount());
+    routeRows(
+        repeatShardIndex(shardIndex, rowIds.getRowCount()),
+        (buffer, indexes, offset, count) ->
+            buffer.addDeletes(rowIds, indexes, offset, count, true));
   }
 
   /**
@@ -198,27 +204,6 @@ final class TableWriter {
     boolean isPipelined =
         mayPipeline && hasOnlyBufferedRows() && hashedRowCount.get() <= MAX_PIPELINED_ROW_COUNT;
     buffers.values().forEach(buffer -> buffer.send(false, isPipelined));
-  }
-
-  /**
-   * Removes the buffers of the retained writes, if each is equal to its write. Call after the last
-   * row.
-   */
-  boolean tryAdoptWrites(RetainedWrites retained) {
-    Map<Integer, Batch> rowsByShard = new HashMap<>();
-    List<Buffer> adopted = new ArrayList<>();
-    for (Map.Entry<Integer, EncodedWrite> entry : retained.writesByShardId().entrySet()) {
-      Buffer buffer = buffers.get(shardMap.getShardIndex(entry.getKey()));
-      if (buffer == null
-          || !buffer.matchesWrite(
-              entry.getValue(), rows -> rowsByShard.put(buffer.shardIndex, rows))) {
-        return false;
-      }
-      adopted.add(buffer);
-    }
-    adopted.forEach(Buffer::clear);
-    rowsByShard.forEach((shardIndex, rows) -> rowListener.accept(rows, shardIndex));
-    return true;
   }
 
   /**
@@ -361,6 +346,7 @@ final class TableWriter {
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector keyHashes = new LongVector(SqlType.BIGINT);
+    private int repeatedDeleteCount;
     private long byteCount;
     private @Nullable LongVector replacedIds;
     private volatile @Nullable SentWrite lastWrite;
@@ -399,7 +385,9 @@ final class TableWriter {
           / (memory.isShareExceeded() ? 16 : 1);
     }
 
-    synchronized void addDeletes(Vector rowIds, int[] indexes, int offset, int count) {
+    synchronized void addDeletes(
+        Vector rowIds, int[] indexes, int offset, int count, boolean isRepeated) {
+      repeatedDeleteCount += isRepeated ? count : 0;
       deletedRowIds.appendSelected(rowIds, indexes, offset, count);
       sendIfFull();
     }
@@ -438,8 +426,7 @@ final class TableWriter {
       }
     }
 
-    private byte[] encodeRows(
-        Batch batch, boolean isFull, long firstRowId, Consumer<Batch> listener) {
+    private byte[] encodeRows(Batch batch, boolean isFull) {
       if (batch.getRowCount() == 0) {
         return new byte[0];
       }
@@ -450,11 +437,14 @@ final class TableWriter {
         return PayloadEncoder.encodeIndexRows(table, batch, isFull);
       }
       LongVector rowIds = new LongVector(SqlType.BIGINT);
-      byte[] payload = PayloadEncoder.encodeRows(table, batch, firstRowId, rowIds, isFull);
-      listener.accept(
+      byte[] payload =
+          PayloadEncoder.encodeRows(
+              table, batch, gateway.allocateIds(batch.getRowCount()), rowIds, isFull);
+      rowListener.accept(
           batch
               .selectColumns(IntStream.range(0, rowTypes.size()).toArray())
-              .appendColumns(new Batch(batch.getRowCount(), rowIds)));
+              .appendColumns(new Batch(batch.getRowCount(), rowIds)),
+          shardIndex);
       return payload;
     }
 
@@ -467,7 +457,6 @@ final class TableWriter {
       if (rows.getRowCount() == 0 && countRowIds() == 0) {
         return;
       }
-      participants.discardRetainedWrites();
       hasSentRows = true;
       AtomicLong heldBytes = new AtomicLong(byteCount);
       Executor executor = byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor;
@@ -512,29 +501,25 @@ final class TableWriter {
           lastWriteNumber.incrementAndGet()
               + (table.isIndexStorage() ? ReadSnapshot.FIRST_INDEX_WRITE_NUMBER : 0);
       int writingStatement = statementNumber.getAsInt();
+      CommitRequest.TableChange change =
+          new CommitRequest.TableChange(
+              table.tableId(), sentRows.getRowCount(), rowIds.length - repeatedDeleteCount);
       clear();
       return () -> {
         participants.checkFailure();
         Batch batch = sentRows.unpackRows();
-        long firstRowId =
-            table.isIndexStorage() || hasCopiedRows ? 0 : gateway.allocateIds(batch.getRowCount());
-        byte[] payload =
-            encodeRows(
-                appendIds(batch, replaced),
-                isFull,
-                firstRowId,
-                encoded -> rowListener.accept(encoded, shardIndex));
+        byte[] payload = encodeRows(appendIds(batch, replaced), isFull);
         return new EncodedWrite(
             table,
             writingStatement,
             writeNumber,
+            change,
             rowIds,
             payload,
             checkedIds,
             isDeleteOptional,
             computeLocks(batch, rowIds),
             isPipelined,
-            firstRowId,
             null);
       };
     }
@@ -543,32 +528,14 @@ final class TableWriter {
       return replacedIds == null ? rows : PayloadEncoder.appendColumns(rows, replacedIds);
     }
 
-    synchronized void clear() {
+    private void clear() {
       memory.addBufferedBytes(-byteCount);
       rows = new PackedRows(rowTypes);
       replacedIds = null;
       deletedRowIds.clear();
+      repeatedDeleteCount = 0;
       checkedRowIds.clear();
       byteCount = 0;
-    }
-
-    /**
-     * Returns whether this buffer has what {@code write} has. {@code listener} gets its rows and
-     * their ids.
-     */
-    synchronized boolean matchesWrite(EncodedWrite write, Consumer<Batch> listener) {
-      long[] rowIds = write.deletedRowIds();
-      return write.table().equals(table)
-          && checkedRowIds.getRowCount() == 0
-          && Arrays.equals(
-              rowIds, 0, rowIds.length, deletedRowIds.getValues(), 0, deletedRowIds.getRowCount())
-          && Arrays.equals(
-              write.payload(),
-              encodeRows(
-                  appendIds(rows.unpackRows(), replacedIds == null ? null : padReplacedIds()),
-                  false,
-                  write.firstRowId(),
-                  listener));
     }
   }
 }

@@ -50,6 +50,7 @@ final class TransactionCommit {
   private long sendCommit(Participants participants) {
     participants.mergeDeferredWrites();
     participants.awaitAllBackgroundWrites();
+    writes.verifyWrites();
     CommitRequest request =
         new CommitRequest(
             participants.getTransaction(),

@@ -35,6 +35,12 @@ record TransactionIndexes(
     }
   }
 
+  /** Keeps the snapshot of the current statement. */
+  private void startStatement() {
+    writes.flush();
+    context.advanceStatementNumber();
+  }
+
   /**
    * Adapts the writes to the indexes that were created, copied or dropped since they were made.
    * Returns whether there were any.
@@ -49,7 +55,9 @@ record TransactionIndexes(
       boolean lacksInserts = !maintainedIndexes.containsIndex(index);
       writeIndex(
           index.descriptor().getIndexId(),
-          writer -> writer.copyOwnWrites(writes.listPreparedShardIds(), lacksInserts));
+          writer ->
+              writer.copyOwnWrites(
+                  writes.listPreparedShardIds(), lacksInserts, this::startStatement));
       maintainedIndexes.addIndex(index);
     }
     return !droppedIds.isEmpty() || !staleIndexes.isEmpty();

@@ -1,11 +1,14 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
@@ -41,6 +44,13 @@ final class TransactionWrites {
 
   private final Set<Long> reservedTableIds = new HashSet<>();
   private volatile @Nullable Long shardMapVersion;
+
+  /** The number of shards that hold each row of a written replicated table, by table id. */
+  private final Map<Long, Integer> copyCounts = new ConcurrentHashMap<>();
+
+  /** The written indexes that were dropped. Their rows stay on the shards, and do not count. */
+  private final Set<Long> droppedIndexIds = new HashSet<>();
+
   private boolean usesBackgroundWrites;
 
   /** The names of the written tables that other transactions can drop, by table id. */
@@ -122,8 +132,6 @@ final class TransactionWrites {
     if (writer == null || writers.size() > 1 || !writer.canDiscardShards()) {
       return new BitSet();
     }
-    Participants participants = context.getParticipants();
-    participants.resolveRetainedWrites(writer::tryAdoptWrites);
     // These writes get a statement number of their own, which a shard can roll back.
     context.advanceStatementNumber();
     BitSet discardedShards = writer.prepareTableRows(usesBackgroundWrites);
@@ -211,6 +219,9 @@ final class TransactionWrites {
         tableId -> {
           List<IndexState> indexes = schema.getSchema().listIndexes(tableId);
           maintainedIndexes.recordWrite(tableId, indexes);
+          if (table.distribution() == TableDistribution.REPLICATED) {
+            copyCounts.put(tableId, context.getMetadata().shardMap().shardCount());
+          }
           context
               .getCommittedSchema()
               .findTable(tableId)
@@ -238,11 +249,6 @@ final class TransactionWrites {
     if (participants != null) {
       participants.checkFailure();
       boolean hasWriters = !writers.isEmpty();
-      if (hasWriters) {
-        participants.resolveRetainedWrites(
-            retained ->
-                writers.values().stream().anyMatch(writer -> writer.tryAdoptWrites(retained)));
-      }
       writers
           .values()
           .forEach(writer -> writer.finish(usesBackgroundWrites).forEach(this::recordChange));
@@ -250,7 +256,6 @@ final class TransactionWrites {
       participants.await(participants.drain());
       if (hasWriters) {
         participants.awaitRollbacks();
-        participants.releaseRetainableWrites();
       }
       memory.releaseShare();
     }
@@ -289,22 +294,43 @@ final class TransactionWrites {
 
   void removeChanges(long tableId) {
     tableChanges.remove(tableId);
+    droppedIndexIds.add(tableId);
+  }
+
+  /** See {@link CommitVerifier}. Call once no write is in flight or deferred. */
+  void verifyWrites() {
+    Participants participants = context.getParticipants();
+    CommitVerifier.verifyRowCounts(
+        Maps.transformValues(tableChanges, this::multiplyByCopyCount),
+        Lists.transform(
+            participants.listAcceptedChanges(),
+            changes -> Maps.filterKeys(changes, tableId -> !droppedIndexIds.contains(tableId))));
+    Long mapVersion = shardMapVersion;
+    if (mapVersion != null) {
+      CommitVerifier.verifyFingerprints(gateway, participants, mapVersion);
+    }
+  }
+
+  private CommitRequest.TableChange multiplyByCopyCount(CommitRequest.TableChange change) {
+    int copyCount = copyCounts.getOrDefault(change.tableId(), 1);
+    return new CommitRequest.TableChange(
+        change.tableId(),
+        copyCount * change.insertedRowCount(),
+        copyCount * change.deletedRowCount());
   }
 
   /** Discards the writes from {@code firstStatement} on, which leaves {@code earlierChanges}. */
-  void rollBack(
-      int firstStatement, List<CommitRequest.TableChange> earlierChanges, boolean retainsWrites) {
+  void rollBack(int firstStatement, List<CommitRequest.TableChange> earlierChanges) {
     writers.clear();
     memory.releaseShare();
     context
         .findParticipants()
         .ifPresent(
-            participants ->
-                participants.rollBack(firstStatement, context.getStatementNumber(), retainsWrites));
+            participants -> participants.rollBack(firstStatement, context.getStatementNumber()));
     tableChanges.clear();
     earlierChanges.forEach(this::recordChange);
     maintainedIndexes.retainTables(tableChanges.keySet());
-    if (tableChanges.isEmpty() && !retainsWrites) {
+    if (tableChanges.isEmpty()) {
       shardMapVersion = null;
     }
     memory.releaseShare();

@@ -8,6 +8,7 @@ import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
 import dev.convoy.cluster.gateway.StepDispatcher;
 import dev.convoy.cluster.index.BuildPlanner;
+import dev.convoy.cluster.index.RunningBuild;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.placement.Topology;
@@ -218,20 +219,21 @@ final class IndexBuilder {
     statistics.spreadFrequentKeys(index, 1);
     MetadataSnapshot metadata = Futures.await(gateway.readMetadata());
     SchemaCatalog catalog = metadata.catalog();
-    catalog
-        .schema()
-        .findTable(index.tableId())
-        .map(
-            table ->
-                BuildPlanner.planUnits(
-                    table,
-                    index,
-                    catalog.getStatistics(index.tableId()),
-                    metadata.shardMap().shardCount(),
-                    metadata.shardMap().shardCount()))
+    int shardCount = metadata.shardMap().shardCount();
+    // The units name a column by its ordinal, which DROP COLUMN may change.
+    RunningBuild.find(catalog.schema(), index.getIndexId())
         .ifPresent(
-            units ->
-                gateway.changeSchema(new SchemaChange.PlanIndexBuild(index.getIndexId(), units)));
+            build ->
+                gateway.changeSchema(
+                    SchemaChange.RequireDefinition.of(build.table()),
+                    new SchemaChange.PlanIndexBuild(
+                        index.getIndexId(),
+                        BuildPlanner.planUnits(
+                            build.table().descriptor(),
+                            build.index(),
+                            catalog.getStatistics(index.tableId()),
+                            shardCount,
+                            shardCount))));
   }
 
   private void runSteps(List<? extends IndexBuildWorker.Step> steps) {

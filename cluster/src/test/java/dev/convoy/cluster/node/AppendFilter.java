@@ -28,6 +28,11 @@ final class AppendFilter {
     return answeringNodeIds.contains(nodeId);
   }
 
+  /** {@code request} is that of the endpoint {@code shard.append}. */
+  static ShardEntry decodeEntry(Object request) {
+    return RecordCodec.decode((byte[]) Extractors.byName("entry").apply(request), ShardEntry.class);
+  }
+
   Transport decorateTransport(Transport transport) {
     return Reflection.newProxy(
         Transport.class,
@@ -36,9 +41,7 @@ final class AppendFilter {
               || !((Endpoint<?, ?>) arguments[1]).name().equals("shard.append")) {
             return method.invoke(transport, arguments);
           }
-          ShardEntry entry =
-              RecordCodec.decode(
-                  (byte[]) Extractors.byName("entry").apply(arguments[2]), ShardEntry.class);
+          ShardEntry entry = decodeEntry(arguments[2]);
           if (blockedEntries.test(entry)) {
             return CompletableFuture.failedFuture(
                 new SqlException(SqlState.INTERNAL_ERROR, "the test blocks this entry"));

@@ -97,11 +97,7 @@ final class WriteRetrier {
                   || transactions.isImplicitAndUnused()))) {
         transactions.discardWrites();
       } else {
-        if (reason == ConflictReason.CONCURRENT_UPDATE) {
-          context.transaction().restartStatement(savepoint);
-        } else {
-          context.transaction().rollbackToSavepoint(savepoint);
-        }
+        context.transaction().rollbackToSavepoint(savepoint);
         if (reason == ConflictReason.DEADLOCK) {
           context.transaction().releaseLocksAfter(savepoint);
         }

@@ -2,10 +2,12 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import java.util.Collection;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +27,19 @@ final class OwnWriteBarrier {
                       table.isIndexStorage()
                           || !context.getCatalog().getIndexes(table.tableId()).isEmpty());
 
-      awaitWrites(context, mayReadIndex ? null : plan.shardIds(), mayReadIndex);
+      awaitWrites(context, mayReadIndex ? null : findShardIndexes(plan), mayReadIndex);
     }
+  }
+
+  /**
+   * Returns null for all shards. A replicated table is read on any shard, and the new plan of a
+   * query with several scans may read other shards than the first.
+   */
+  private static @Nullable List<Integer> findShardIndexes(PhysicalPlan plan) {
+    List<Scan> scans = streamScans(plan.root()).toList();
+    return scans.size() == 1 && scans.getFirst().table().distribution() == TableDistribution.SHARDED
+        ? plan.shardIds()
+        : null;
   }
 
   private static Stream<Scan> streamScans(PlanNode node) {
