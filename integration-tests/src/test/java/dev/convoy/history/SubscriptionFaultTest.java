@@ -67,19 +67,17 @@ class SubscriptionFaultTest {
             """
             CREATE TABLE accounts (id int PRIMARY KEY, balance bigint); CREATE TABLE counter (number int PRIMARY KEY);
             CREATE TABLE transfers (number int, payer int, payee int); INSERT INTO counter VALUES (0);
+            CREATE TABLE barrier (id int PRIMARY KEY);
             INSERT INTO accounts SELECT generate_series(1, %d), 0; CREATE PUBLICATION bank FOR ALL TABLES
             """
                 .formatted(ACCOUNT_COUNT));
       }
       List<Future<?>> tasks = new ArrayList<>();
-      try {
+      try (SqlClient barrier = new SqlClient(source.connect())) {
         tasks.add(
             executor.submit(
                 () -> repeatOperation(source::connect, SubscriptionFaultTest::runTransfer)));
-        try (SqlClient client = new SqlClient(openConnection(cluster, 1))) {
-          client.execute(SourceServer.formatCreate("bank", source));
-          SourceServer.waitForState(client, "bank", "node_id IS NOT NULL");
-        }
+        startBlockedCopy(cluster, source, barrier);
         IntStream.rangeClosed(1, NODE_COUNT)
             .forEach(
                 nodeId ->
@@ -88,7 +86,7 @@ class SubscriptionFaultTest {
                             () ->
                                 repeatOperation(
                                     () -> openConnection(cluster, nodeId), this::checkInvariant))));
-        killDuringCopy(cluster, tasks);
+        killDuringCopy(cluster, barrier, tasks);
         for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
           cluster.killNodes(List.of(nodeId));
           restartAfterProgress(cluster, nodeId, tasks);
@@ -121,7 +119,27 @@ class SubscriptionFaultTest {
     }
   }
 
-  private void killDuringCopy(FaultyCluster cluster, List<Future<?>> tasks) throws Exception {
+  /**
+   * The copy cannot read the table barrier, and so cannot commit, until {@code barrier} ends its
+   * transaction. That starts after the snapshot, which would wait for it. It locks only the index,
+   * so the copy of the other tables starts.
+   */
+  private static void startBlockedCopy(
+      FaultyCluster cluster, ReferenceServer source, SqlClient barrier) throws Exception {
+    try (SqlClient client = new SqlClient(openConnection(cluster, 1));
+        SqlClient lockHolder = new SqlClient(openConnection(cluster, 1))) {
+      client.execute(SourceServer.formatCreate("bank", source) + " WITH (enabled = false)");
+      lockHolder.execute("BEGIN; LOCK TABLE accounts");
+      client.execute("ALTER SUBSCRIPTION bank ENABLE");
+      SourceServer.waitForLockRequest(client);
+      barrier.execute("BEGIN; REINDEX INDEX barrier_pkey");
+      lockHolder.execute("COMMIT");
+      SourceServer.waitForState(client, "bank", "node_id IS NOT NULL");
+    }
+  }
+
+  private void killDuringCopy(FaultyCluster cluster, SqlClient barrier, List<Future<?>> tasks)
+      throws Exception {
     int nodeId = getSubscriberId(cluster);
     try (SqlClient survivor = new SqlClient(openConnection(cluster, nodeId % NODE_COUNT + 1))) {
       SourceServer.waitForState(survivor, "bank", "copied_row_count > 0");
@@ -130,6 +148,7 @@ class SubscriptionFaultTest {
           .as("the rows committed before the kill")
           .isEqualTo("0");
     }
+    barrier.execute("ROLLBACK");
     restartAfterProgress(cluster, nodeId, tasks);
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import java.io.IOException;
@@ -47,6 +48,19 @@ public final class SourceServer {
       assertThat(convoy.queryRows(query).stream().sorted().toList())
           .as(query)
           .isEqualTo(source.queryRows(query).stream().sorted().toList());
+    }
+  }
+
+  /** Waits until a session waits for a lock. */
+  public static void waitForLockRequest(SqlClient client) throws SQLException {
+    waitForRow(client, "SELECT 1 FROM pg_locks WHERE NOT granted");
+  }
+
+  static void waitForRow(SqlClient client, String query) throws SQLException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (client.queryRows(query).isEmpty()) {
+      assertThat(stopwatch.elapsed()).as(query).isLessThan(Duration.ofMinutes(1));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
     }
   }
 

@@ -191,10 +191,9 @@ class SubscriptionTest {
         INSERT INTO t SELECT i, i FROM generate_series(1, 15) i\
         """);
     createSubscription("TABLE t");
+    source.execute("CREATE TABLE top PARTITION OF t FOR VALUES FROM (20) TO (30)");
     assertChangeArrives(
-        "CREATE TABLE top PARTITION OF t FOR VALUES FROM (20) TO (30); UPDATE t SET id = id + 15"
-            + " WHERE id IN (2, 12); INSERT INTO t VALUES (29)",
-        "TABLE t");
+        "UPDATE t SET id = id + 15 WHERE id IN (2, 12); INSERT INTO t VALUES (29)", "TABLE t");
     assertThat(convoy.queryValue("SELECT copied_row_count FROM convoy.subscriptions"))
         .as("no second copy")
         .isEqualTo("15");

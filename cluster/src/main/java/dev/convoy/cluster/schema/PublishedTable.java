@@ -3,6 +3,8 @@ package dev.convoy.cluster.schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     options change
  * @param isPublishedViaRoot whether the stream names this table in place of its partitions
  * @param heaps the table itself, or its leaf partitions
+ * @param versions null if it was stored below cluster version 5
  */
 @Tag("PublishedTable")
 public record PublishedTable(
@@ -31,7 +34,21 @@ public record PublishedTable(
     List<Integer> keyNumbers,
     String membership,
     boolean isPublishedViaRoot,
-    List<Heap> heaps) {
+    List<Heap> heaps,
+    @Appended @Nullable Versions versions) {
+  /**
+   * Reveals changes that were reverted between two reads of the catalog.
+   *
+   * @param contentVersion changes if the key is created again, or another row filter was in effect
+   * @param nameVersion changes if the table or its schema is renamed
+   * @param detachVersion changes if any table may have ceased to be a partition; empty unless this
+   *     table is partitioned
+   * @param hasChildren whether a table INHERITS from it
+   */
+  @Tag("PublishedVersions")
+  public record Versions(
+      String contentVersion, String nameVersion, String detachVersion, boolean hasChildren) {}
+
   /**
    * A column.
    *
@@ -56,6 +73,11 @@ public record PublishedTable(
   @Tag("PublishedEnum")
   public record EnumDefinition(
       String schema, String name, List<String> labels, List<Long> labelOids) {
+    /** Returns whether both describe one type of the source, at any two times. */
+    public boolean isSameType(EnumDefinition other) {
+      return !Collections.disjoint(labelOids, other.labelOids);
+    }
+
     public boolean hasRenamedLabel(EnumDefinition previous) {
       return IntStream.range(0, labels.size())
           .anyMatch(
@@ -118,7 +140,22 @@ public record PublishedTable(
         listKeyNames().stream().map(numbers::get).toList(),
         membership,
         isPublishedViaRoot,
-        heaps);
+        heaps,
+        versions);
+  }
+
+  public PublishedTable withStorage(List<Heap> newHeaps, @Nullable Versions newVersions) {
+    return new PublishedTable(
+        oid,
+        schema,
+        name,
+        attributes,
+        maxAttributeNumber,
+        keyNumbers,
+        membership,
+        isPublishedViaRoot,
+        newHeaps,
+        newVersions);
   }
 
   public String getLabel() {

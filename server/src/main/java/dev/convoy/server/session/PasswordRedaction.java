@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  */
 final class PasswordRedaction {
   private static final Pattern AFTER_KEYWORD =
-      Pattern.compile("(?is)\\b(password|connection(?!\\s+limit\\b))\\b.*");
+      Pattern.compile("(?is)\\b(password|connection(?!\\s+limit\\b)|postgres(?:ql)?(?=://))\\b.*");
   // A mistyped statement can have its password anywhere after the role's name.
   private static final Pattern AFTER_ROLE_NAME =
       Pattern.compile(

@@ -2,7 +2,9 @@ package dev.convoy.server.subscription;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Table;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -11,12 +13,14 @@ import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.HeapShare;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers the messages of a stream, and writes their changes in the session's transaction. It
@@ -36,6 +40,10 @@ final class ChangeApplier {
   private final Map<Long, SourceMessage.Relation> relationsByOid = new HashMap<>();
   private final Map<Long, Optional<Layout>> layoutsByOid = new HashMap<>();
   private final Map<Long, PendingChanges> changesByRelationId = new TreeMap<>();
+
+  /** The replica identities of the described partitions, by the OIDs of root and partition. */
+  private final Table<Long, Long, Set<String>> partitionIdentities = HashBasedTable.create();
+
   private long bufferedBytes;
 
   /** The OID of the last Relation message if no change has followed it, or 0. */
@@ -43,16 +51,25 @@ final class ChangeApplier {
 
   /** {@code fieldIndexes} has the index in a source tuple of each local column, or -1. */
   private record Layout(
-      Long relationId, int[] fieldIndexes, List<Integer> keyOrdinals, BitSet notNullOrdinals) {}
+      Long relationId,
+      int[] fieldIndexes,
+      List<Integer> keyOrdinals,
+      boolean isKeyWholeRow,
+      boolean hasIdentity,
+      BitSet notNullOrdinals) {}
 
   ChangeApplier(
-      TableDefinitions definitions, SourceCatalog catalog, Map<Long, SubscribedTable> tables) {
+      TableDefinitions definitions,
+      SourceCatalog catalog,
+      @Nullable CommitVisibility visibility,
+      Map<Long, SubscribedTable> tables) {
     this.definitions = definitions;
     session = definitions.session();
     schema =
         new SchemaTracker(
             definitions,
             catalog,
+            visibility,
             tables,
             () -> {
               writeChanges();
@@ -69,7 +86,19 @@ final class ChangeApplier {
     layoutsByOid.remove(relation.oid());
     describedOid = relation.oid();
     // A partition is described even if its changes name its root.
-    var _ = findLayout(relation.oid(), transaction);
+    findLayout(relation.oid(), transaction)
+        .map(layout -> schema.getSource(layout.relationId()))
+        .filter(source -> source.isPublishedViaRoot() && source.oid() != relation.oid())
+        .ifPresent(
+            source -> {
+              // A partition without an identity gets only inserts, unless that has only generated
+              // columns.
+              if (!relation.identityNames().isEmpty()
+                  || source.attributes().size() < source.maxAttributeNumber()) {
+                partitionIdentities.put(source.oid(), relation.oid(), relation.identityNames());
+              }
+              layoutsByOid.remove(source.oid());
+            });
   }
 
   void addChange(SourceMessage.RowChange change, int byteCount, SourceMessage.Begin transaction) {
@@ -80,6 +109,9 @@ final class ChangeApplier {
     Layout layout = findLayout(change.oid(), transaction).orElse(null);
     if (layout == null) {
       return;
+    }
+    if (change.oldRow() != null && !layout.hasIdentity()) {
+      throw createAmbiguityFailure(layout.relationId());
     }
     PendingChanges changes = changesByRelationId.get(layout.relationId());
     if (changes != null && !changes.getKeyOrdinals().equals(layout.keyOrdinals())) {
@@ -95,7 +127,13 @@ final class ChangeApplier {
       allowNulls(layout, newRow);
     }
     changesByRelationId
-        .computeIfAbsent(layout.relationId(), _ -> new PendingChanges(layout.keyOrdinals()))
+        .computeIfAbsent(
+            layout.relationId(),
+            _ ->
+                new PendingChanges(
+                    layout.keyOrdinals(),
+                    layout.isKeyWholeRow(),
+                    () -> createAmbiguityFailure(layout.relationId())))
         .addChange(
             change.oldRow() == null ? null : change.oldRow().selectValues(layout.fieldIndexes()),
             newRow);
@@ -104,6 +142,12 @@ final class ChangeApplier {
     if (bufferedBytes > MAX_BUFFERED_BYTES) {
       writeChanges();
     }
+  }
+
+  private CopyRequiredException createAmbiguityFailure(long relationId) {
+    return schema.requestCopy(
+        relationId,
+        "the replica identity of an update or delete matches several rows; to avoid such copies, set REPLICA IDENTITY FULL on the table and its partitions");
   }
 
   /** The source may have dropped NOT NULL, and set it again before its catalog was read. */
@@ -180,10 +224,9 @@ final class ChangeApplier {
     List<String> fieldNames = relation.fields().stream().map(SourceMessage.Field::name).toList();
     List<String> columnNames = table.columns().stream().map(ColumnDescriptor::name).toList();
     List<String> keyNames = schema.getSource(relationId).listKeyNames();
-    if (keyNames.isEmpty() || !relation.identityNames().containsAll(keyNames)) {
-      // Without a replica identity, the source allows only inserts.
-      keyNames =
-          relation.identityNames().isEmpty() ? fieldNames : List.copyOf(relation.identityNames());
+    Set<String> identityNames = getIdentityNames(relation);
+    if (keyNames.isEmpty() || !identityNames.containsAll(keyNames)) {
+      keyNames = identityNames.isEmpty() ? fieldNames : List.copyOf(identityNames);
     }
     Set<Integer> keyOrdinals = new TreeSet<>(Lists.transform(keyNames, columnNames::indexOf));
     BitSet notNullOrdinals = new BitSet();
@@ -200,6 +243,21 @@ final class ChangeApplier {
         keyOrdinals.equals(Set.copyOf(table.primaryKey()))
             ? table.primaryKey()
             : List.copyOf(keyOrdinals),
+        keyOrdinals.size() == fieldNames.size(),
+        !identityNames.isEmpty(),
         notNullOrdinals);
+  }
+
+  /**
+   * A change that names a root has the replica identity of its partition, which it does not name.
+   */
+  private Set<String> getIdentityNames(SourceMessage.Relation relation) {
+    if (!partitionIdentities.containsRow(relation.oid())) {
+      return relation.identityNames();
+    }
+    Set<String> names =
+        new HashSet<>(Lists.transform(relation.fields(), SourceMessage.Field::name));
+    partitionIdentities.row(relation.oid()).values().forEach(names::retainAll);
+    return names;
   }
 }

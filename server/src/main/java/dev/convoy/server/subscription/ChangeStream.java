@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.postgresql.replication.PGReplicationStream;
  */
 final class ChangeStream implements AutoCloseable {
   private static final int CHUNK_BYTES = 64 << 10;
-  private static final int MAX_CHUNK_COUNT = 64;
+  private static final int MAX_QUEUED_BYTES = 4 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
 
@@ -33,8 +34,8 @@ final class ChangeStream implements AutoCloseable {
   private final List<String> publicationNames;
   private final int processId;
   private final Thread reader;
-  private final BlockingQueue<List<SizedMessage>> chunks =
-      new LinkedBlockingQueue<>(MAX_CHUNK_COUNT);
+  private final BlockingQueue<List<SizedMessage>> chunks = new LinkedBlockingQueue<>();
+  private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
   private final Stopwatch statusAge = Stopwatch.createStarted();
   private volatile long confirmedLsn;
   private volatile @Nullable SqlException failure;
@@ -122,9 +123,16 @@ final class ChangeStream implements AutoCloseable {
       if (chunk == null) {
         return null;
       }
+      freeBytes.release(getQueuedBytes(chunk));
       currentChunk = chunk.iterator();
     }
     return currentChunk.next();
+  }
+
+  /** A chunk that exceeds the queue's capacity is alone in it. */
+  private static int getQueuedBytes(List<SizedMessage> chunk) {
+    return Math.clamp(
+        chunk.stream().mapToLong(SizedMessage::byteCount).sum(), CHUNK_BYTES, MAX_QUEUED_BYTES);
   }
 
   private void runReader(long startLsn) {
@@ -160,7 +168,11 @@ final class ChangeStream implements AutoCloseable {
       do {
         sendStatusIfDue();
       } while (!chunk.isEmpty()
-          && !chunks.offer(chunk, STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+          && !freeBytes.tryAcquire(
+              getQueuedBytes(chunk), STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+      if (!chunk.isEmpty()) {
+        chunks.add(chunk);
+      }
       if (chunkBytes < CHUNK_BYTES) {
         Thread.sleep(POLL_INTERVAL);
       }

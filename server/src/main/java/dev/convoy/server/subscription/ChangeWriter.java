@@ -3,6 +3,7 @@ package dev.convoy.server.subscription;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -91,9 +92,10 @@ final class ChangeWriter {
   }
 
   private void writeChanges() {
-    List<Entry> removed = selectEntries(changes.getEntries(), entry -> entry.deleteCount > 0);
+    List<Entry> referenced = selectEntries(changes.getEntries(), changes::needsLookup);
     runInParallel(
-        removed, entries -> findStoredRows(entries, lookupOrdinals, this::recordAddresses));
+        referenced, entries -> findStoredRows(entries, lookupOrdinals, this::recordAddresses));
+    List<Entry> removed = selectEntries(referenced, entry -> entry.deleteCount > 0);
     if (storedRows.getRowCount() < removed.stream().mapToInt(entry -> entry.deleteCount).sum()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -129,6 +131,7 @@ final class ChangeWriter {
     try {
       CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new)).join();
     } catch (CompletionException failure) {
+      Throwables.throwIfInstanceOf(requireNonNull(failure.getCause()), CopyRequiredException.class);
       throw SqlException.from(failure);
     }
   }
@@ -157,9 +160,15 @@ final class ChangeWriter {
    * one.
    */
   private synchronized void recordAddresses(Batch batch, IntFunction<@Nullable Entry> entryFinder) {
+    boolean isPrimaryKey = changes.getKeyOrdinals().equals(table.primaryKey());
     for (int row = 0; row < batch.getRowCount(); row++) {
       Entry entry = entryFinder.apply(row);
-      if (entry != null && storedIndexes.get(entry).size() < entry.deleteCount) {
+      if (entry == null) {
+        continue;
+      }
+      int rowCount = storedIndexes.get(entry).size();
+      changes.checkStoredRowCount(entry, isPrimaryKey ? 1 : rowCount + 1);
+      if (rowCount < entry.deleteCount) {
         storedIndexes.put(entry, storedRows.getRowCount());
         storedRows.appendRow(batch, row);
       }

@@ -17,6 +17,11 @@ record ColumnChanges(PublishedTable previous, PublishedTable current) {
     if (hasUnobservedColumn()) {
       return Optional.of("a column was newly published, or added and dropped again");
     }
+    if (getDroppedCount() > 0
+        && current.attributes().size() > previous.attributes().size() - getDroppedCount()) {
+      // The stream would describe the dropped and the added column alike, if they shared a name.
+      return Optional.of("a column was dropped, and another was added");
+    }
     if (mayHaveExchangedNames()) {
       return Optional.of("two columns of its partitions may have exchanged their names");
     }
@@ -30,7 +35,8 @@ record ColumnChanges(PublishedTable previous, PublishedTable current) {
       if ((isRewritten && isNewOrAltered(attribute))
           || (old != null
               && old.typeOid() != attribute.typeOid()
-              && !attribute.typeName().equals("text"))
+              && !(attribute.typeName().equals("text")
+                  && old.typeName().matches("text|character varying(\\(\\d+\\))?")))
           || ((old == null || !old.name().equals(attribute.name()))
               && previous.listColumnNames().contains(attribute.name()))) {
         return Optional.of("its column " + attribute.name() + " was rewritten or replaced");
@@ -60,9 +66,14 @@ record ColumnChanges(PublishedTable previous, PublishedTable current) {
     if (current.isPublishedViaRoot() || current.findHeap(current.oid()).isPresent()) {
       return false;
     }
-    List<Long> typeOids =
-        current.attributes().stream().filter(this::isNewOrAltered).map(Attribute::typeOid).toList();
-    return typeOids.stream().distinct().count() < typeOids.size();
+    return current.attributes().stream().filter(this::isNewOrAltered).count() + getDroppedCount()
+        > 1;
+  }
+
+  private long getDroppedCount() {
+    return previous.attributes().stream()
+        .filter(old -> current.findAttribute(old.number()).isEmpty())
+        .count();
   }
 
   private boolean isNewOrAltered(Attribute attribute) {

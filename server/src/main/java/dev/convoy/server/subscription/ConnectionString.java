@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /** Converts a libpq connection string or URI for the JDBC driver. No error quotes a part of it. */
 final class ConnectionString {
@@ -23,6 +24,8 @@ final class ConnectionString {
   private static final Pattern URI_SYNTAX =
       Pattern.compile(
           "postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^@/]*))?@)?(?<host>\\[[^]]*]|[^:/?@]*)(?::(?<port>\\d+))?(?:/(?<dbname>[^?@]*))?(?:\\?(?<query>.*))?");
+  private static final Pattern EMBEDDED_PASSWORD =
+      Pattern.compile("(?i)password\\s*=|postgres(ql)?://");
   private static final ImmutableMap<String, String> DRIVER_PROPERTIES =
       ImmutableMap.<String, String>builder()
           .put("host", "PGHOST")
@@ -51,6 +54,15 @@ final class ConnectionString {
       throw createFailure(
           "the supported parameters are " + String.join(", ", DRIVER_PROPERTIES.keySet()));
     }
+    parameters.forEach(
+        (name, value) -> {
+          // The source and the driver quote these values in their errors.
+          if (!name.endsWith("password") && EMBEDDED_PASSWORD.matcher(value).find()) {
+            throw createFailure(
+                "the value of %s contains a password; separate parameters by spaces, and write an empty value as ''"
+                    .formatted(name));
+          }
+        });
     if (!parameters.getOrDefault("host", "").matches("[\\w.:\\[\\]-]+")) {
       throw createFailure("host must be one host name or IP address");
     }
@@ -60,7 +72,21 @@ final class ConnectionString {
     parameters.putIfAbsent("dbname", parameters.computeIfAbsent("user", _ -> "postgres"));
     Properties properties = new Properties();
     parameters.forEach((name, value) -> properties.setProperty(DRIVER_PROPERTIES.get(name), value));
+    configureVerification(properties);
     return properties;
+  }
+
+  /** Unlike libpq, the driver reads sslrootcert only for verify-ca and verify-full. */
+  private static void configureVerification(Properties properties) {
+    if (properties.remove("sslrootcert", "system")) {
+      if (!properties.computeIfAbsent("sslmode", _ -> "verify-full").equals("verify-full")) {
+        throw createFailure("sslrootcert=system needs sslmode=verify-full");
+      }
+      properties.setProperty("sslfactory", DefaultJavaSSLFactory.class.getName());
+    } else if (properties.containsKey("sslrootcert")
+        && "require".equalsIgnoreCase(properties.getProperty("sslmode"))) {
+      properties.setProperty("sslmode", "verify-ca");
+    }
   }
 
   private static Map<String, String> parseParameters(String text) {

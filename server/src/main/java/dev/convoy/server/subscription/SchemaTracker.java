@@ -2,97 +2,146 @@ package dev.convoy.server.subscription;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
-import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the source's schema changes, which its stream omits. The source's catalog is ahead of the
- * stream, so a change of columns is applied once the stream shows it or has passed it. Any change
- * whose effect on the rows is uncertain raises {@link CopyRequiredException}.
+ * Follows the source's schema changes, which its stream omits. The catalog does not tell at which
+ * LSN a change has committed. So once it differs, nothing commits until the stream has passed that
+ * read, and the next read is the same. Any change whose effect on the rows is uncertain raises
+ * {@link CopyRequiredException}.
  */
 final class SchemaTracker {
-  /** How long commits wait for the stream to pass a change of columns that no row follows. */
-  private static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(1);
-
   private final SubscriberSession session;
   private final TableDefinitions definitions;
   private final SourceCatalog catalog;
   private final Runnable alterListener;
 
+  /** Null if {@link #catalog} reads a snapshot, at whose LSN the stream ends. */
+  private final @Nullable CommitVisibility visibility;
+
   /** The copied tables by relation id. */
   private final Map<Long, SubscribedTable> tables;
 
-  private Observation observation;
+  /** The published tables in the last read of the catalog, by OID. */
+  private Map<Long, PublishedTable> observedTables;
+
+  private String fingerprint = "";
   private boolean isObservationApplied;
 
-  /** The observation has the changes below this LSN. */
+  /** The catalog was last read after the source had flushed this LSN. */
   private long observedLsn;
 
-  /** The source's log ended at {@code endLsn} after {@code tables} were read. */
-  private record Observation(
-      String fingerprint, Map<Long, PublishedTable> tables, long endLsn, Stopwatch age) {}
+  /** {@link #observedTables} may have changes that committed at any LSN below this one. */
+  private long minCommitLsn;
+
+  /** The heaps that were created before the last commit. */
+  private Set<Long> committedHeapOids;
 
   /** {@code alterListener} runs before the columns of a table change. */
   SchemaTracker(
       TableDefinitions definitions,
       SourceCatalog catalog,
+      @Nullable CommitVisibility visibility,
       Map<Long, SubscribedTable> tables,
       Runnable alterListener) {
     this.definitions = definitions;
     this.catalog = catalog;
+    this.visibility = visibility;
     this.tables = new HashMap<>(tables);
     this.alterListener = alterListener;
     session = definitions.session();
-    observation = readObservation(readFingerprint());
+    committedHeapOids = listHeapOids();
+    observedTables =
+        visibility == null
+            ? catalog.readTables()
+            : Maps.uniqueIndex(listSources(), PublishedTable::oid);
+    refreshObservation();
+    requireCompatibleDefinitions();
   }
 
-  private String readFingerprint() {
-    return catalog.readFingerprint(tables.values().stream().map(SubscribedTable::source).toList());
+  private List<PublishedTable> listSources() {
+    return tables.values().stream().map(SubscribedTable::source).toList();
   }
 
-  private Observation readObservation(String fingerprint) {
-    return new Observation(
-        fingerprint,
-        catalog.readCurrentTables(),
-        catalog.connection().readFlushedLsn(),
-        Stopwatch.createStarted());
+  private Set<Long> listHeapOids() {
+    return listSources().stream()
+        .flatMap(table -> table.heaps().stream())
+        .map(PublishedTable.Heap::oid)
+        .collect(Collectors.toSet());
+  }
+
+  void beginTransaction(SourceMessage.Begin transaction) {
+    if (visibility != null) {
+      visibility.addTransaction(transaction.transactionId());
+    }
   }
 
   private void refreshObservation() {
+    if (visibility == null) {
+      return;
+    }
+    visibility.requireVisibleDefinitions();
     observedLsn = catalog.connection().readFlushedLsn();
-    String fingerprint = readFingerprint();
-    if (!fingerprint.equals(observation.fingerprint())) {
-      observation = readObservation(fingerprint);
-      isObservationApplied = false;
+    String newFingerprint = catalog.readFingerprint(listSources());
+    if (newFingerprint.equals(fingerprint)) {
+      return;
+    }
+    Map<Long, PublishedTable> previous = observedTables;
+    fingerprint = newFingerprint;
+    observedTables = catalog.readCurrentTables();
+    isObservationApplied = false;
+    requireCompatibleDefinitions();
+    if (!listSources().stream()
+        .map(source -> requireNonNull(previous.get(source.oid())))
+        .allMatch(
+            old -> new TableChanges(old, getPublishedTable(observedTables, old)).isUnchanged())) {
+      minCommitLsn = catalog.connection().requestLogFlush();
+    }
+  }
+
+  /** Requests one copy of all tables that need it. */
+  private void requireCompatibleDefinitions() {
+    Map<Long, String> reasons = new TreeMap<>();
+    tables.forEach(
+        (relationId, table) ->
+            new TableChanges(table.source(), getObservedDefinition(relationId))
+                .findCopyReason(attribute -> definitions.isStoredAsText(relationId, attribute))
+                .ifPresent(reason -> reasons.put(relationId, describeCopy(relationId, reason))));
+    if (!reasons.isEmpty()) {
+      throw new CopyRequiredException(reasons.keySet(), String.join("; ", reasons.values()));
     }
   }
 
   /**
-   * Call between transactions, before a commit at {@code lsn}. Returns false if that should wait
-   * for more of the stream.
+   * Call between transactions. Gives the tables their definitions at {@code lsn}, or returns false
+   * if those are unknown. The caller then commits at that LSN, or reads more of the stream.
    */
   boolean checkDefinitions(long lsn) {
-    refreshObservation();
-    if (!isObservationApplied) {
-      isObservationApplied = lsn >= observation.endLsn();
-      List.copyOf(tables.keySet())
-          .forEach(isObservationApplied ? this::adoptDefinition : this::getCompatibleDefinition);
+    if (lsn >= minCommitLsn) {
+      refreshObservation();
     }
-    return isObservationApplied || observation.age().elapsed().compareTo(MAX_COMMIT_DELAY) > 0;
+    if (lsn < minCommitLsn) {
+      return false;
+    }
+    if (!isObservationApplied) {
+      List.copyOf(tables.keySet()).forEach(this::adoptDefinition);
+      committedHeapOids = listHeapOids();
+      isObservationApplied = true;
+    }
+    return true;
   }
 
   /**
@@ -120,7 +169,16 @@ final class SchemaTracker {
     Optional<Long> result = findRelationId(relation.oid());
     result.ifPresent(
         relationId -> {
-          PublishedTable current = getCompatibleDefinition(relationId);
+          PublishedTable current = getObservedDefinition(relationId);
+          // Such a TRUNCATE is neither sent nor given a new file.
+          if (current.isPublishedViaRoot()
+              && relation.oid() != current.oid()
+              && !committedHeapOids.contains(relation.oid())
+              && catalog.mayHaveBeenCreated(relation.oid(), transaction.transactionId())) {
+            throw requestCopy(
+                relationId,
+                "a partition may have been truncated in the transaction that created it");
+          }
           if (hasFields(current, relation)) {
             adoptDefinition(relationId);
           } else if (!hasFields(getSource(relationId), relation)) {
@@ -137,11 +195,7 @@ final class SchemaTracker {
               PublishedTable source = getSource(relationId);
               return source.oid() == oid
                   || source.findHeap(oid).isPresent()
-                  || observation
-                      .tables()
-                      .getOrDefault(source.oid(), source)
-                      .findHeap(oid)
-                      .isPresent();
+                  || observedTables.getOrDefault(source.oid(), source).findHeap(oid).isPresent();
             })
         .findFirst();
   }
@@ -159,14 +213,14 @@ final class SchemaTracker {
         .forEach(
             relationId ->
                 definitions.updateEnums(
-                    relationId, getSource(relationId), getCompatibleDefinition(relationId)));
+                    relationId, getSource(relationId), getObservedDefinition(relationId)));
   }
 
   /** Returns the published tables that are not followed. */
   List<String> listIgnoredTables() {
     Set<Long> followedOids =
         tables.values().stream().map(table -> table.source().oid()).collect(Collectors.toSet());
-    return observation.tables().values().stream()
+    return observedTables.values().stream()
         .filter(table -> !followedOids.contains(table.oid()))
         .map(PublishedTable::getLabel)
         .toList();
@@ -190,7 +244,7 @@ final class SchemaTracker {
   /** Requests a copy unless truncating {@code oids} empties the table. */
   void requireWholeTable(long relationId, List<Long> oids) {
     if (!oids.contains(getSource(relationId).oid())
-        && !getCompatibleDefinition(relationId).heaps().stream()
+        && !getObservedDefinition(relationId).heaps().stream()
             .allMatch(heap -> oids.contains(heap.oid()))) {
       throw requestCopy(relationId, "some of its partitions were truncated");
     }
@@ -214,7 +268,7 @@ final class SchemaTracker {
 
   private void adoptDefinition(long relationId) {
     PublishedTable previous = getSource(relationId);
-    PublishedTable current = getCompatibleDefinition(relationId);
+    PublishedTable current = getObservedDefinition(relationId);
     if (current.equals(previous)) {
       return;
     }
@@ -239,23 +293,11 @@ final class SchemaTracker {
         new SubscribedTable(
             requireNonNull(tables.get(relationId)).subscriptionName(), current, false);
     tables.put(relationId, table);
-    session.changeCatalog(
-        transaction -> transaction.putEntry(CatalogMap.SUBSCRIBED_TABLES, relationId, table));
+    session.putSubscribedTable(relationId, table);
   }
 
-  /**
-   * Returns the observed definition, provided that the stream has all changes of rows that lead to
-   * it.
-   */
-  private PublishedTable getCompatibleDefinition(long relationId) {
-    PublishedTable previous = getSource(relationId);
-    PublishedTable current = getPublishedTable(observation.tables(), previous);
-    findCopyReason(relationId, previous, current)
-        .ifPresent(
-            reason -> {
-              throw requestCopy(relationId, reason);
-            });
-    return current;
+  private PublishedTable getObservedDefinition(long relationId) {
+    return getPublishedTable(observedTables, getSource(relationId));
   }
 
   static PublishedTable getPublishedTable(
@@ -277,54 +319,30 @@ final class SchemaTracker {
               + " has an unlogged or foreign partition, whose changes are not published; detach it"
               + " or run ALTER TABLE ... SET LOGGED, and then ALTER SUBSCRIPTION ... ENABLE");
     }
+    // A parent that release 0.3.0 has accepted continues.
+    if (previous.versions() != null
+        && !previous.versions().hasChildren()
+        && requireNonNull(current.versions()).hasChildren()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          describeInheritance(current)
+              + ", and then run ALTER SUBSCRIPTION ... REFRESH PUBLICATION");
+    }
     return current;
   }
 
-  private Optional<String> findCopyReason(
-      long relationId, PublishedTable previous, PublishedTable current) {
-    if (!previous.membership().equals(current.membership())) {
-      return Optional.of("its publication has changed");
-    }
-    if (!previous.keyNumbers().equals(current.keyNumbers())) {
-      return Optional.of("its key has changed");
-    }
-    MapDifference<Long, PublishedTable.Heap> heaps =
-        Maps.difference(
-            Maps.uniqueIndex(previous.heaps(), PublishedTable.Heap::oid),
-            Maps.uniqueIndex(current.heaps(), PublishedTable.Heap::oid));
-    if (!heaps.entriesOnlyOnLeft().isEmpty()
-        || heaps.entriesOnlyOnRight().values().stream().anyMatch(PublishedTable.Heap::isAttached)) {
-      return Optional.of("a partition was attached, detached or dropped");
-    }
-    // The first file of a relation is named after its OID.
-    if (heaps.entriesOnlyOnRight().values().stream()
-        .anyMatch(heap -> heap.fileNode() != heap.oid())) {
-      return Optional.of("a new partition was rewritten");
-    }
-    boolean isRewritten = false;
-    for (var difference : heaps.entriesDiffering().values()) {
-      PublishedTable.Heap oldHeap = requireNonNull(difference.leftValue());
-      PublishedTable.Heap newHeap = requireNonNull(difference.rightValue());
-      if (!oldHeap.attachment().equals(newHeap.attachment())) {
-        return Optional.of("a partition was detached and attached again");
-      }
-      if (oldHeap.fileNode() != newHeap.fileNode()) {
-        if (oldHeap.persistenceVersion() != newHeap.persistenceVersion()) {
-          return Optional.of("it was rewritten, and may have been unlogged");
-        }
-        isRewritten = true;
-      }
-    }
-    if (isRewritten && current.isPublishedViaRoot()) {
-      return Optional.of("a partition may have been truncated");
-    }
-    return new ColumnChanges(previous, current)
-        .findCopyReason(
-            isRewritten, attribute -> definitions.isStoredAsText(relationId, attribute));
+  static String describeInheritance(PublishedTable parent) {
+    return "source table "
+        + parent.getLabel()
+        + " has children by INHERITS, whose rows its local table would lack; remove it from the"
+        + " publication, or detach them with ALTER TABLE ... NO INHERIT";
   }
 
   CopyRequiredException requestCopy(long relationId, String reason) {
-    return new CopyRequiredException(
-        Set.of(relationId), "table " + getSource(relationId).getLabel() + ": " + reason);
+    return new CopyRequiredException(Set.of(relationId), describeCopy(relationId, reason));
+  }
+
+  private String describeCopy(long relationId, String reason) {
+    return "table " + getSource(relationId).getLabel() + ": " + reason;
   }
 }

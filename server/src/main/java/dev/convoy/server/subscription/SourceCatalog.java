@@ -13,7 +13,11 @@ import java.util.Optional;
 
 /** Reads the definitions of the published tables. */
 record SourceCatalog(SourceConnection connection, List<String> publicationNames) {
-  /** Gives each published partition the topmost ancestor through which it is published. */
+  /**
+   * Gives each published partition the topmost ancestor through which it is published. Like the
+   * stream, effective omits a partition's publications if another sends its changes as an
+   * ancestor's.
+   */
   private static final String PUBLISHED =
       """
       WITH RECURSIVE member AS (
@@ -34,6 +38,10 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
         LEFT JOIN pg_publication_namespace s ON pnpubid = pubid AND pnnspid = relnamespace
         WHERE puballtables OR r.oid IS NOT NULL OR s.oid IS NOT NULL
         ORDER BY pubid, m.relid, height DESC),
+      effective AS (
+        SELECT * FROM published p WHERE NOT EXISTS (
+          SELECT FROM pg_partition_ancestors(p.relid) a JOIN published q ON q.relid = a.relid
+          WHERE q.root = p.root AND q.relid <> p.relid)),
       descendant (root, oid, path, attachment) AS (
         SELECT DISTINCT root, root, ARRAY[root], '' FROM published UNION ALL
         SELECT root, inhrelid, path || inhrelid, concat(attachment, ':', i.xmin)
@@ -42,26 +50,36 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
       heap AS (
         SELECT d.*, string_agg(DISTINCT coalesce(rowfilter, 'true'), ' OR ') FILTER (WHERE relid IS NOT NULL) AS rowfilter
         FROM descendant d JOIN pg_class c ON c.oid = d.oid AND relkind <> 'p'
-        CROSS JOIN unnest(path) ancestor LEFT JOIN published p ON relid = ancestor AND p.root = d.root
+        CROSS JOIN unnest(path) ancestor LEFT JOIN effective p ON relid = ancestor AND p.root = d.root
         GROUP BY 1, 2, 3, 4)
+      """;
+
+  /** Extends the types in nested by those that they contain. */
+  private static final String NESTED_TYPES =
+      """
+      SELECT unnest(ARRAY[typbasetype, typelem]
+        || ARRAY(SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0)
+        || ARRAY(SELECT rngsubtype FROM pg_range WHERE oid IN (rngtypid, rngmultitypid)))
+      FROM nested JOIN pg_type USING (oid)
+      """;
+
+  /** The versions of the enum labels and composite fields of the types in nested. */
+  private static final String TYPE_VERSIONS =
+      """
+      SELECT concat(e.oid, ':', e.xmin) FROM nested JOIN pg_enum e ON enumtypid = nested.oid UNION ALL
+      SELECT concat(f.attrelid, ':', f.attnum, ':', f.xmin)
+      FROM nested JOIN pg_type USING (oid) JOIN pg_attribute f ON f.attrelid = typrelid AND f.attnum > 0
       """;
 
   /** A column list can name a generated column from version 18 on. */
   private static final String ATTRIBUTES =
       """
-      SELECT root, attnum, attname, atttypid, atttypmod, base.name, collname, NOT attnotnull, a.xmin::text, labels.*,
-        ARRAY(
-          WITH RECURSIVE nested (oid) AS (
-            SELECT atttypid UNION
-            SELECT unnest(ARRAY[typbasetype, typelem]
-              || ARRAY(SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0)
-              || ARRAY(SELECT rngsubtype FROM pg_range WHERE oid IN (rngtypid, rngmultitypid)))
-            FROM nested JOIN pg_type USING (oid))
-          SELECT concat(e.oid, ':', e.xmin) FROM nested JOIN pg_enum e ON enumtypid = nested.oid UNION ALL
-          SELECT concat(f.attrelid, ':', f.attnum, ':', f.xmin)
-          FROM nested JOIN pg_type USING (oid) JOIN pg_attribute f ON f.attrelid = typrelid AND f.attnum > 0
-          ORDER BY 1)
-      FROM (SELECT DISTINCT root, unnest(attnames) AS name FROM published) p
+      SELECT root, attnum, attname, atttypid, atttypmod, base.name, collname,
+        NOT attnotnull OR EXISTS (
+          SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'n' AND NOT convalidated AND conkey = ARRAY[attnum]),
+        a.xmin::text, labels.*,
+        ARRAY(WITH RECURSIVE nested (oid) AS (SELECT atttypid UNION %s) %s ORDER BY 1)
+      FROM (SELECT DISTINCT root, unnest(attnames) AS name FROM effective) p
       JOIN pg_attribute a ON attrelid = root AND attname = p.name
       LEFT JOIN pg_collation l ON l.oid = attcollation, LATERAL (
         WITH RECURSIVE chain (oid, modifier, depth) AS (
@@ -76,7 +94,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
         GROUP BY 1, 2) labels ON true
       WHERE attgenerated = '' OR current_setting('server_version_num')::int >= 180000
       ORDER BY attnum
-      """;
+      """
+          .formatted(NESTED_TYPES, TYPE_VERSIONS);
 
   /**
    * ATTACH PARTITION updates the user columns' rows, but not those of the system columns. SET
@@ -97,7 +116,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
 
   /**
    * The key is the primary key or identity index whose columns are in the replica identity of each
-   * heap.
+   * heap. A rename changes the row type. DETACH PARTITION changes the rows of the user columns;
+   * after a DROP, only the delayed statistics show it.
    */
   private static final String TABLES =
       """
@@ -112,7 +132,25 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
             WHERE (l.oid = p.root OR l.oid IN (SELECT h.oid FROM heap h WHERE h.root = p.root))
               AND (i.indisreplident OR l.relreplident = 'd') AND NOT i.names @> k.names)
           ORDER BY indisprimary DESC LIMIT 1), '{}'),
-        relkind = 'p' AND root IN (SELECT relid FROM published), relnatts
+        relkind = 'p' AND root IN (SELECT relid FROM published), relnatts,
+        concat(
+          ARRAY(SELECT coalesce(k.oid, indexrelid) FROM pg_index
+            LEFT JOIN pg_constraint k ON conindid = indexrelid AND conrelid = indrelid AND contype IN ('p', 'u')
+            WHERE indrelid = root AND (indisprimary OR indisreplident) ORDER BY 1),
+          ARRAY(SELECT r.oid FROM pg_publication_rel r WHERE prpubid IN (SELECT pubid FROM member)
+            AND prrelid IN (SELECT d.oid FROM descendant d WHERE d.root = p.root) ORDER BY 1),
+          ARRAY(SELECT concat(s.oid, ':', d.xmin) FROM pg_depend d JOIN pg_publication_namespace s ON pnnspid = refobjid
+            WHERE classid = 'pg_class'::regclass AND objid = root AND objsubid = 0
+              AND refclassid = 'pg_namespace'::regclass AND pnpubid IN (SELECT pubid FROM member) ORDER BY 1)),
+        concat(n.xmin, ':', (SELECT t.xmin FROM pg_type t WHERE t.oid = c.reltype)),
+        CASE WHEN relkind = 'p' THEN concat(pg_stat_get_tuples_deleted('pg_inherits'::regclass), ':', (
+          SELECT sum(hashtextextended(concat(f.oid, ':', u.xmin), 0))
+          FROM pg_class f JOIN pg_attribute s ON s.attrelid = f.oid AND s.attnum = -1, LATERAL (
+            SELECT xmin, cmin FROM pg_attribute WHERE attrelid = f.oid AND attnum > 0 AND NOT attisdropped
+            ORDER BY attnum LIMIT 1) u
+          WHERE f.relkind IN ('r', 'p', 'f') AND f.relpersistence <> 't' AND NOT (u.xmin = s.xmin AND u.cmin = s.cmin)))
+          ELSE '' END,
+        relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root)
       FROM (SELECT root, string_agg(DISTINCT membership, ',') AS membership FROM published GROUP BY 1) p
       JOIN pg_class c ON c.oid = root JOIN pg_namespace n ON n.oid = relnamespace ORDER BY root
       """;
@@ -127,7 +165,6 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
 
   /** Returns the tables in the snapshot of the connection's transaction, by OID. */
   Map<Long, PublishedTable> readTables() {
-    connection.executeSql("SET LOCAL jit = off");
     publicationNames.forEach(this::requirePublication);
     ListMultimap<Long, PublishedTable.Attribute> attributes =
         queryByTable(
@@ -186,7 +223,12 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
                       isKeyPublished ? key : List.of(),
                       row.getString(4),
                       row.getBoolean(6),
-                      List.copyOf(heaps.get(oid)));
+                      List.copyOf(heaps.get(oid)),
+                      new PublishedTable.Versions(
+                          row.getString(8),
+                          row.getString(9),
+                          row.getString(10),
+                          row.getBoolean(11)));
                 })
             .values(),
         PublishedTable::oid);
@@ -230,7 +272,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   List<Optional<String>> readMissingValues(PublishedTable table, String columnName) {
     return connection.queryRows(
         """
-        SELECT (attmissingval::text::text[])[1] FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+        SELECT array_to_string(attmissingval, '') FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
         WHERE relfilenode = ANY (?::int8[]) AND attname = ?
         """,
         row -> Optional.ofNullable(row.getString(1)),
@@ -239,8 +281,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   }
 
   /**
-   * Returns a value that changes with the definition of any of {@code tables}. It is much cheaper
-   * than {@link #readTables}.
+   * Returns a value that changes with the definition of any of {@code tables}, and with the set of
+   * published tables. It is much cheaper than {@link #readTables}, and waits for no table lock.
    */
   String readFingerprint(Collection<PublishedTable> tables) {
     return connection
@@ -248,18 +290,29 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
             """
             WITH RECURSIVE root AS (SELECT unnest(?::int8[])::oid AS oid),
             tree AS (TABLE root UNION ALL
-              SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree)
+              SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree),
+            nested (oid) AS (
+              SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root)) AND atttypid >= 16384 UNION %s)
             SELECT coalesce(sum(hashtextextended(version, 0)), 0) FROM (
               SELECT concat(oid, ':', xmin) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))
+              UNION ALL SELECT concat(oid, ':', xmin) FROM pg_class
+                WHERE relkind IN ('r', 'p', 'f') AND relpersistence <> 't' AND (?
+                  OR EXISTS (SELECT FROM pg_publication WHERE puballtables) OR EXISTS (TABLE pg_publication_namespace))
+              UNION ALL SELECT pg_stat_get_tuples_deleted('pg_inherits'::regclass)::text
               UNION ALL SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (ARRAY(TABLE tree))
               UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root))
               UNION ALL SELECT xmin::text FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE root))
+              UNION ALL SELECT xmin::text FROM pg_constraint WHERE conrelid = ANY (ARRAY(TABLE root))
+              UNION ALL SELECT xmin::text FROM pg_type WHERE oid = ANY (ARRAY(TABLE nested))
+              UNION ALL SELECT xmin::text FROM pg_namespace
               UNION ALL SELECT xmin::text FROM pg_publication
-              UNION ALL SELECT xmin::text FROM pg_enum
               UNION ALL SELECT xmin::text FROM pg_publication_rel
-              UNION ALL SELECT xmin::text FROM pg_publication_namespace) versions (version)
-            """,
-            (Object) tables.stream().mapToLong(PublishedTable::oid).toArray())
+              UNION ALL SELECT xmin::text FROM pg_publication_namespace
+              UNION ALL %s) versions (version)
+            """
+                .formatted(NESTED_TYPES, TYPE_VERSIONS),
+            tables.stream().mapToLong(PublishedTable::oid).toArray(),
+            tables.stream().anyMatch(table -> table.findHeap(table.oid()).isEmpty()))
         .getFirst();
   }
 
@@ -275,6 +328,16 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
             WHERE attrelid = ? AND u.attnum > 0 AND NOT u.attisdropped AND s.attnum = -1
               AND (age(u.xmin) > age(?::text::xid) OR u.xmin = s.xmin AND u.cmin = s.cmin)
             """,
+            oid,
+            transactionId)
+        .isEmpty();
+  }
+
+  /** Returns whether the relation may have been created in or after {@code transactionId}. */
+  boolean mayHaveBeenCreated(long oid, long transactionId) {
+    return connection
+        .queryTexts(
+            "SELECT 1 FROM pg_attribute WHERE attrelid = ? AND attnum = -1 AND age(xmin) > age(?::text::xid)",
             oid,
             transactionId)
         .isEmpty();

@@ -31,13 +31,18 @@ final class SourceConnection implements AutoCloseable {
 
   private static final int MIN_SERVER_VERSION = 15;
 
-  /** The copy and the stream must print equal values as equal, exact text. */
+  private static final int TRANSACTION_TIMEOUT_VERSION = 17;
+
+  /**
+   * The copy and the stream must print equal values as equal, exact text. lock_timeout is below
+   * {@link #NETWORK_TIMEOUT}, since a backend that waits for a lock outlives its connection.
+   */
   private static final String SETTINGS =
       """
       SET search_path = pg_catalog; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
       SET extra_float_digits = 3; SET bytea_output = hex; SET row_security = off;
-      SET standard_conforming_strings = on; SET statement_timeout = 0; SET lock_timeout = 0;
-      SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0
+      SET standard_conforming_strings = on; SET statement_timeout = 0; SET lock_timeout = '20s';
+      SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0; SET jit = off
       """;
 
   private final Connection connection;
@@ -91,6 +96,9 @@ final class SourceConnection implements AutoCloseable {
                   .formatted(version, MIN_SERVER_VERSION));
         }
         opened.executeSql(SETTINGS);
+        if (version >= TRANSACTION_TIMEOUT_VERSION) {
+          opened.executeSql("SET transaction_timeout = 0");
+        }
         return opened;
       } catch (RuntimeException failure) {
         opened.close();
@@ -167,6 +175,23 @@ final class SourceConnection implements AutoCloseable {
             .getFirst());
   }
 
+  /**
+   * Returns an LSN above every visible commit, including the asynchronous ones, which the source
+   * will soon have flushed.
+   */
+  long requestLogFlush() {
+    long lsn =
+        parseLsn(
+            queryTexts(
+                    "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END")
+                .getFirst());
+    if (readFlushedLsn() < lsn) {
+      // The commit of a transaction with an id makes the WAL writer flush a partial page.
+      var _ = queryTexts("SELECT pg_current_xact_id()");
+    }
+    return lsn;
+  }
+
   static long parseLsn(String text) {
     if (!text.matches("\\p{XDigit}{1,8}/\\p{XDigit}{1,8}")) {
       throw new SqlException(
@@ -178,6 +203,7 @@ final class SourceConnection implements AutoCloseable {
 
   /** For a command that may send nothing for long. TCP keepalives still detect a dead peer. */
   void removeNetworkTimeout() {
+    executeSql("SET lock_timeout = 0");
     try {
       connection.setNetworkTimeout(Runnable::run, 0);
     } catch (SQLException failure) {

@@ -70,6 +70,7 @@ final class StreamCursor {
         }
         case SourceMessage.Begin begin -> {
           transaction = begin;
+          applier.getSchema().beginTransaction(begin);
           long commitLsn = begin.commitLsn();
           lastCommit = stream.identifyCommit(begin);
           Preconditions.checkState(

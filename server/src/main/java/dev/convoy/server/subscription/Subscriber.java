@@ -43,6 +43,10 @@ final class Subscriber {
     thread = Thread.ofVirtual().name("subscriber").start(this::runAttempts);
   }
 
+  static boolean isPermanent(SqlException failure) {
+    return PERMANENT_STATE.matcher(failure.getState().getCode()).matches();
+  }
+
   boolean isRunning() {
     return thread.isAlive();
   }
@@ -124,7 +128,7 @@ final class Subscriber {
                           transaction.putEntry(
                               CatalogMap.SUBSCRIBED_TABLES, relationId, table.requestCopy())));
     } catch (SqlException failure) {
-      if (!PERMANENT_STATE.matcher(failure.getState().getCode()).matches()) {
+      if (!isPermanent(failure)) {
         throw failure;
       }
       // These failures of this package have their own remedy.

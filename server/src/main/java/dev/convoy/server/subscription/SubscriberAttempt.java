@@ -1,10 +1,10 @@
 package dev.convoy.server.subscription;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.cluster.schema.Subscription;
@@ -16,12 +16,14 @@ import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
-/** Copies the tables that need it, and then streams until a failure. */
+/** Copies the tables that need it, and then streams until a failure or an invisible commit. */
 record SubscriberAttempt(
     SubscriberSession session,
     Subscription subscription,
@@ -42,17 +44,36 @@ record SubscriberAttempt(
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
 
   void run() throws InterruptedException {
-    checkSourceHistory();
-    if (subscription.needsCopy(session.readCatalog())) {
-      copyTables();
+    CommitVisibility visibility = new CommitVisibility(connection);
+    ChangeApplier applier;
+    try (var _ = new CommitAcknowledger(subscription.source())) {
+      checkSourceHistory();
+      if (subscription.needsCopy(session.readCatalog())) {
+        copyTables();
+      }
+      applier =
+          new ChangeApplier(
+              createDefinitions(),
+              getCatalog(connection),
+              visibility,
+              subscription.listTables(session.readCatalog()));
     }
-    ReplicationSlot slot = getSlot();
-    try (ChangeStream stream = new ChangeStream(slot, positions.getPosition().lsn())) {
-      StreamCursor cursor =
-          new StreamCursor(
-              stream,
-              createApplier(subscription.listTables(session.readCatalog())),
-              positions.getPosition());
+    try {
+      streamChanges(applier);
+    } catch (CommitVisibility.PendingCommitException _) {
+      session.rollBack();
+      try (var _ = new CommitAcknowledger(subscription.source())) {
+        while (visibility.hasInvisibleDefinitions()) {
+          progress.recordSourceLsn(connection.readFlushedLsn());
+          Thread.sleep(SAMPLE_INTERVAL);
+        }
+      }
+    }
+  }
+
+  private void streamChanges(ChangeApplier applier) throws InterruptedException {
+    try (ChangeStream stream = new ChangeStream(getSlot(), positions.getPosition().lsn())) {
+      StreamCursor cursor = new StreamCursor(stream, applier, positions.getPosition());
       Stopwatch commitAge = Stopwatch.createStarted();
       Stopwatch positionAge = Stopwatch.createStarted();
       Stopwatch batchAge = Stopwatch.createStarted();
@@ -120,47 +141,66 @@ record SubscriberAttempt(
       snapshot =
           new SourceConnection.SlotSnapshot(
               snapshot.lsn(), reader.queryTexts("SELECT pg_export_snapshot()").getFirst());
-      Map<Long, PublishedTable> published =
-          new SourceCatalog(reader, subscription.source().publicationNames()).readTables();
+      Map<Long, PublishedTable> published = getCatalog(reader).readTables();
       Map<Long, SubscribedTable> tables = subscription.listTables(session.readCatalog());
-      advanceTables(Maps.filterValues(tables, table -> !table.needsCopy()), snapshot.lsn());
+      TableDefinitions definitions = createDefinitions();
+      Map<Long, SubscribedTable> intactTables =
+          Maps.filterValues(tables, table -> !table.needsCopy());
+      if (!intactTables.isEmpty()) {
+        advanceTables(
+            new ChangeApplier(definitions, getCatalog(reader), null, intactTables), snapshot.lsn());
+      }
       Map<Long, PublishedTable> copied = new TreeMap<>();
       Maps.filterValues(tables, SubscribedTable::needsCopy)
           .forEach(
               (relationId, table) -> {
                 PublishedTable current = SchemaTracker.getPublishedTable(published, table.source());
-                getDefinitions().truncateTable(relationId);
-                getDefinitions().renameTable(relationId, table.source(), current);
-                getDefinitions().alterTable(relationId, table.source(), current, Map.of());
-                session.changeCatalog(
-                    transaction ->
-                        transaction.putEntry(
-                            CatalogMap.SUBSCRIBED_TABLES,
-                            relationId,
-                            new SubscribedTable(subscription.name(), current, false)));
+                definitions.truncateTable(relationId);
+                definitions.renameTable(relationId, table.source(), current);
+                definitions.alterTable(relationId, table.source(), current, Map.of());
+                session.putSubscribedTable(
+                    relationId, new SubscribedTable(subscription.name(), current, false));
                 copied.put(relationId, current);
               });
-      loadTables(copied, reader, snapshot);
+      try {
+        loadTables(copied, reader, snapshot);
+      } catch (SqlException failure) {
+        if (Subscriber.isPermanent(failure)) {
+          requireSameDefinitions(copied.values(), TableChanges::isUnchanged);
+        }
+        throw failure;
+      }
+      requireSameDefinitions(copied.values(), TableChanges::hasSameOutput);
       positions.commitLsn(
           snapshot.lsn(),
           new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()));
     }
   }
 
-  private void advanceTables(Map<Long, SubscribedTable> tables, long endLsn)
-      throws InterruptedException {
-    if (tables.isEmpty()) {
-      return;
+  /** Raises 40001, which repeats the copy, unless {@code isSame} holds for the latest catalog. */
+  private void requireSameDefinitions(
+      Collection<PublishedTable> tables, Predicate<TableChanges> isSame) {
+    Map<Long, PublishedTable> latest = getCatalog(connection).readCurrentTables();
+    for (PublishedTable table : tables) {
+      PublishedTable current = latest.get(table.oid());
+      if (current == null || !isSame.test(new TableChanges(table, current))) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the definition of source table " + table.getLabel() + " has changed during the copy");
+      }
     }
+  }
+
+  /** {@code applier} has the definitions at {@code endLsn}. */
+  private void advanceTables(ChangeApplier applier, long endLsn) throws InterruptedException {
     try (ChangeStream stream = new ChangeStream(getSlot(), positions.getPosition().lsn())) {
-      StreamCursor cursor =
-          new StreamCursor(stream, createApplier(tables), positions.getPosition());
+      StreamCursor cursor = new StreamCursor(stream, applier, positions.getPosition());
       Stopwatch sampleAge = Stopwatch.createUnstarted();
       while (cursor.getLsn() < endLsn) {
         cursor.applyTransaction(endLsn, POLL_TIMEOUT, () -> sampleSource(stream, sampleAge));
       }
-      var _ = cursor.getApplier().getSchema().checkDefinitions(endLsn);
-      cursor.getApplier().writeChanges();
+      Preconditions.checkState(applier.getSchema().checkDefinitions(endLsn));
+      applier.writeChanges();
     }
   }
 
@@ -187,15 +227,12 @@ record SubscriberAttempt(
     }
   }
 
-  private ChangeApplier createApplier(Map<Long, SubscribedTable> tables) {
-    return new ChangeApplier(
-        getDefinitions(),
-        new SourceCatalog(connection, subscription.source().publicationNames()),
-        tables);
+  private SourceCatalog getCatalog(SourceConnection reader) {
+    return new SourceCatalog(reader, subscription.source().publicationNames());
   }
 
-  private TableDefinitions getDefinitions() {
-    return new TableDefinitions(session, subscription.source());
+  private TableDefinitions createDefinitions() {
+    return new TableDefinitions(session, subscription, DefaultCollation.readFrom(connection));
   }
 
   private ReplicationSlot getSlot() {

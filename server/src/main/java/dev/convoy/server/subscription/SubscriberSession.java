@@ -3,10 +3,14 @@ package dev.convoy.server.subscription;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.PublishedTable;
+import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import java.util.Collection;
 import java.util.Optional;
@@ -58,6 +62,21 @@ public interface SubscriberSession extends AutoCloseable {
               change.accept(context.transaction());
               return true;
             });
+  }
+
+  /** Stores what the logged cluster version can hold of {@code table}. */
+  default void putSubscribedTable(long relationId, SubscribedTable table) {
+    PublishedTable source = table.source();
+    SubscribedTable stored =
+        callInStatement(context -> context.snapshot().getClusterVersion())
+                .isAtLeast(ClusterVersion.V5)
+            ? table
+            : new SubscribedTable(
+                table.subscriptionName(),
+                source.withStorage(source.heaps(), null),
+                table.needsCopy());
+    changeCatalog(
+        transaction -> transaction.putEntry(CatalogMap.SUBSCRIBED_TABLES, relationId, stored));
   }
 
   static TableDescriptor getTable(CatalogContents contents, long relationId) {

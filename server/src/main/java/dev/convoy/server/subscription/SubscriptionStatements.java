@@ -1,5 +1,7 @@
 package dev.convoy.server.subscription;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.schema.CatalogContents;
@@ -86,7 +88,7 @@ public record SubscriptionStatements(
 
   private void createSubscription(SubscriptionStatement statement, CatalogContents contents) {
     String name = statement.name();
-    statement.checkOptions("enabled", "slot_name", "text_columns");
+    statement.checkOptions("byte_order_text", "enabled", "slot_name", "text_columns");
     if (contents.find(CatalogMap.SUBSCRIPTIONS, name).isPresent()) {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "subscription \"" + name + "\" already exists");
@@ -100,6 +102,8 @@ public record SubscriptionStatements(
               + "\" may have only lower-case letters, digits and underscores; set the option slot_name");
     }
     boolean isEnabled = statement.findOption("enabled").map(Option::getBoolean).orElse(true);
+    boolean acceptsByteOrder =
+        statement.findOption("byte_order_text").map(Option::getBoolean).orElse(false);
     Subscription.Source source =
         new Subscription.Source(
             statement.text(),
@@ -109,6 +113,13 @@ public record SubscriptionStatements(
             listTextColumns(statement, List.of()));
     try (SourceConnection connection = SourceConnection.open(source, false)) {
       SourceConnection.open(source, true).close();
+      DefaultCollation collation = DefaultCollation.readFrom(connection);
+      if (!collation.isSupported() && !acceptsByteOrder) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the source database has the default collation \"%s\", which is not supported; to compare and sort its text by bytes, add WITH (byte_order_text = true)"
+                .formatted(collation.getUnsupportedLocale()));
+      }
       source = source.withConnection(source.connection(), connection.readDatabaseId());
       ReplicationSlot slot = new ReplicationSlot(connection, source);
       if (slot.isPresent()) {
@@ -188,7 +199,8 @@ public record SubscriptionStatements(
   private void refreshTables(
       Subscription subscription, SourceConnection connection, boolean copiesAll) {
     SourceCatalog catalog = new SourceCatalog(connection, subscription.source().publicationNames());
-    TableDefinitions definitions = new TableDefinitions(session, subscription.source());
+    TableDefinitions definitions =
+        new TableDefinitions(session, subscription, DefaultCollation.readFrom(connection));
     Map<Long, PublishedTable> unmatched = new TreeMap<>(catalog.readCurrentTables());
     CatalogContents contents = session.readCatalog();
     boolean hasSameOids =
@@ -232,6 +244,10 @@ public record SubscriptionStatements(
                   .orElse(null));
         });
     for (PublishedTable published : unmatched.values()) {
+      if (requireNonNull(published.versions()).hasChildren()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, SchemaTracker.describeInheritance(published));
+      }
       putTable(
           definitions.prepareTable(published),
           new SubscribedTable(subscription.name(), published, true));
@@ -248,8 +264,12 @@ public record SubscriptionStatements(
   }
 
   private void putTable(long relationId, @Nullable SubscribedTable table) {
-    session.changeCatalog(
-        transaction -> transaction.putEntry(CatalogMap.SUBSCRIBED_TABLES, relationId, table));
+    if (table == null) {
+      session.changeCatalog(
+          transaction -> transaction.putEntry(CatalogMap.SUBSCRIBED_TABLES, relationId, null));
+    } else {
+      session.putSubscribedTable(relationId, table);
+    }
   }
 
   private void detachSlot(Subscription subscription, SubscriptionStatement statement) {

@@ -81,7 +81,7 @@ record TableCopier(
             new Range(
                 heap,
                 row.getString(1),
-                "COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND (%s)) TO STDOUT"
+                "COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)' AND (%s)) TO STDOUT"
                     .formatted(
                         columns,
                         row.getString(1),

@@ -2,6 +2,7 @@ package dev.convoy.server.subscription;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Utf8;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.PublishedTable;
@@ -21,15 +22,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Creates and changes the local tables, so that they can hold the rows of the published ones
  * exactly.
  */
-record TableDefinitions(SubscriberSession session, Subscription.Source source) {
+record TableDefinitions(
+    SubscriberSession session,
+    Subscription subscription,
+    DefaultCollation defaultCollation,
+    EnumWriter enums) {
   static final String TEMPORARY_PREFIX = "convoy_renamed_";
+
+  /** Leaves room for a suffix within the 63 bytes of a name. */
+  private static final int MAX_PREFIX_BYTES = 52;
+
+  TableDefinitions(
+      SubscriberSession session, Subscription subscription, DefaultCollation defaultCollation) {
+    this(session, subscription, defaultCollation, new EnumWriter(session, subscription));
+  }
+
+  /** Returns {@code name} with the first numeric suffix that {@code isUsed} rejects. */
+  static String findUnusedName(String name, Predicate<String> isUsed) {
+    String prefix = Utf8.encodedLength(name) > MAX_PREFIX_BYTES ? TEMPORARY_PREFIX : name + "_";
+    return IntStream.iterate(1, suffix -> suffix + 1)
+        .mapToObj(suffix -> prefix + suffix)
+        .filter(isUsed.negate())
+        .findFirst()
+        .orElseThrow();
+  }
 
   static String formatName(String schema, String name) {
     return SourceConnection.quoteName(schema) + "." + SourceConnection.quoteName(name);
@@ -108,7 +134,29 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
     return findType(table, attribute)
         .filter(
             type -> type.equals(SqlType.TEXT) || isAtLeast(type, chooseType(published, attribute)))
+        .filter(type -> hasCollation(type, attribute) || isTextColumn(published, attribute))
         .isPresent();
+  }
+
+  private boolean hasCollation(SqlType type, PublishedTable.Attribute attribute) {
+    return (type.getScalarType().collation() != null) == hasUnicodeCollation(attribute)
+        || session.findType(attribute.typeName()).filter(SqlType::isCollatable).isEmpty();
+  }
+
+  private boolean hasUnicodeCollation(PublishedTable.Attribute attribute) {
+    return "default".equals(attribute.collation())
+        ? defaultCollation.isUnicode()
+        : TypeMapping.isUnicodeCollation(attribute.collation());
+  }
+
+  private boolean isTextColumn(PublishedTable published, PublishedTable.Attribute attribute) {
+    return !Collections.disjoint(
+        subscription.source().textColumnNames(),
+        List.of(
+            "*",
+            attribute.name(),
+            published.name() + "." + attribute.name(),
+            published.getLabel() + "." + attribute.name()));
   }
 
   private static Optional<SqlType> findType(
@@ -130,7 +178,7 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
    */
   void renameTable(long relationId, PublishedTable previous, PublishedTable current) {
     CatalogContents.Name newName = getName(current);
-    TableDescriptor table = getTable(relationId);
+    TableDescriptor table = lockTable(relationId);
     CatalogContents.Name localName = CatalogContents.Name.of(table);
     if (localName.equals(newName)
         || !(localName.equals(getName(previous))
@@ -152,9 +200,35 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
       String schema = SourceConnection.quoteName(current.schema());
       session.executeSql("CREATE SCHEMA IF NOT EXISTS " + schema);
       executeAlteration(relationId, "RENAME TO convoy_moved_" + relationId);
+      renameConflictingKey(relationId, current.schema());
       executeAlteration(relationId, "SET SCHEMA " + schema);
     }
     executeAlteration(relationId, "RENAME TO " + SourceConnection.quoteName(current.name()));
+  }
+
+  /** The table that has the key's name in {@code schema} may leave only later. */
+  private void renameConflictingKey(long relationId, String schema) {
+    TableDescriptor table = getTable(relationId);
+    CatalogContents contents = session.readCatalog();
+    String keyName = table.getPrimaryKeyName();
+    BiPredicate<String, String> isUsed =
+        (keySchema, name) ->
+            contents.containsRelation(new CatalogContents.Name(keySchema, name))
+                || contents.listTables().stream()
+                    .anyMatch(
+                        other -> other.schema().equals(keySchema) && other.hasPrimaryKey(name));
+    if (!table.primaryKey().isEmpty() && isUsed.test(schema, keyName)) {
+      executeAlteration(
+          relationId,
+          "RENAME CONSTRAINT %s TO %s"
+              .formatted(
+                  SourceConnection.quoteName(keyName),
+                  SourceConnection.quoteName(
+                      findUnusedName(
+                          keyName,
+                          name ->
+                              isUsed.test(schema, name) || isUsed.test(table.schema(), name)))));
+    }
   }
 
   private static CatalogContents.Name getName(PublishedTable table) {
@@ -162,21 +236,35 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
   }
 
   private void executeAlteration(long relationId, String action) {
-    TableDescriptor table = getTable(relationId);
-    session.executeSql("ALTER TABLE " + formatName(table.schema(), table.name()) + " " + action);
+    session.executeSql("ALTER TABLE " + lockName(relationId) + " " + action);
+  }
+
+  /** Returns the table, which no other transaction can rename or move from now on. */
+  private TableDescriptor lockTable(long relationId) {
+    session.startWrite(List.of(relationId)).snapshot().close();
+    return getTable(relationId);
+  }
+
+  private String lockName(long relationId) {
+    TableDescriptor table = lockTable(relationId);
+    return formatName(table.schema(), table.name());
   }
 
   /** The table must have the columns of {@code previous}. */
   void updateEnums(long relationId, PublishedTable previous, PublishedTable current) {
-    for (PublishedTable.Attribute old : previous.attributes()) {
-      current
-          .findAttribute(old.number())
-          .map(PublishedTable.Attribute::enumDefinition)
-          .filter(
-              definition ->
-                  !definition.equals(old.enumDefinition()) && !isStoredAsText(relationId, old))
-          .ifPresent(
-              definition -> new EnumWriter(session, definition).writeEnum(old.enumDefinition()));
+    for (PublishedTable.Attribute attribute : current.attributes()) {
+      PublishedTable.EnumDefinition definition = attribute.enumDefinition();
+      if (definition != null
+          && previous
+              .findAttribute(attribute.number())
+              .filter(
+                  old ->
+                      old.enumDefinition() != null
+                          && (definition.equals(old.enumDefinition())
+                              || isStoredAsText(relationId, old)))
+              .isEmpty()) {
+        var _ = enums.writeEnum(definition);
+      }
     }
   }
 
@@ -190,8 +278,7 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
   }
 
   void truncateTable(long relationId) {
-    TableDescriptor table = getTable(relationId);
-    session.executeSql("TRUNCATE " + formatName(table.schema(), table.name()));
+    session.executeSql("TRUNCATE " + lockName(relationId));
   }
 
   /** {@code initialValues} has the added columns' values in the existing rows, by name. */
@@ -245,10 +332,12 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
                 + " DEFAULT "
                 + (value == null ? "NULL" : SchemaFormatter.quoteLiteral(value)));
         alter.accept(alterColumn + " DROP DEFAULT");
-      } else if (!old.typeName().equals(attribute.typeName())
-          || !Objects.equals(old.collation(), attribute.collation())) {
+      } else if (hasNewType(relationId, old, attribute)) {
         String typeName = chooseType(current, attribute);
-        if (!isAtLeast(findType(getTable(relationId), attribute).orElseThrow(), typeName)) {
+        SqlType type = findType(getTable(relationId), attribute).orElseThrow();
+        if (!isAtLeast(type, typeName)
+            || (!Objects.equals(old.collation(), attribute.collation())
+                && !hasCollation(type, attribute))) {
           alter.accept(
               "%s TYPE %s USING %s::text::%2$s"
                   .formatted(alterColumn, typeName, SourceConnection.quoteName(attribute.name())));
@@ -262,6 +351,18 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
             || current.listKeyNames().contains(altered.columns().get(altered.shardKey()).name()))) {
       alter.accept("ADD " + formatKey(current));
     }
+  }
+
+  private boolean hasNewType(
+      long relationId, PublishedTable.Attribute old, PublishedTable.Attribute attribute) {
+    if (old.enumDefinition() != null
+        && attribute.enumDefinition() != null
+        && isStoredAsText(relationId, attribute)) {
+      return false;
+    }
+    return !old.typeName().equals(attribute.typeName())
+        || !Objects.equals(old.collation(), attribute.collation())
+        || !Objects.equals(old.enumDefinition(), attribute.enumDefinition());
   }
 
   TableDescriptor getTable(long relationId) {
@@ -280,23 +381,22 @@ record TableDefinitions(SubscriberSession session, Subscription.Source source) {
 
   private String chooseType(PublishedTable published, PublishedTable.Attribute attribute) {
     if (attribute.enumDefinition() != null) {
-      new EnumWriter(session, attribute.enumDefinition()).writeEnum(null);
+      return enums.writeEnum(attribute.enumDefinition())
+          + (attribute.typeName().endsWith("[]") ? "[]" : "");
     }
     Optional<String> storedType =
         TypeMapping.findStoredType(
                 attribute.typeName(), session.findType(attribute.typeName()).isPresent())
             .filter(name -> session.findType(name).isPresent());
+    if (storedType.isPresent() && hasUnicodeCollation(attribute)) {
+      return storedType.get() + " COLLATE \"C.utf8\"";
+    }
     if (storedType.isPresent() && TypeMapping.isSupportedCollation(attribute.collation())) {
       return storedType.get();
     }
-    if (storedType.isPresent() && TypeMapping.isUnicodeCollation(attribute.collation())) {
-      return storedType.get() + " COLLATE \"C.utf8\"";
-    }
     String label = published.getLabel() + "." + attribute.name();
     if (!TypeMapping.isTextEquivalent(attribute.typeName())
-        && Collections.disjoint(
-            source.textColumnNames(),
-            List.of("*", attribute.name(), published.name() + "." + attribute.name(), label))) {
+        && !isTextColumn(published, attribute)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "column %1$s: %2$s is not supported; omit it from the publication or, to store it as text, which compares and sorts by its bytes, add WITH (text_columns = '%1$s') to CREATE SUBSCRIPTION or REFRESH PUBLICATION"

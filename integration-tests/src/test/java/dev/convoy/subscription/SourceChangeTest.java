@@ -1,0 +1,424 @@
+package dev.convoy.subscription;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.ReferenceServer;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes that the source's stream describes incompletely. Each test has a schema of its own. */
+class SourceChangeTest {
+  private static final String PARTITIONS_WITH_KEYS =
+      """
+      CREATE TABLE t (id int NOT NULL, region int, note text) PARTITION BY LIST (region);
+      CREATE TABLE t1 PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN (1);
+      CREATE TABLE t2 PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN (2);
+      """;
+  private static final String VIA_ROOT =
+      "ALTER PUBLICATION $name SET (publish_via_partition_root);";
+  private static final String ONE_PARTITION =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+      CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10); INSERT INTO t SELECT generate_series(1, 4), 0;
+      """;
+  private static final String ENUM_TABLE =
+      "CREATE TYPE e AS ENUM ('a', 'b', 'c'); CREATE TABLE t AS SELECT 'b'::e AS v, '{c}'::e[] AS w;";
+  private static final AtomicInteger SCHEMA_COUNT = new AtomicInteger();
+  private static TestCluster cluster;
+  private static ReferenceServer server;
+
+  private final String name = "feed" + SCHEMA_COUNT.incrementAndGet();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private SqlClient source;
+  private SqlClient convoy;
+
+  /** {@code $name} stands for the schema and the publication. */
+  record Change(String description, String setupSql, String changeSql, String query) {
+    @Override
+    public String toString() {
+      return description;
+    }
+  }
+
+  @BeforeAll
+  static void startServers() throws IOException {
+    cluster = new TestCluster(1, 2, "--replicas", "1");
+    server = SourceServer.start(15);
+  }
+
+  @AfterAll
+  static void stopServers() {
+    cluster.close();
+    server.close();
+  }
+
+  @BeforeEach
+  void createSchema() throws SQLException {
+    source = openSource();
+    convoy = openConvoy();
+    changeSource("CREATE SCHEMA $name; CREATE PUBLICATION $name FOR TABLES IN SCHEMA $name");
+  }
+
+  @AfterEach
+  void dropSubscription() throws SQLException {
+    setStandbyNames("");
+    convoy.execute("DROP SUBSCRIPTION IF EXISTS " + name);
+    source.close();
+    convoy.close();
+    executor.shutdownNow();
+  }
+
+  static List<Change> listChanges() {
+    String sharedIds =
+        "INSERT INTO t SELECT i, r FROM generate_series(1, 4) i, generate_series(1, 2) r";
+    return List.of(
+        new Change(
+            "stored rows share an identity",
+            PARTITIONS_WITH_KEYS + sharedIds,
+            "UPDATE t SET note = 'x' WHERE id = region; DELETE FROM t WHERE id = region + 2",
+            "TABLE t"),
+        new Change(
+            "new rows share an identity",
+            PARTITIONS_WITH_KEYS,
+            sharedIds + "; DELETE FROM t WHERE id = 1 AND region = 2",
+            "TABLE t"),
+        new Change("inserts share an identity", PARTITIONS_WITH_KEYS, sharedIds, "TABLE t"),
+        new Change(
+            "a new row has a stored row's identity",
+            PARTITIONS_WITH_KEYS + "INSERT INTO t VALUES (1, 1)",
+            "INSERT INTO t VALUES (1, 2); DELETE FROM t1",
+            "TABLE t"),
+        new Change(
+            "the root has no identity",
+            VIA_ROOT + PARTITIONS_WITH_KEYS + "INSERT INTO t VALUES (1, 1), (2, 2)",
+            "UPDATE t SET note = 'x'; DELETE FROM t2",
+            "TABLE t"),
+        new Change(
+            "a part of the key is generated",
+            "CREATE TABLE t (a int, b int, g int GENERATED ALWAYS AS (b) STORED, PRIMARY KEY (a, g)); INSERT INTO t SELECT 1, generate_series(1, 9)",
+            "DELETE FROM t WHERE b IN (4, 7)",
+            "SELECT a, b FROM t"),
+        new Change(
+            "the whole key is generated",
+            "CREATE TABLE t (b int, g int GENERATED ALWAYS AS (b) STORED PRIMARY KEY); INSERT INTO t VALUES (1), (2)",
+            "UPDATE t SET b = 3 WHERE b = 2",
+            "SELECT b FROM t"),
+        new Change(
+            "the key is dropped and added again",
+            "CREATE TABLE t (id int PRIMARY KEY, n int); ALTER TABLE t REPLICA IDENTITY FULL",
+            "ALTER TABLE t DROP CONSTRAINT t_pkey; INSERT INTO t VALUES (1, 1), (1, 2); DELETE FROM t WHERE n = 2; ALTER TABLE t ADD PRIMARY KEY (id)",
+            "TABLE t"),
+        new Change(
+            "a replaced column is renamed",
+            "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)",
+            "ALTER TABLE t DROP n, ADD n int; UPDATE t SET n = 2; ALTER TABLE t RENAME n TO m",
+            "TABLE t"),
+        new Change(
+            "a new partition is truncated",
+            VIA_ROOT + ONE_PARTITION,
+            "CREATE TABLE high PARTITION OF t DEFAULT; INSERT INTO t VALUES (11); TRUNCATE high",
+            "TABLE t"),
+        new Change(
+            "the schema is renamed",
+            "CREATE TABLE t AS SELECT 1 AS id",
+            "ALTER SCHEMA $name RENAME TO $name_new",
+            "TABLE $name_new.t"),
+        new Change(
+            "tables with keys exchange their schemas",
+            "CREATE SCHEMA $name_b; CREATE TABLE t (a int PRIMARY KEY); CREATE TABLE $name_b.t (b int PRIMARY KEY); INSERT INTO t VALUES (1); ALTER PUBLICATION $name SET TABLE t, $name_b.t",
+            "ALTER TABLE t SET SCHEMA public; ALTER TABLE $name_b.t SET SCHEMA $name; ALTER TABLE public.t SET SCHEMA $name_b",
+            "SELECT a FROM $name_b.t"),
+        new Change(
+            "a column gets a collation",
+            "CREATE TABLE t AS SELECT 'é'::text AS v",
+            "ALTER TABLE t ALTER v TYPE text COLLATE \"C.utf8\"",
+            "SELECT upper(v) FROM t"),
+        new Change(
+            "an enum is replaced",
+            ENUM_TABLE,
+            "ALTER TYPE e RENAME TO old; CREATE TYPE e AS ENUM ('c', 'b'); ALTER TABLE t ALTER v TYPE e USING v::text::e, ALTER w TYPE e[] USING w::text::e[]",
+            "SELECT v, w, enum_range(v), enum_range(NULL::e) FROM t"),
+        new Change(
+            "an enum is renamed",
+            ENUM_TABLE,
+            "ALTER TYPE e RENAME TO f",
+            "SELECT * FROM t WHERE v = 'b'::f"),
+        new Change(
+            "a composite type gets a field",
+            "CREATE TYPE pair AS (x int); CREATE TABLE t AS SELECT '(1)'::pair AS v",
+            "ALTER TYPE pair ADD ATTRIBUTE y int",
+            "TABLE t"),
+        new Change(
+            "a new column has a box as its default",
+            "CREATE TABLE t AS SELECT 1 AS id",
+            "ALTER TABLE t ADD v box DEFAULT '(1,1),(0,0)', ADD w text[] DEFAULT '{\"a,b\",NULL}', ADD x text DEFAULT ''",
+            "TABLE t"),
+        new Change(
+            "xml becomes text",
+            "CREATE TABLE t AS SELECT '<?xml version=\"1.0\"?><a/>'::xml AS v",
+            "ALTER TABLE t ALTER v TYPE text",
+            "TABLE t"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void followsChange(Change change) throws SQLException {
+    changeSource(change.setupSql());
+    createSubscription(" WITH (text_columns = 'v')");
+    changeSource(change.changeSql());
+    assertSameRows(change.query().replace("$name", name));
+  }
+
+  @Test
+  void copiesAfterChangedFilterOfPartition() throws SQLException {
+    changeSource(ONE_PARTITION + "ALTER PUBLICATION $name SET TABLE t, low WHERE (id > 3)");
+    createSubscription("");
+    changeSource("ALTER PUBLICATION $name SET TABLE t, low WHERE (id < 2)");
+    assertSameRows();
+    assertThat(convoy.queryRows("SELECT id FROM t")).containsExactly("1");
+  }
+
+  @Test
+  void copiesOnlyRowsOfPublicationThatStreamUses() throws SQLException {
+    changeSource(
+        ONE_PARTITION
+            + "CREATE PUBLICATION $name_root FOR TABLE t WHERE (id > 3) WITH (publish_via_partition_root)");
+    createSubscription(", " + name + "_root");
+    changeSource("UPDATE t SET n = 1");
+    assertSameRows();
+    assertThat(convoy.queryRows("TABLE t")).containsExactly("4|1");
+  }
+
+  @Test
+  void truncatesTableThatClientRenames() throws Exception {
+    changeSource("CREATE TABLE t AS SELECT 1 AS id");
+    createSubscription("");
+    convoy.execute("CREATE TABLE own AS SELECT 7 AS id");
+    try (SqlClient client = openConvoy()) {
+      client.execute("BEGIN; ALTER TABLE t RENAME TO raw; ALTER TABLE own RENAME TO t");
+      changeSource("TRUNCATE t; INSERT INTO t VALUES (2)");
+      SourceServer.waitForLockRequest(convoy);
+      client.execute("COMMIT");
+    }
+    assertSameRows();
+    assertThat(convoy.queryRows("SELECT * FROM t, raw")).containsExactly("7|2");
+  }
+
+  @Test
+  void keepsLabelsOfOtherTablesAndCallsNoOverload() throws SQLException {
+    changeSource(ENUM_TABLE);
+    createSubscription("");
+    convoy.execute("CREATE TABLE own AS SELECT v FROM t");
+    convoy.execute(
+        "CREATE FUNCTION public.enum_range(%s.e) RETURNS text[] LANGUAGE sql AS 'SELECT NULL::text[]'"
+            .formatted(name));
+    changeSource("ALTER TYPE e ADD VALUE 'd'");
+    assertSameRows("TABLE t");
+    changeSource("ALTER TYPE e RENAME VALUE 'b' TO 'x'");
+    assertSameRows("TABLE t");
+    assertThat(convoy.queryRows("TABLE own")).containsExactly("b");
+  }
+
+  @Test
+  void listsNewTableAsIgnored() throws Exception {
+    changeSource("CREATE TABLE t (id int)");
+    createSubscription("");
+    changeSource("CREATE TABLE u (id int)");
+    assertSameRows();
+    assertThat(convoy.queryValue("SELECT ignored_tables FROM convoy.subscriptions"))
+        .isEqualTo("{" + name + ".u}");
+  }
+
+  @Test
+  void refusesParentOfInheritance() throws Exception {
+    changeSource("CREATE TABLE t (id int); CREATE TABLE child () INHERITS (t)");
+    assertThat(convoy.assertFails("0A000", SourceServer.formatCreate(name, server)))
+        .contains("INHERITS");
+    changeSource("ALTER TABLE child NO INHERIT t");
+    createSubscription("");
+    changeSource("ALTER TABLE child INHERIT t");
+    SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%INHERITS%'");
+  }
+
+  @Test
+  void refusesExistingColumnWithOtherCollation() throws SQLException {
+    changeSource("CREATE TABLE t (v text COLLATE \"C.utf8\")");
+    convoy.execute("CREATE SCHEMA " + name + "; CREATE TABLE t (v text)");
+    assertThat(convoy.assertFails("42804", SourceServer.formatCreate(name, server)))
+        .contains("C.utf8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksDefaultCollation(boolean isLinguistic) throws SQLException {
+    changeSource(
+        "CREATE DATABASE $name TEMPLATE template0 "
+            + (isLinguistic ? "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'" : "LOCALE 'C.utf8'"));
+    String url = "jdbc:postgresql://127.0.0.1:%s/%s?user=convoy".formatted(server.getPort(), name);
+    try (SqlClient database = new SqlClient(DriverManager.getConnection(url))) {
+      database.execute(
+          "CREATE SCHEMA %s; CREATE TABLE %1$s.t AS SELECT 'é'::text AS v; CREATE PUBLICATION %1$s FOR ALL TABLES"
+              .formatted(name));
+      String create = SourceServer.formatCreate(name, server).replace("=postgres", "=" + name);
+      if (isLinguistic) {
+        assertThat(convoy.assertFails("0A000", create)).contains("en-US", "byte_order_text");
+      }
+      convoy.execute(create + " WITH (byte_order_text = " + isLinguistic + ")");
+      SourceServer.assertSameRows(database, convoy, name);
+      assertThat(convoy.queryValue("SELECT upper(v) FROM t")).isEqualTo(isLinguistic ? "é" : "É");
+    }
+  }
+
+  /** The local lock stops the copy between its snapshot and its first row. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD m int DEFAULT 5; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n; ALTER TABLE t ALTER n SET NOT NULL",
+        "ALTER TABLE t DROP n",
+        "DROP TABLE high"
+      })
+  void repeatsCopyAfterConcurrentChange(String sql) throws Exception {
+    changeSource(
+        ONE_PARTITION
+            + "CREATE TABLE high PARTITION OF t DEFAULT; ALTER TABLE t ALTER n SET NOT NULL");
+    convoy.execute(SourceServer.formatCreate(name, server) + " WITH (enabled = false)");
+    try (SqlClient client = openConvoy()) {
+      client.execute("BEGIN; LOCK TABLE t");
+      convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+      SourceServer.waitForLockRequest(convoy);
+      changeSource(sql);
+      client.execute("COMMIT");
+    }
+    SourceServer.waitForState(convoy, name, "state <> 'copying'");
+    assertSameRows("TABLE t");
+  }
+
+  @Test
+  void hidesTransactionThatWaitsForStandby() throws Exception {
+    changeSource(
+        ONE_PARTITION
+            + "CREATE TABLE total AS SELECT 4 AS n; ALTER TABLE total REPLICA IDENTITY FULL; CREATE TABLE public.$name AS TABLE t WITH NO DATA; ALTER TABLE public.$name ALTER id SET NOT NULL; INSERT INTO public.$name VALUES (11)");
+    createSubscription("");
+    String readerSql =
+        "SELECT active_pid FROM pg_replication_slots WHERE slot_name = '" + name + "'";
+    SourceServer.waitForRow(source, readerSql + " AND active");
+    String readerId = source.queryValue(readerSql);
+    setStandbyNames("absent");
+    Future<?> commit =
+        commitInBackground(
+            "ALTER TABLE t ATTACH PARTITION public.$name DEFAULT; UPDATE total SET n = 5");
+    // The subscriber ends its stream once it has waited for that transaction.
+    SourceServer.waitForRow(source, readerSql + " AND active_pid IS DISTINCT FROM " + readerId);
+    assertThat(convoy.queryRows("SELECT n, (SELECT count(*) FROM t) FROM total"))
+        .containsExactly("4|4");
+    setStandbyNames("");
+    commit.get(1, TimeUnit.MINUTES);
+    assertSameRows("TABLE t", "TABLE total");
+  }
+
+  @Test
+  void copiesAsSynchronousStandby() throws Exception {
+    changeSource("CREATE TABLE t AS SELECT 1 AS id");
+    createSubscription("");
+    setStandbyNames(name);
+    for (String sql :
+        List.of(
+            "INSERT INTO t VALUES (2)",
+            "ALTER TABLE t ADD n int; INSERT INTO t VALUES (3, 3)",
+            "ALTER TABLE t ALTER id TYPE bigint",
+            "INSERT INTO t VALUES (4)",
+            "INSERT INTO t VALUES (5)")) {
+      commitInBackground(sql).get(1, TimeUnit.MINUTES);
+    }
+    setStandbyNames("");
+    assertSameRows("TABLE t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void showsOnlyStatesOfSource(long seed) throws Exception {
+    RandomSourceHistory history = new RandomSourceHistory(source, seed);
+    convoy.execute(SourceServer.formatCreate(name, server) + " WITH (enabled = false)");
+    try (SqlClient reader = openConvoy()) {
+      Future<?> checks = executor.submit(() -> history.checkSnapshots(reader));
+      for (int round = 0; round < Integer.getInteger("random.roundCount", 4); round++) {
+        history.commitBacklog();
+        convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+        if (round % 2 == 0) {
+          history.commitChanges();
+        }
+        assertSameRows(RandomSourceHistory.STATE_QUERY);
+        convoy.execute("ALTER SUBSCRIPTION " + name + " DISABLE");
+      }
+      history.stopChecks();
+      checks.get();
+    }
+  }
+
+  private Future<?> commitInBackground(String sql) {
+    return executor.submit(
+        () -> {
+          try (SqlClient client = openSource()) {
+            return client.execute(sql.replace("$name", name));
+          }
+        });
+  }
+
+  /** Returns once a commit would wait for these standbys. */
+  private void setStandbyNames(String names) throws SQLException {
+    if (source.queryValue("SHOW synchronous_standby_names").equals(names)) {
+      return;
+    }
+    source.execute("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
+    source.execute("SELECT pg_reload_conf()");
+    SourceServer.waitForRow(
+        source, "SELECT 1 WHERE current_setting('synchronous_standby_names') = '" + names + "'");
+    // The checkpointer publishes the setting.
+    source.execute("CHECKPOINT");
+  }
+
+  private SqlClient openSource() throws SQLException {
+    SqlClient client = new SqlClient(server.connect());
+    client.execute("SET search_path = " + name);
+    return client;
+  }
+
+  private SqlClient openConvoy() throws SQLException {
+    SqlClient client = new SqlClient(cluster.connect(1));
+    client.execute("SET search_path = " + name);
+    return client;
+  }
+
+  private void createSubscription(String suffix) throws SQLException {
+    convoy.execute(SourceServer.formatCreate(name, server) + suffix);
+    assertSameRows();
+    // A message after the copy shows that the stream has started.
+    assertSameRows();
+  }
+
+  private void changeSource(String sql) throws SQLException {
+    source.execute(sql.replace("$name", name));
+  }
+
+  private void assertSameRows(String... queries) throws SQLException {
+    source.execute("SELECT pg_logical_emit_message(true, 'convoy', '')");
+    SourceServer.assertSameRows(source, convoy, name, queries);
+  }
+}

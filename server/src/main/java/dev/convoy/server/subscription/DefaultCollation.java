@@ -1,0 +1,46 @@
+package dev.convoy.server.subscription;
+
+import java.util.Objects;
+
+/** How the source compares the columns that have no COLLATE clause. */
+record DefaultCollation(String sortLocale, String characterLocale) {
+  static DefaultCollation readFrom(SourceConnection connection) {
+    // Version 17 has renamed daticulocale. Both are null for the provider libc.
+    return connection
+        .queryRows(
+            """
+            SELECT coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'), datcollate, datctype,
+              datlocprovider = 'i'
+            FROM pg_database d WHERE datname = current_database()
+            """,
+            row -> {
+              String locale = row.getBoolean(4) ? row.getString(1) + "-x-icu" : row.getString(1);
+              return new DefaultCollation(
+                  Objects.requireNonNullElse(locale, row.getString(2)),
+                  Objects.requireNonNullElse(locale, row.getString(3)));
+            })
+        .getFirst();
+  }
+
+  /** Returns whether Convoy has this collation, as C or as C.utf8. */
+  boolean isSupported() {
+    return isSupportedLocale(sortLocale) && isSupportedLocale(characterLocale);
+  }
+
+  boolean isUnicode() {
+    return isUnicodeLocale(characterLocale);
+  }
+
+  String getUnsupportedLocale() {
+    return isSupportedLocale(sortLocale) ? characterLocale : sortLocale;
+  }
+
+  private static boolean isSupportedLocale(String locale) {
+    return TypeMapping.isSupportedCollation(locale) || isUnicodeLocale(locale);
+  }
+
+  /** The C library ignores the case and the hyphen of an encoding. */
+  private static boolean isUnicodeLocale(String locale) {
+    return locale.matches("C\\.(?i)utf-?8");
+  }
+}

@@ -1,0 +1,98 @@
+package dev.convoy.server.subscription;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import dev.convoy.cluster.schema.PublishedTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Compares a table in two catalog reads, between which any DDL may have run. */
+record TableChanges(PublishedTable previous, PublishedTable current) {
+  /**
+   * Returns whether both definitions were in effect all the time between the reads. A new file does
+   * not count: the stream has TRUNCATE, and {@link #findCopyReason} judges the other causes.
+   */
+  boolean isUnchanged() {
+    return previous
+            .withStorage(List.of(), previous.versions())
+            .equals(current.withStorage(List.of(), current.versions()))
+        && Lists.transform(previous.heaps(), PublishedTable.Heap::oid)
+            .equals(Lists.transform(current.heaps(), PublishedTable.Heap::oid));
+  }
+
+  /**
+   * Returns whether COPY has printed the rows of a snapshot with the definition {@code previous}.
+   * The source takes the columns, labels and row filters from its latest catalog.
+   */
+  boolean hasSameOutput() {
+    return hasSameMembership()
+        && previous.attributes().stream()
+            .allMatch(
+                old ->
+                    current
+                        .findAttribute(old.number())
+                        .filter(attribute -> attribute.xmin() == old.xmin())
+                        .map(PublishedTable.Attribute::typeVersions)
+                        .filter(
+                            versions ->
+                                old.enumDefinition() == null
+                                    ? versions.equals(old.typeVersions())
+                                    : versions.containsAll(old.typeVersions()))
+                        .isPresent());
+  }
+
+  private boolean hasSameMembership() {
+    return previous.membership().equals(current.membership())
+        && previous.isPublishedViaRoot() == current.isPublishedViaRoot()
+        && (previous.versions() == null
+            || previous
+                .versions()
+                .contentVersion()
+                .equals(requireNonNull(current.versions()).contentVersion()));
+  }
+
+  /** See {@link ColumnChanges#findCopyReason}. */
+  Optional<String> findCopyReason(Predicate<PublishedTable.Attribute> isStoredAsText) {
+    if (!hasSameMembership() || !previous.keyNumbers().equals(current.keyNumbers())) {
+      return Optional.of("its publication or its key has changed");
+    }
+    MapDifference<Long, PublishedTable.Heap> heaps =
+        Maps.difference(
+            Maps.uniqueIndex(previous.heaps(), PublishedTable.Heap::oid),
+            Maps.uniqueIndex(current.heaps(), PublishedTable.Heap::oid));
+    if (!heaps.entriesOnlyOnLeft().isEmpty()
+        || heaps.entriesOnlyOnRight().values().stream().anyMatch(PublishedTable.Heap::isAttached)) {
+      return Optional.of("a partition was attached, detached or dropped");
+    }
+    // The first file of a relation is named after its OID.
+    if (heaps.entriesOnlyOnRight().values().stream()
+        .anyMatch(heap -> heap.fileNode() != heap.oid())) {
+      return Optional.of("a new partition was rewritten");
+    }
+    boolean isRewritten = false;
+    for (var difference : heaps.entriesDiffering().values()) {
+      PublishedTable.Heap oldHeap = requireNonNull(difference.leftValue());
+      PublishedTable.Heap newHeap = requireNonNull(difference.rightValue());
+      if (!oldHeap.attachment().equals(newHeap.attachment())) {
+        return Optional.of("a partition was detached and attached again");
+      }
+      if (!oldHeap.rowFilter().equals(newHeap.rowFilter())) {
+        return Optional.of("its row filter has changed");
+      }
+      if (oldHeap.fileNode() != newHeap.fileNode()) {
+        if (oldHeap.persistenceVersion() != newHeap.persistenceVersion()) {
+          return Optional.of("it was rewritten, and may have been unlogged");
+        }
+        isRewritten = true;
+      }
+    }
+    if (isRewritten && current.isPublishedViaRoot()) {
+      return Optional.of("a partition may have been truncated");
+    }
+    return new ColumnChanges(previous, current).findCopyReason(isRewritten, isStoredAsText);
+  }
+}
