@@ -5,8 +5,13 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 
 /** The counters of sequences. No rollback undoes their changes. */
 public interface Sequences {
-  /** Returns a value that no other call on any node returns. It may block for a round trip. */
-  long allocateValue(RelationDescriptor.Sequence sequence);
+  /**
+   * Returns a value that no other call on any node returns. It may block for a round trip.
+   *
+   * @param lockCheck runs after each such trip, and throws if the caller may have lost its lock on
+   *     {@code sequence}. The values that were taken are then discarded.
+   */
+  long allocateValue(RelationDescriptor.Sequence sequence, Runnable lockCheck);
 
   /** Returns the position after all values that nodes have cached. */
   SequencePosition readPosition(RelationDescriptor.Sequence sequence);

@@ -47,6 +47,18 @@ public interface TableLocks {
    */
   void requireLatestRows(TableDescriptor table);
 
+  /**
+   * Throws 40001 if the end of this node's epoch has released the locks. Makes a round trip if
+   * there are any.
+   */
+  void requireHeldLocks();
+
+  /**
+   * Returns whether this transaction has altered {@code sequence}, which still has its committed
+   * counter.
+   */
+  boolean sharesCommittedCounter(RelationDescriptor.Sequence sequence);
+
   /** Releases a lock that the current statement has acquired and has not used. */
   void releaseLock(RelationLock lock);
 

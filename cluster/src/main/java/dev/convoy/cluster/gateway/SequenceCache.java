@@ -48,8 +48,8 @@ final class SequenceCache implements Sequences {
   }
 
   @Override
-  public long allocateValue(RelationDescriptor.Sequence sequence) {
-    return blocksByRelationId.getUnchecked(sequence.relationId()).takeValue(sequence);
+  public long allocateValue(RelationDescriptor.Sequence sequence, Runnable lockCheck) {
+    return blocksByRelationId.getUnchecked(sequence.relationId()).takeValue(sequence, lockCheck);
   }
 
   @Override
@@ -91,7 +91,7 @@ final class SequenceCache implements Sequences {
      */
     private long recentCount;
 
-    synchronized long takeValue(RelationDescriptor.Sequence sequence) {
+    synchronized long takeValue(RelationDescriptor.Sequence sequence, Runnable lockCheck) {
       Long latestNonce =
           latestSchema.get().getMap(CatalogMap.SEQUENCE_RESETS).get(sequence.relationId());
       if (remainingCount == 0
@@ -103,6 +103,7 @@ final class SequenceCache implements Sequences {
                 sequence.options().cacheSize(), recentCount < SINGLE_VALUE_COUNT ? 1 : recentCount);
         MetadataReply.AllocatedValues values =
             allocateBlock(sequence, Math.min(MAX_BLOCK_SIZE, blockSize));
+        lockCheck.run();
         options = sequence.options();
         resetNonce = latestNonce;
         lastValue = values.position().lastValue();

@@ -220,7 +220,7 @@ final class TransactionLocks implements TableLocks {
         throw gateway.getLease().handleEndedEpoch(logged.transaction().epoch());
       }
     } else if (mayHaveMissedRequest()) {
-      requireLiveEpoch();
+      requireHeldLocks();
     }
   }
 
@@ -233,7 +233,19 @@ final class TransactionLocks implements TableLocks {
         && gateway.getLockClient().getTable().getChangeIndex() != initialChangeIndex;
   }
 
-  private void requireLiveEpoch() {
+  @Override
+  public boolean sharesCommittedCounter(RelationDescriptor.Sequence sequence) {
+    return holdsLock(new RelationLock(sequence.relationId(), LockMode.ACCESS_EXCLUSIVE))
+        && context.getCommittedSchema().findRelation(sequence.relationId()).orElse(null)
+            instanceof RelationDescriptor.Sequence committed
+        && committed.options().restartId() == sequence.options().restartId();
+  }
+
+  @Override
+  public void requireHeldLocks() {
+    if (getLockCount() == 0) {
+      return;
+    }
     long epoch = context.getParticipants().getTransaction().epoch();
     if (Futures.await(gateway.getLockClient().hasEpochEnded(epoch))) {
       throw gateway.getLease().handleEndedEpoch(epoch);

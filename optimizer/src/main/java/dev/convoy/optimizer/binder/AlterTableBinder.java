@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,11 +119,7 @@ final class AlterTableBinder {
           .toList()
           .forEach(this::applyChange);
     }
-    for (TableChange change : changes) {
-      if (change instanceof TableChange.SetType set) {
-        constraints.changeColumnType(createDraft(), set.columnName());
-      }
-    }
+    rewriteConditions();
     Set<Integer> droppedOrdinals = Set.copyOf(listDroppedOrdinals());
     TableDescriptor draft = createDraft();
     BoundStatement.Drop drop =
@@ -135,6 +132,13 @@ final class AlterTableBinder {
         table,
         rewritesRows ? draft : keepStorage(draft),
         droppedOrdinals,
+        IntStream.range(0, sources.size())
+            .filter(
+                ordinal ->
+                    conversions.containsKey(sources.get(ordinal))
+                        || !scan.columns().contains(sources.get(ordinal)))
+            .boxed()
+            .collect(Collectors.toUnmodifiableSet()),
         rewritesRows ? Binder.createQuery(context, rows) : null,
         drop,
         policies.getSecurity().replaceIn(constraints.getConstraints()),
@@ -143,6 +147,28 @@ final class AlterTableBinder {
             : bindViolatedCheck(draft, rows),
         sequences.getChanges(),
         indexes.getChanges());
+  }
+
+  /** Adapts the checks and index predicates that read a column whose type changes. */
+  private void rewriteConditions() {
+    Set<String> retypedNames =
+        conversions.keySet().stream()
+            .map(source -> columns.get(sources.indexOf(source)).name())
+            .collect(Collectors.toSet());
+    if (retypedNames.isEmpty()) {
+      return;
+    }
+    TableDescriptor draft = createDraft();
+    UnaryOperator<String> rewrite =
+        sql -> new TypeChangeRewriter(context).rewriteCondition(sql, table, draft);
+    constraints.changeColumnTypes(draft, retypedNames, relation.constraints(), rewrite);
+    for (IndexDescriptor index : context.catalog.getIndexes(table.tableId())) {
+      if (index.getWrittenPredicate() != null
+          && Collections.disjoint(
+              IndexBinder.listUsedOrdinals(table, index), listDroppedOrdinals())) {
+        indexes.rewritePredicate(index, rewrite);
+      }
+    }
   }
 
   private List<Integer> listDroppedOrdinals() {
@@ -377,12 +403,13 @@ final class AlterTableBinder {
                 column.name(),
                 type,
                 column.isNullable(),
-                column.defaultSql(),
+                new TypeChangeRewriter(context).rewriteDefault(column, type),
                 declared.domainId())));
     if (sequences.findIdentity(column).isPresent()) {
       sequences.alterIdentity(columns.get(index), IdentityDefinition.NONE);
-    } // A unique index must not be missing while it is built again.
-    if ((!TypeCoercion.isString(type) && indexes.usesColumn(table, scan.columns().indexOf(source)))
+    }
+    // A unique index must not be missing while it is built again.
+    if (indexes.isOutdatedByType(table, scan.columns().indexOf(source), type)
         || !value.equals(source)
         || !TypeCoercion.isWidening(column.type(), type)) {
       rewritesRows = true;
@@ -465,8 +492,7 @@ final class AlterTableBinder {
           "column \"" + column.name() + "\" of relation \"" + name + "\" already exists");
     }
     columns.add(definitions.bindNewDefault(column));
-
-    sources.add(TargetTable.bindDefault(context, column));
+    sources.add(TargetTable.bindDefault(context, columns.getLast()));
     if (context.factory.foldConstants(new UserTypes(context).addChecks(sources.getLast(), column))
             instanceof Constant initial
         && (initial.value() != null || column.isNullable())) {

@@ -189,7 +189,13 @@ public sealed interface BoundStatement
   record UniqueChanges(
       List<IndexDescriptor> created,
       List<IndexDescriptor> dropped,
-      Map<Long, String> predicatesByIndexId) {}
+      Map<Long, String> predicatesByIndexId) {
+    /** Returns any {@code index} of the table with its new predicate. */
+    public IndexDescriptor replacePredicate(IndexDescriptor index) {
+      String sql = predicatesByIndexId.get(index.getIndexId());
+      return sql == null ? index : index.withPredicate(sql);
+    }
+  }
 
   /** CREATE VIEW. */
   record CreateView(
@@ -234,6 +240,7 @@ public sealed interface BoundStatement
    * and yields the rows of {@code newTable}.
    *
    * @param droppedOrdinals the dropped columns of {@code oldTable}, whose names may be in use again
+   * @param computedOrdinals the columns of {@code newTable} that are added or converted
    * @param dependents the objects that are dropped with those columns
    * @param violatedCheck yields the name of a check that an existing row would violate, if there is
    *     one. A rewrite checks its rows instead.
@@ -242,6 +249,7 @@ public sealed interface BoundStatement
       TableDescriptor oldTable,
       TableDescriptor newTable,
       Set<Integer> droppedOrdinals,
+      Set<Integer> computedOrdinals,
       @Nullable BoundQuery rows,
       Drop dependents,
       List<TableConstraint> constraints,

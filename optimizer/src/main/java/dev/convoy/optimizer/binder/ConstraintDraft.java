@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,10 +191,27 @@ final class ConstraintDraft {
     }
   }
 
-  /** Raises an error if a check has no meaning with the new type of the column. */
-  void changeColumnType(TableDescriptor table, String columnName) {
-    for (TableConstraint.Check check : listChecksOf(columnName)) {
-      var _ = new RowExpressions(context, table).bindViolation(check);
+  /**
+   * Applies {@code rewrite} to each of {@code oldConstraints} that reads one of the columns. Raises
+   * an error if a check has no meaning with their new types.
+   */
+  void changeColumnTypes(
+      TableDescriptor table,
+      Set<String> columnNames,
+      List<TableConstraint> oldConstraints,
+      UnaryOperator<String> rewrite) {
+    for (TableConstraint.Check check :
+        columnNames.stream().flatMap(name -> listChecksOf(name).stream()).distinct().toList()) {
+      boolean isOld =
+          oldConstraints.stream().anyMatch(old -> old.constraintId() == check.constraintId());
+      TableConstraint.Check changed =
+          new TableConstraint.Check(
+              check.constraintId(),
+              check.name(),
+              isOld ? rewrite.apply(check.conditionSql()) : check.conditionSql(),
+              check.isValidated());
+      var _ = new RowExpressions(context, table).bindViolation(changed);
+      replaceConstraint(changed);
       if (check.isValidated()) {
         uncheckedIds.add(check.constraintId());
       }

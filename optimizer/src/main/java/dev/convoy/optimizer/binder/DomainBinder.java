@@ -22,6 +22,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Binds CREATE DOMAIN and ALTER DOMAIN. */
 record DomainBinder(BindingContext context) {
@@ -135,6 +136,11 @@ record DomainBinder(BindingContext context) {
         new ConstraintDraft(
             context, List.copyOf(domain.checks()), new UniqueIndexDraft(context, List.of()));
     switch (change) {
+      // A stored domain without a default has the current one of its base.
+      case TableChange.SetDefault(_, String sql)
+          when sql == null && domain.value().domainId() != null ->
+          value =
+              value.withDefault(domain.relationId() == 0 ? findInheritedDefault(value) : "NULL");
       case TableChange.SetDefault(_, String sql) ->
           value = new DefinitionBinder(context).bindIndependentDefault(value.withDefault(sql));
       case TableChange.SetNullable(_, boolean isNullable) -> value = value.withNullable(isNullable);
@@ -162,6 +168,10 @@ record DomainBinder(BindingContext context) {
       default -> throw createInvalidClause();
     }
     return domain.withRules(value, checks.listChecks());
+  }
+
+  private String findInheritedDefault(ColumnDescriptor value) {
+    return Objects.requireNonNullElse(new UserTypes(context).findDefault(value), "NULL");
   }
 
   private static SqlException createInvalidClause() {

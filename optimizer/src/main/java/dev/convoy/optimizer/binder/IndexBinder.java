@@ -10,6 +10,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.EnumDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.ObjectReferences;
@@ -35,6 +36,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.Strings;
+import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -133,6 +135,24 @@ public final class IndexBinder {
           .forEach(column -> ordinals.add(column.id()));
     }
     return ordinals;
+  }
+
+  /**
+   * Returns whether {@code index} must be built again once the column at {@code ordinal} has {@code
+   * newType}. Its storage keeps its first types. For text, they have no effect, but the kind of
+   * text and the collation decide which rows a predicate selects.
+   */
+  public static boolean isOutdatedByType(
+      TableDescriptor table, IndexDescriptor index, int ordinal, SqlType newType) {
+    ColumnDescriptor column = table.columns().get(ordinal);
+    SqlType oldType = column.type();
+    if (!TypeCoercion.isString(oldType)) {
+      return !oldType.equals(newType) && listUsedOrdinals(table, index).contains(ordinal);
+    }
+    String sql = index.getWrittenPredicate();
+    return sql != null
+        && (oldType.kind() != newType.kind() || oldType.collation() != newType.collation())
+        && SqlParser.listColumnNames(sql).contains(column.name());
   }
 
   private static Expression bindPredicate(
@@ -395,6 +415,9 @@ public final class IndexBinder {
             .map(columnName -> getOrdinal(table, columnName))
             .toList();
     int keyCount = Set.copyOf(keyNames).size();
+    ordinals
+        .subList(0, keyCount)
+        .forEach(ordinal -> checkKeyType(table.columns().get(ordinal).type()));
     if (predicateSql != null) {
       requireImmutable(table, predicateSql);
     }

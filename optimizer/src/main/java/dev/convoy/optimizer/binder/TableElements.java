@@ -88,7 +88,15 @@ final class TableElements {
         comments.add(new BoundStatement.CopiedComment(relation, sourceColumnId, ++columnId));
       }
     }
-    source.columns().forEach(column -> columns.add(sequences.copyColumn(column, like)));
+    for (ColumnDescriptor column : source.columns()) {
+      String sql = column.defaultSql();
+      columns.add(
+          sequences.copyColumn(
+              sql == null
+                  ? column
+                  : column.withDefault(TextNormalizer.qualifyBuiltInCalls(context.catalog, sql)),
+              like));
+    }
     if (like.includesConstraints()) {
       context
           .catalog
@@ -96,7 +104,10 @@ final class TableElements {
           .forEach(
               check ->
                   constraints.add(
-                      new ConstraintDefinition.Check(check.name(), check.conditionSql(), true)));
+                      new ConstraintDefinition.Check(
+                          check.name(),
+                          TextNormalizer.qualifyBuiltInCalls(context.catalog, check.conditionSql()),
+                          true)));
     }
     if (like.includesIndexes()) {
       copyKeys(source);

@@ -1,9 +1,12 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.convoy.parser.NameQualifier;
+import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceReferences;
@@ -13,6 +16,7 @@ import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,6 +57,11 @@ final class TextNormalizer {
   private final IdentityHashMap<Constant, Term.StringLiteral> sources = new IdentityHashMap<>();
   private final NavigableMap<Term.StringLiteral, Constant> replacements =
       new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
+
+  /** The type that binding has given to each untyped literal. */
+  private final NavigableMap<Term.StringLiteral, SqlType> literalTypes =
+      new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
+
   private boolean isRecording;
   private boolean isStoredText;
   private @Nullable ViewDescriptor boundBody;
@@ -87,6 +96,48 @@ final class TextNormalizer {
             edits.add(
                 new NameQualifier.Edit(
                     literal.start(), literal.end(), formatLiteral(literal, value, edits))));
+    replacements.clear();
+    literalTypes.clear();
+    repetitions.clear();
+    return applyEdits(sql, edits);
+  }
+
+  /**
+   * Returns the expression {@code sql} with a cast on each literal that {@code binding} converts to
+   * another type than text.
+   */
+  String addLiteralCasts(String sql, Runnable binding) {
+    List<NameQualifier.Edit> edits = new ArrayList<>();
+    var _ =
+        makeAbsolute(
+            sql,
+            () -> {
+              binding.run();
+              SyntaxTrees.streamNodes(SqlParser.parseExpression(sql), Term.TypeCast.class)
+                  .map(Term.TypeCast::operand)
+                  .filter(Term.StringLiteral.class::isInstance)
+                  .forEach(literalTypes::remove);
+              Maps.filterValues(literalTypes, type -> !TypeCoercion.isString(type.getScalarType()))
+                  .forEach(
+                      (literal, type) ->
+                          edits.add(
+                              new NameQualifier.Edit(
+                                  literal.end(),
+                                  literal.end(),
+                                  "::" + ObjectReferences.formatType(type))));
+            });
+    return applyEdits(sql, edits);
+  }
+
+  /**
+   * Returns a text that has, if it is written in a statement, the meaning of the stored text {@code
+   * sql}.
+   */
+  static String qualifyBuiltInCalls(Catalog catalog, String sql) {
+    return NameQualifier.qualifyBuiltInCalls(sql, name -> !catalog.listFunctions(name).isEmpty());
+  }
+
+  private static String applyEdits(String sql, List<NameQualifier.Edit> edits) {
     StringBuilder text = new StringBuilder(sql);
     edits.stream()
         .sorted(
@@ -99,8 +150,6 @@ final class TextNormalizer {
                     sql.offsetByCodePoints(0, edit.start()),
                     sql.offsetByCodePoints(0, edit.end()),
                     edit.text()));
-    replacements.clear();
-    repetitions.clear();
     return text.toString();
   }
 
@@ -157,6 +206,9 @@ final class TextNormalizer {
   /** Records that the untyped {@code literal} was converted to {@code value}. */
   void recordValue(Constant literal, Constant value) {
     Term.StringLiteral source = isRecording ? sources.get(literal) : null;
+    if (source != null) {
+      literalTypes.put(source, value.type());
+    }
     if (source != null
         && (value.type().getScalarType().enumType() != null
             || PROBE_CONTEXTS.stream()

@@ -8,6 +8,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +46,21 @@ final class UniqueIndexDraft {
         .findFirst();
   }
 
-  boolean usesColumn(TableDescriptor table, int ordinal) {
+  /** See {@link IndexBinder#isOutdatedByType}. */
+  boolean isOutdatedByType(TableDescriptor table, int ordinal, SqlType newType) {
     return remaining.stream()
-        .anyMatch(index -> IndexBinder.listUsedOrdinals(table, index).contains(ordinal));
+        .anyMatch(index -> IndexBinder.isOutdatedByType(table, index, ordinal, newType));
+  }
+
+  /** {@code index} is any partial index of the table. */
+  void rewritePredicate(IndexDescriptor index, UnaryOperator<String> rewrite) {
+    if (dropped.contains(index)) {
+      return;
+    }
+    String sql = rewrite.apply(Objects.requireNonNull(index.predicateSql()));
+    if (!sql.equals(index.predicateSql())) {
+      predicatesByIndexId.put(index.getIndexId(), sql);
+    }
   }
 
   /** As in PostgreSQL, CREATE TABLE omits an unnamed constraint that repeats a key. */

@@ -5,14 +5,18 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.LabelDependencies;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.CommentKeys;
+import dev.convoy.plan.catalog.EnumDescriptor;
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -76,6 +80,7 @@ public record ObjectWriter(StatementContext context) {
   }
 
   private void checkBody(RelationDescriptor object) {
+    new SchemaPreconditions(context).requireLabels(object);
     if (object instanceof FunctionDescriptor) {
       new SchemaPreconditions(context).prepareRead(object.dependencies());
     }
@@ -231,6 +236,9 @@ public record ObjectWriter(StatementContext context) {
           }
           case BoundStatement.Replace(RelationDescriptor object, String commandTag) -> {
             checkBody(object);
+            if (object instanceof EnumDescriptor changed) {
+              rejectOutdatedIndexes(changed);
+            }
             replaceObject(
                 object instanceof RelationDescriptor.Sequence sequence
                     ? new SequenceWriter(context).prepareReplacement(sequence)
@@ -241,6 +249,7 @@ public record ObjectWriter(StatementContext context) {
             new SchemaPreconditions(context)
                 .prepareRedefinition(
                     context.getCatalog().findRelation(alter.object().relationId()).orElseThrow());
+            new SchemaPreconditions(context).requireLabels(alter.object());
             alter.validations().forEach(this::validateRows);
             replaceObject(alter.object());
             yield "ALTER DOMAIN";
@@ -256,6 +265,26 @@ public record ObjectWriter(StatementContext context) {
             yield "REFRESH MATERIALIZED VIEW";
           }
         });
+  }
+
+  /** The lock on the enum keeps further such indexes from being created. */
+  private void rejectOutdatedIndexes(EnumDescriptor changed) {
+    EnumDescriptor previous =
+        (EnumDescriptor) context.getCatalog().findRelation(changed.relationId()).orElseThrow();
+    CatalogContents latest = context.transaction().readLatestSchema();
+    for (IndexState state : latest.getMap(CatalogMap.INDEXES).values()) {
+      IndexDescriptor index = state.descriptor();
+      if (latest
+          .findRelationOfTable(index.tableId())
+          .filter(table -> ObjectReferences.of(table).containsObject(previous))
+          .filter(table -> LabelDependencies.isOutdated(table, index, previous, changed))
+          .isPresent()) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot change the labels of type %s, because the predicate of index \"%s\" reads them; drop the index and create it again afterwards"
+                .formatted(previous.type(), index.storage().name()));
+      }
+    }
   }
 
   private void renameObject(BoundStatement.Rename rename) {

@@ -20,6 +20,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.ObjectKind;
+import dev.convoy.types.SqlType;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -42,10 +43,12 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
                 ? listNamedTarget()
                 : Stream.concat(
                     listTargets(bound),
-                    createLocks(
-                        context,
-                        listAttachmentTargets(bound).map(CatalogContents.Name::of),
-                        ACCESS_SHARE)),
+                    Stream.concat(
+                        createLocks(
+                            context,
+                            listAttachmentTargets(bound).map(CatalogContents.Name::of),
+                            ACCESS_SHARE),
+                        createPredicateLocks(bound))),
             createLocks(
                 context,
                 readNames.stream(),
@@ -159,6 +162,27 @@ public record RequiredLocks(StatementContext context, Statement.Bindable stateme
           findOwnerTable(sequence);
       default -> Stream.of();
     };
+  }
+
+  /**
+   * A new predicate may read the labels of an enum, for which ALTER TYPE checks the existing
+   * indexes.
+   */
+  private Stream<RelationLock> createPredicateLocks(BoundStatement bound) {
+    List<SqlType> types =
+        switch (bound) {
+          case BoundStatement.CreateIndex create
+              when create.index().getWrittenPredicate() != null ->
+              create.table().getColumnTypes();
+          case BoundStatement.AlterTable alter
+              when alter.uniqueIndexes().created().stream()
+                  .anyMatch(index -> index.getWrittenPredicate() != null) ->
+              alter.newTable().getColumnTypes();
+          default -> List.of();
+        };
+    return types.stream()
+        .flatMap(type -> Stream.ofNullable(type.getScalarType().enumType()))
+        .map(type -> new RelationLock(type.typeId(), LockMode.ROW_SHARE));
   }
 
   private Stream<RelationDescriptor.Sequence> listCalledSequences(TableDescriptor table) {

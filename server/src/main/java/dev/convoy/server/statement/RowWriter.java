@@ -174,9 +174,13 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   /** Inserts the rows of {@code query}, and returns their count. */
-  long insertQuery(TableDescriptor table, BoundQuery query, List<TableConstraint.Check> checks) {
+  long insertQuery(
+      TableDescriptor table,
+      BoundQuery query,
+      List<TableConstraint.Check> checks,
+      IntPredicate checksDomain) {
     WriteTarget target = WriteTarget.open(context, table);
-    target.setChecks(checks);
+    target.setChecks(checks, checksDomain);
     long rowCount = consumeRows(query, batch -> insertRows(target, batch));
     target.finish();
     return rowCount;

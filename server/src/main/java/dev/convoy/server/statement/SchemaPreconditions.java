@@ -7,6 +7,8 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DependencyGraph;
 import dev.convoy.plan.catalog.DomainDescriptor;
+import dev.convoy.plan.catalog.EnumDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -90,6 +92,15 @@ final class SchemaPreconditions {
   /** For a table whose rows are checked against the current constraints of its domains. */
   void requireDomains(TableDescriptor table) {
     table.columns().forEach(this::requireDomain);
+  }
+
+  /** For a new definition whose texts may name labels, which a concurrent rename would not find. */
+  void requireLabels(RelationDescriptor definition) {
+    requireDefinitions(
+        ObjectReferences.of(definition).names().stream()
+            .<RelationDescriptor>flatMap(name -> name.listObjects(catalog).stream())
+            .filter(EnumDescriptor.class::isInstance)
+            .toList());
   }
 
   private void requireDomain(ColumnDescriptor column) {

@@ -19,10 +19,8 @@ import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
-import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
@@ -33,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs the statements that change tables and views. */
 public record SchemaWriter(StatementContext context) {
@@ -48,6 +47,8 @@ public record SchemaWriter(StatementContext context) {
     SchemaPreconditions preconditions = new SchemaPreconditions(context);
     preconditions.requireSchema(table.schema());
     preconditions.requireDomains(table);
+    preconditions.requireLabels(
+        new RelationDescriptor.Table(0, table, List.of()).withConstraints(create.constraints()));
     TableDescriptor created = context.transaction().createTable(table);
     if (materialization != null) {
       preconditions.prepareRead(materialization.dependencies());
@@ -65,7 +66,7 @@ public record SchemaWriter(StatementContext context) {
     return new StatementResult.Command(
         rows == null
             ? commandTag
-            : "SELECT " + new RowWriter(context).insertQuery(created, rows, List.of()));
+            : "SELECT " + new RowWriter(context).insertQuery(created, rows, List.of(), _ -> true));
   }
 
   private void copyComments(long relationId, List<BoundStatement.CopiedComment> copies) {
@@ -90,6 +91,7 @@ public record SchemaWriter(StatementContext context) {
     LongFunction<RelationDescriptor> factory =
         relationId -> new RelationDescriptor.View(relationId, view, create.dependencies());
     preconditions.prepareRead(create.dependencies());
+    preconditions.requireLabels(factory.apply(0));
     RelationDescriptor replaced =
         context.getCatalog().findRelation(view.schema(), view.name()).orElse(null);
     if (create.orReplace() && replaced != null) {
@@ -127,7 +129,7 @@ public record SchemaWriter(StatementContext context) {
       StatementContext ownerContext = context.forOwner(view);
       ownerContext.activate();
       try {
-        var _ = new RowWriter(ownerContext).insertQuery(table, rows, List.of());
+        var _ = new RowWriter(ownerContext).insertQuery(table, rows, List.of(), _ -> true);
       } finally {
         context.activate();
       }
@@ -196,6 +198,9 @@ public record SchemaWriter(StatementContext context) {
     SchemaPreconditions preconditions = new SchemaPreconditions(context);
     preconditions.prepareChange(List.of(relation));
     preconditions.requireDomains(alter.newTable());
+    preconditions.requireLabels(
+        new RelationDescriptor.Table(0, alter.newTable(), List.of())
+            .withConstraints(alter.constraints()));
     if (changesColumn(alter, ColumnDescriptor::type)
         || !alter.newTable().primaryKey().equals(alter.oldTable().primaryKey())) {
       preconditions.prepareRedefinition(relation);
@@ -205,7 +210,13 @@ public record SchemaWriter(StatementContext context) {
   /** Call it once the dependents of {@code alter} are dropped. */
   void applyAlteration(BoundStatement.AlterTable alter) {
     Transaction transaction = context.transaction();
-    RelationDescriptor.Table relation = getRelation(alter.oldTable());
+    // Those drops may have removed defaults and policies of the table.
+    RelationDescriptor.Table relation =
+        transaction
+            .readLatestSchema()
+            .findRelationOfTable(alter.oldTable().tableId())
+            .orElseThrow(
+                () -> CatalogContents.createConcurrentChangeFailure(alter.oldTable().name()));
     if (changesColumn(alter, ColumnDescriptor::name)) {
       recordRemoval(alter.oldTable());
     }
@@ -236,8 +247,13 @@ public record SchemaWriter(StatementContext context) {
       // The snapshot still holds the old table.
       TableDescriptor table =
           transaction.rewriteTable(
-              alter.oldTable(), alter.newTable(), List.copyOf(alter.droppedOrdinals()));
-      createIndexes(table, ImmutableLists.concatenate(remainingIndexes, unique.created()));
+              relation.descriptor(), alter.newTable(), List.copyOf(alter.droppedOrdinals()));
+      createIndexes(
+          table,
+          Stream.concat(
+                  remainingIndexes.stream().map(unique::replacePredicate),
+                  unique.created().stream())
+              .toList());
       new SequenceWriter(context).applyChanges(table, alter.sequences());
       setConstraints(table, relation.constraints(), alter.constraints());
       var _ =
@@ -250,7 +266,8 @@ public record SchemaWriter(StatementContext context) {
                       .listConstraints(TableConstraint.Check.class)
                       .stream()
                       .filter(TableConstraint.Check::isValidated)
-                      .toList());
+                      .toList(),
+                  alter.computedOrdinals()::contains);
       context.residentTables().removeTable(alter.oldTable());
     }
   }
@@ -261,21 +278,17 @@ public record SchemaWriter(StatementContext context) {
     }
   }
 
-  /**
-   * The storage of an index has no column history, and so keeps its first types. For text, they
-   * have no effect.
-   */
   private static boolean readsWidenedColumn(
       BoundStatement.AlterTable alter, IndexDescriptor index) {
     TableDescriptor oldTable = alter.oldTable();
     return IndexBinder.listUsedOrdinals(oldTable, index).stream()
-        .map(oldTable::getStoredOrdinal)
         .anyMatch(
-            stored ->
-                !TypeCoercion.isString(oldTable.getStoredType(stored))
-                    && !oldTable
-                        .getStoredType(stored)
-                        .equals(alter.newTable().getStoredType(stored)));
+            ordinal ->
+                IndexBinder.isOutdatedByType(
+                    oldTable,
+                    index,
+                    ordinal,
+                    alter.newTable().getStoredType(oldTable.getStoredOrdinal(ordinal))));
   }
 
   private void setConstraints(

@@ -88,12 +88,16 @@ public record SequenceWriter(StatementContext context) {
     if (!sequence.options().canRewind(previous.options())) {
       return sequence;
     }
-    Sequence copy =
-        sequence.withOptions(
-            sequence.options().withRestartId(ThreadLocalRandom.current().nextLong()),
-            sequence.identity());
+    Sequence copy = replaceCounter(sequence);
     counters.setPosition(copy, position);
     return copy;
+  }
+
+  /** Returns {@code sequence} with a new counter, whose position the caller sets. */
+  static Sequence replaceCounter(Sequence sequence) {
+    return sequence.withOptions(
+        sequence.options().withRestartId(ThreadLocalRandom.current().nextLong()),
+        sequence.identity());
   }
 
   private void requireOwnerColumn(Sequence sequence, String ownerName) {

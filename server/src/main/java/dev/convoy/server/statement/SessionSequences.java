@@ -1,7 +1,9 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Sequences;
+import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
@@ -33,12 +35,16 @@ public final class SessionSequences implements SequenceFunctions {
   /** The sequences for which the statement may call nextval, by the argument. */
   private final Map<String, Sequence> usableSequences = new HashMap<>();
 
+  /** The results of {@link #forkCounter} by relation id, which the statement's catalog lacks. */
+  private final Map<Long, Sequence> forkedSequences = new HashMap<>();
+
   private @Nullable StatementContext statementContext;
   private long lastRelationId = -1;
 
   public synchronized void startStatement(StatementContext context) {
     statementContext = context;
     usableSequences.clear();
+    forkedSequences.clear();
   }
 
   /** Releases the catalog of the last statement. */
@@ -94,22 +100,50 @@ public final class SessionSequences implements SequenceFunctions {
     Sequence sequence = usableSequences.get(name);
     if (sequence == null) {
       getContext().settings().checkNotReadOnly();
-      sequence = lockSequence(getSequence(name, Privilege.USAGE, Privilege.UPDATE));
+      sequence = lockSequence(name, getSequence(name, Privilege.USAGE, Privilege.UPDATE));
       usableSequences.put(name, sequence);
     }
-    long value = getCounters().allocateValue(sequence);
+    long value =
+        getCounters()
+            .allocateValue(sequence, getContext().transaction().getLocks()::requireHeldLocks);
     lastRelationId = sequence.relationId();
     valuesByRelationId.put(lastRelationId, value);
     return value;
   }
 
-  private Sequence lockSequence(Sequence sequence) {
-    return SchemaNames.isUserSchema(sequence.schema())
-        ? getContext()
-            .transaction()
-            .getLocks()
-            .lockSequence(sequence, getContext().session().getCanceller()::checkCancellation)
-        : sequence;
+  /** Under REPEATABLE READ, this also makes the node see the earlier calls of setval. */
+  private Sequence lockSequence(String name, Sequence sequence) {
+    StatementContext context = getContext();
+    TableLocks locks = context.transaction().getLocks();
+    Sequence locked =
+        SchemaNames.isUserSchema(sequence.schema())
+            ? locks.lockSequence(sequence, context.session().getCanceller()::checkCancellation)
+            : sequence;
+    locks
+        .findSchemaVersions()
+        .ifPresent(
+            versions -> {
+              CatalogLookups lookups = new CatalogLookups(context);
+              var _ =
+                  context
+                      .getSearchPath()
+                      .findSchema(lookups.createCatalog(), QualifiedName.parse(name));
+              lookups.requireUnchanged(versions);
+            });
+    return forkedSequences.getOrDefault(locked.relationId(), locked);
+  }
+
+  /**
+   * After ALTER SEQUENCE, setval changes a counter of the transaction's own, which a rollback
+   * discards.
+   */
+  private Sequence forkCounter(Sequence sequence) {
+    Sequence forked = SequenceWriter.replaceCounter(sequence);
+    getContext().transaction().changeSchema(new SchemaChange.ReplaceObject(forked));
+    forkedSequences.put(forked.relationId(), forked);
+    usableSequences.replaceAll(
+        (_, usable) -> usable.relationId() == forked.relationId() ? forked : usable);
+    return forked;
   }
 
   private long getCurrentValue(long relationId, String description) {
@@ -124,7 +158,7 @@ public final class SessionSequences implements SequenceFunctions {
 
   private long setValue(String name, SequencePosition position) {
     getContext().settings().checkNotReadOnly();
-    Sequence sequence = lockSequence(getSequence(name, Privilege.UPDATE, Privilege.UPDATE));
+    Sequence sequence = lockSequence(name, getSequence(name, Privilege.UPDATE, Privilege.UPDATE));
     SequenceOptions options = sequence.options();
     if (!options.containsValue(position.lastValue())) {
       throw new SqlException(
@@ -133,7 +167,11 @@ public final class SessionSequences implements SequenceFunctions {
               .formatted(
                   position.lastValue(), sequence.name(), options.minValue(), options.maxValue()));
     }
-    getCounters().setPosition(sequence, position);
+    TableLocks locks = getContext().transaction().getLocks();
+    getCounters()
+        .setPosition(
+            locks.sharesCommittedCounter(sequence) ? forkCounter(sequence) : sequence, position);
+    locks.requireHeldLocks();
     if (position.isCalled()) {
       valuesByRelationId.put(sequence.relationId(), position.lastValue());
     }
@@ -141,7 +179,9 @@ public final class SessionSequences implements SequenceFunctions {
   }
 
   private SequencePosition readPosition(String name) {
-    return getCounters().readPosition(getSequence(name, Privilege.SELECT, Privilege.USAGE));
+    Sequence sequence = getSequence(name, Privilege.SELECT, Privilege.USAGE);
+    return getCounters()
+        .readPosition(forkedSequences.getOrDefault(sequence.relationId(), sequence));
   }
 
   /** Raises 42501 unless the role has one of the two privileges. */

@@ -7,6 +7,7 @@ import dev.convoy.server.settings.Setting;
 import dev.convoy.types.vector.Batch;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Receives one statement's changes of one table. The methods are those of {@link Transaction}. */
@@ -29,10 +30,16 @@ sealed class WriteTarget permits ResidentTarget {
 
   /** Call before the first change. */
   void setChecks(List<TableConstraint.Check> checks) {
+    setChecks(checks, _ -> true);
+  }
+
+  /** {@code checksDomain} selects the ordinals whose values are tested against their domains. */
+  void setChecks(List<TableConstraint.Check> checks, IntPredicate checksDomain) {
     enforcer = checks.isEmpty() ? null : new CheckEnforcer(context, table, checks);
     if (table.columns().stream().anyMatch(column -> column.domainId() != null)) {
       domainEnforcers =
           context.createBinder().bindDomainChecks(table, listSkippedDomainChecks()).stream()
+              .filter(check -> checksDomain.test(check.ordinal()))
               .map(check -> new DomainEnforcer(check, context.evaluation()))
               .toList();
     }

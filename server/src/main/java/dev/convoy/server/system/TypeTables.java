@@ -209,6 +209,8 @@ final class TypeTables {
         switch (type.kind()) {
           case VARCHAR -> "text";
           case ENUM -> "enum";
+          // Release 0.3.0 accepted such a key, which compares as text.
+          case JSON -> "text";
           case ARRAY -> "array";
           case VECTOR -> type.equals(SqlType.OIDVECTOR) ? "oidvector" : "array";
           default -> PostgresTypes.getName(type.isOid() ? OID : type);

@@ -1,0 +1,47 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.SqlParser;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.TypeCoercion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a stored default, check or index predicate over a change of column types. As in
+ * PostgreSQL, its literals keep their types and its calls their functions. Only the literals beside
+ * a former text column are read as values of the new type.
+ */
+record TypeChangeRewriter(BindingContext context) {
+  /** Returns the default of {@code oldColumn} as a text that a statement could have written. */
+  @Nullable String rewriteDefault(ColumnDescriptor oldColumn, SqlType newType) {
+    if (oldColumn.defaultSql() == null) {
+      return null;
+    }
+    String sql = TextNormalizer.qualifyBuiltInCalls(context.catalog, oldColumn.defaultSql());
+    return TypeCoercion.isWidening(oldColumn.type(), newType)
+        ? sql
+        : context.textNormalizer.addLiteralCasts(
+            sql, () -> TargetTable.bindDefault(context, oldColumn.withDefault(sql)));
+  }
+
+  /** Returns the text to store for the condition {@code storedSql} of {@code oldTable}. */
+  String rewriteCondition(String storedSql, TableDescriptor oldTable, TableDescriptor newTable) {
+    if (SqlParser.listColumnNames(storedSql).stream()
+        .allMatch(
+            name -> TypeCoercion.isWidening(getType(oldTable, name), getType(newTable, name)))) {
+      return storedSql;
+    }
+    String sql = TextNormalizer.qualifyBuiltInCalls(context.catalog, storedSql);
+    String typed = context.textNormalizer.addLiteralCasts(sql, () -> bindCondition(oldTable, sql));
+    return context.textNormalizer.makeAbsolute(typed, () -> bindCondition(newTable, typed));
+  }
+
+  private SqlType getType(TableDescriptor table, String columnName) {
+    return table.columns().get(new TargetTable(context, table).getOrdinal(columnName)).type();
+  }
+
+  private void bindCondition(TableDescriptor table, String sql) {
+    var _ = new RowExpressions(context, table).bindCheck(SqlParser.parseExpression(sql));
+  }
+}
