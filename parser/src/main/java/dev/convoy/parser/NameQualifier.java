@@ -156,7 +156,7 @@ public final class NameQualifier {
     }
   }
 
-  private static ParserRuleContext parseTree(String sql) {
+  static ParserRuleContext parseTree(String sql) {
     try {
       return SqlParser.parseExpressionTree(sql);
     } catch (SqlException _) {

@@ -265,7 +265,7 @@ public final class SqlParser {
         .expression();
   }
 
-  private static Interval getRange(ParserRuleContext node) {
+  static Interval getRange(ParserRuleContext node) {
     return Interval.of(node.getStart().getStartIndex(), node.getStop().getStopIndex());
   }
 

@@ -1,5 +1,9 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.types.function.CoercionContext;
+import java.util.Collections;
+import dev.convoy.plan.expression.Expressions;
+import org.jspecify.annotations.Nullable;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
@@ -251,14 +255,38 @@ public final class Binder {
         .getTypeOrFunction(kind, name);
   }
 
-  /** Resolves a parameter type of PREPARE. A domain stands for its base type. */
-  public SqlType resolveParameterType(TypeName name) {
-    return TypeCoercion.removeModifiers(
-        new UserTypes(createContext(Parameters.createValues(List.of()))).resolveType(name).type());
+  /**
+   * Returns {@code value} in the precision of the domain of {@code declaration}. Raises the error of an
+   * assignment to that domain.
+   */
+  public Constant convertToDomain(Constant value, ColumnDescriptor declaration) {
+    BindingContext context = createContext(Parameters.createValues(List.of()));
+    Expression assigned = context.coerce(value, refreshType(declaration.type()), CoercionContext.ASSIGNMENT);
+    Object converted = ConstantEvaluator.evaluate(assigned, evaluation);
+    DomainDescriptor domain = DomainDescriptor.findDomain(catalog, declaration).orElse(null);
+    if (domain != null) {
+      Column column = context.ids.createColumn("value", domain.value().type());
+      Expression test = new UserTypes(context).addChecks(column, domain);
+      List<? extends @Nullable Object> elements =
+          !domain.isElementOf(declaration)
+              ? Collections.singletonList(converted)
+              : converted instanceof List<?> array ? array : List.of();
+      for (Object element : elements) {
+        var _ =
+            ConstantEvaluator.evaluate(
+                Expressions.substitute(test, Map.of(column, new Constant(column.type(), element))), evaluation);
+      }
+    }
+    return new Constant(value.type(), ConstantEvaluator.evaluate(context.coerce(assigned, value.type()), evaluation));
+  }
+
+  /** Resolves a parameter type of PREPARE. */
+  public ColumnDescriptor resolveParameterType(TypeName name) {
+    return new UserTypes(createContext(Parameters.createValues(List.of()))).resolveType(name);
   }
 
   /** As above, for a Parse message. */
-  public SqlType resolveParameterType(int oid) {
+  public ColumnDescriptor resolveParameterType(int oid) {
     return catalog.listMembers(ObjectKind.NO_SCHEMA).stream()
         .flatMap(schema -> catalog.listMembers(schema.name()).stream())
         .filter(
@@ -268,8 +296,7 @@ public final class Binder {
         .findFirst()
         .map(
             type ->
-                TypeCoercion.removeModifiers(UserTypes.describeType(type, (oid & 1) == 1).type()))
-        .orElseGet(() -> PostgresTypes.getType(oid));
+                UserTypes.describeType(type, (oid & 1) == 1)).orElseGet(() -> new ColumnDescriptor("", PostgresTypes.getType(oid), true, null));
   }
 
   /** Returns {@code type} with the current labels if it is an enum, or an array of one. */

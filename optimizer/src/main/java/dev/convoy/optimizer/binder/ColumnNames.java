@@ -1,5 +1,9 @@
 package dev.convoy.optimizer.binder;
 
+import java.util.ArrayList;
+import dev.convoy.parser.NameQualifier;
+import dev.convoy.parser.StoredTexts;
+import dev.convoy.types.function.StringFunctions;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
@@ -57,5 +61,27 @@ final class ColumnNames {
 
   static String getName(SelectItem item) {
     return item.alias() != null ? item.alias() : deriveName(item.term());
+  }
+
+
+  /**
+   * Returns {@code target} with an alias on each item whose name differs between the texts {@code
+   * original} and {@code edited}. The alias is the original name, and {@code target} is either text.
+   */
+  static String keepNames(String original, String edited, String target) {
+    if (original.equals(edited)) {
+      return target;
+    }
+    List<StoredTexts.UnnamedItem> originalItems = StoredTexts.listUnnamedItems(original);
+    List<StoredTexts.UnnamedItem> editedItems = StoredTexts.listUnnamedItems(edited);
+    List<NameQualifier.Edit> aliases = new ArrayList<>();
+    for (int index = 0; index < originalItems.size(); index++) {
+      String name = deriveName(originalItems.get(index).term());
+      if (!name.equals(deriveName(editedItems.get(index).term()))) {
+        int end = (target.equals(original) ? originalItems : editedItems).get(index).end();
+        aliases.add(new NameQualifier.Edit(end, end, " AS " + StringFunctions.quoteIdentifier(name) + " "));
+      }
+    }
+    return TextNormalizer.applyEdits(target, aliases);
   }
 }

@@ -118,10 +118,14 @@ final class FromBinder {
 
   private Source bindNamedRelation(FromItem.Table table) {
     QualifiedName name = table.name();
-    Source source = createSource(bindTable(name), name.name(), table.alias());
+    Relation relation = bindTable(name);
+    Source source = createSource(relation, name.name(), table.alias());
     if (findCommonTable(name) != null) {
       return source;
     }
+    scope.block().currentNames.put(
+        source.namespace().fields(),
+        context.findStoredNames().flatMap(names -> names.findCurrentNames(name)).orElse(relation.names()));
     if (context.isSystemRelation(name)) {
       context.systemFields.addAll(source.namespace().fields());
     }

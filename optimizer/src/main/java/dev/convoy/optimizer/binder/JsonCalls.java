@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -141,12 +142,14 @@ final class JsonCalls {
     Term row = CompositeValues.resolveWholeRow(scope, term);
     List<Expression> arguments = new ArrayList<>(List.of(breaksLines));
     for (Term item : row instanceof Term.Row(List<Term> fields) ? fields : List.of(row)) {
-      if (item instanceof Term.Star star) {
+      if (row instanceof Term.Star star) {
+        Streams.forEachPair(
+            scope.resolveRowNames(star.qualifier()).stream(),
+            scope.resolveRowValues(star.qualifier()).stream(),
+            (name, value) -> addField(name, formatObjectNames(value), arguments));
+      } else if (item instanceof Term.Star star) {
         for (Namespace.Field field : scope.resolveTable(star.qualifier())) {
-          addField(
-              row instanceof Term.Star ? field.name() : null,
-              formatObjectNames(field.column()),
-              arguments);
+          addField(null, formatObjectNames(field.column()), arguments);
         }
       } else {
         addField(null, bindConvertible(item), arguments);

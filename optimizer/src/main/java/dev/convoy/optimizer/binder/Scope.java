@@ -121,10 +121,23 @@ record Scope(
     for (Scope scope = this; scope != null; scope = scope.parent) {
       for (Column column : scope.block.addedColumns.getOrDefault(fields, List.of())) {
         context.recordReference(column, scope.block);
-        values.add(column);
+ context.usedColumns.add(column);
+ values.add(column);
       }
     }
     return values;
+  }
+
+  /** Returns the names of {@link #resolveRowValues}. Those of a table or view ignore column aliases. */
+  List<String> resolveRowNames(List<String> qualifier) {
+    List<Namespace.Field> fields = getFields(qualifier);
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      List<String> names = scope.block.currentNames.get(fields);
+      if (names != null) {
+        return names;
+      }
+    }
+    return fields.stream().map(Namespace.Field::name).toList();
   }
 
   private List<Namespace.Field> getFields(List<String> qualifier) {

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.StoredTexts;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
@@ -60,9 +61,7 @@ record SequenceCalls(BindingContext context) {
 
   /** Returns the default {@code sql} with the spelling of {@link SequenceReferences}. */
   String normalizeDefault(String sql) {
-    return SqlParser.replaceCalls(
-        sql,
-        "nextval",
+    return SqlParser.replaceCalls(qualifyArguments(sql), "nextval",
         callSql ->
             SqlParser.parseExpression(callSql) instanceof Term.FunctionCall call
                     && isSequenceCall(call)
@@ -70,6 +69,17 @@ record SequenceCalls(BindingContext context) {
                     .map(this::formatSharedCall)
                     .orElse(callSql)
                 : callSql);
+  }
+
+  /** Makes the calls of currval and setval in {@code sql} independent of the search path. */
+  private String qualifyArguments(String sql) {
+    return StoredTexts.replaceFirstArguments(
+        sql,
+        call ->
+            !call.name().equals("nextval") && isSequenceCall(call)
+                ? findLiteral(call.arguments().getFirst())
+                    .map(text -> SequenceReferences.formatLiteral(formatName(resolveName(text))) + "::regclass")
+                : Optional.empty());
   }
 
   private String formatSharedCall(String text) {

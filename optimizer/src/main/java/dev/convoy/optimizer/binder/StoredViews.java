@@ -114,7 +114,7 @@ public final class StoredViews {
   }
 
   /**
-   * Returns the valid views of {@code relation} that could not be bound if it had the definition
+   * Returns the valid views and functions of {@code relation} that could not be bound if it had the definition
    * {@code draft}.
    */
   List<RelationDescriptor> listInvalidatedViews(
@@ -122,16 +122,21 @@ public final class StoredViews {
     StoredViews changed = new StoredViews(new DraftCatalog(catalog, draft), functions);
     return new DependencyGraph(catalog)
         .findRelations(catalog.listDependentIds(relation.relationId())).stream()
-            .filter(
-                dependent ->
-                    dependent
-                        .findQuery()
-                        .filter(
-                            view ->
-                                findColumnTypes(view).isPresent()
-                                    && changed.findColumnTypes(view).isEmpty())
-                        .isPresent())
-            .toList();
+            .filter(dependent -> isValid(dependent) && !changed.isValid(dependent))
+.toList();
+  }
+
+  private boolean isValid(RelationDescriptor dependent) {
+    if (dependent instanceof FunctionDescriptor function) {
+      BindingContext context = createContext(catalog);
+      return tryBinding(
+              () -> {
+                new FunctionInliner(Scope.createRoot(context)).checkBody(FunctionInvocation.createWithColumns(context, function));
+                return function;
+              })
+          .isPresent();
+    }
+    return dependent.findQuery().flatMap(this::findColumnTypes).isPresent();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.StoredTexts;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.convoy.parser.NameQualifier;
@@ -99,7 +100,8 @@ final class TextNormalizer {
     replacements.clear();
     literalTypes.clear();
     repetitions.clear();
-    return applyEdits(sql, edits);
+ String edited = applyEdits(sql, edits);
+ return StoredTexts.removeAmbiguousQuotes(ColumnNames.keepNames(sql, edited, edited));
   }
 
   /**
@@ -137,7 +139,7 @@ final class TextNormalizer {
     return NameQualifier.qualifyBuiltInCalls(sql, name -> !catalog.listFunctions(name).isEmpty());
   }
 
-  private static String applyEdits(String sql, List<NameQualifier.Edit> edits) {
+  static String applyEdits(String sql, List<NameQualifier.Edit> edits) {
     StringBuilder text = new StringBuilder(sql);
     edits.stream()
         .sorted(

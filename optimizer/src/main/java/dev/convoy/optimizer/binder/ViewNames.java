@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.catalog.RelationDescriptor;
+import java.util.stream.Stream;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationReference;
@@ -77,6 +79,22 @@ record ViewNames(Catalog catalog, ViewDescriptor view) {
             reference.columnNames(), Collections.nCopies(addedValues.size(), ADDED_COLUMN_NAME)),
         ImmutableLists.concatenate(values, addedValues),
         bound.order());
+  }
+
+  /** Returns the current name of each column of {@link #restoreColumns}; an empty one if it is dropped. */
+  Optional<List<String>> findCurrentNames(QualifiedName name) {
+    return findReference(name)
+        .map(
+            reference -> {
+              RelationDescriptor relation = catalog.findRelation(reference.relationId()).orElseThrow();
+              List<Integer> currentIds = relation.columnIds();
+              List<String> currentNames = relation.columnNames();
+              return Stream.concat(reference.columnIds().stream(), currentIds.stream())
+                  .distinct()
+                  .map(columnId -> Collections.binarySearch(currentIds, columnId))
+                  .map(ordinal -> ordinal < 0 ? "" : currentNames.get(ordinal))
+                  .toList();
+            });
   }
 
   private Optional<String> findSchema(QualifiedName name, Predicate<String> hasName) {

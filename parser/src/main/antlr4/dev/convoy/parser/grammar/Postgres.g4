@@ -180,7 +180,7 @@ functionOption
     | (NOT | SECURITY)? (IDENTIFIER | ROWS) NUMBER?
     ;
 
-policyClauses: (TO roleNames)? (USING OPEN visible=expression CLOSE_PAREN)? (WITH CHECK OPEN writable=expression CLOSE_PAREN)?;
+policyClauses: (TO roleNames)? (USING open visible=expression CLOSE_PAREN)? (WITH CHECK open writable=expression CLOSE_PAREN)?;
 immediate: NOT DEFERRABLE | INITIALLY IMMEDIATE;
 columnDefinition: identifier typeName columnConstraint*;
 

@@ -1,5 +1,7 @@
 package dev.convoy.plan.catalog;
 
+import java.util.Map;
+import java.util.regex.Matcher;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.format.ObjectKeys;
 import java.util.List;
@@ -21,6 +23,8 @@ public final class SequenceReferences {
       Pattern.compile(
           "nextval\\('\"((?:[^\"]|\"\")++)\"\\.\"((?:[^\"]|\"\")++)\"'::regclass\\)|'[^']*+'");
 
+  private static final Pattern LITERAL = Pattern.compile("(?:'[^']*+')++(?:::regclass)?");
+
   private SequenceReferences() {}
 
   public static String formatLiteral(String name) {
@@ -33,6 +37,20 @@ public final class SequenceReferences {
 
   public static String formatCall(RelationDescriptor sequence) {
     return formatCall(ObjectKeys.formatName(sequence.schema(), sequence.name()));
+  }
+
+  /** Returns the first argument of currval and setval, as a stored default spells it. */
+  public static String formatArgument(RelationDescriptor sequence) {
+    return formatLiteral(ObjectKeys.formatName(sequence.schema(), sequence.name())) + "::regclass";
+  }
+
+  /** Replaces each result of {@link #formatArgument} that is a key of {@code replacements}. */
+  public static ColumnDescriptor replaceArguments(ColumnDescriptor column, Map<String, String> replacements) {
+    return column.defaultSql() == null
+        ? column
+        : column.withDefault(
+            LITERAL.matcher(column.defaultSql())
+                .replaceAll(literal -> Matcher.quoteReplacement(replacements.getOrDefault(literal.group(), literal.group()))));
   }
 
   public static boolean usesSequence(ColumnDescriptor column, RelationDescriptor sequence) {

@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.server.session.DeclaredParameters;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.Session;
@@ -17,11 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the parameter types of a Parse message and the parameter values of a Bind message. */
 record ParameterDecoder(Session session, MessageDecoder decoder) {
-  static List<SqlType> readTypes(Message message, Session session) {
-    return Stream.generate(message::readInt)
+  static DeclaredParameters readTypes(Message message, Session session) {
+    return new DeclaredParameters(Stream.generate(message::readInt)
         .limit(message.readUnsignedShort())
-        .map(session::resolveType)
-        .toList();
+        .map(session::resolveType).toList());
   }
 
   /**
@@ -54,12 +54,13 @@ record ParameterDecoder(Session session, MessageDecoder decoder) {
       }
       SqlType type = session.refreshType(query.getParameterType(parameters.size()));
       try {
-        parameters.add(
-            decoder.decodeValue(
+        Constant value = decoder.decodeValue(
                 message,
                 type,
                 () ->
-                    decodeValue(type, length == -1 ? null : message.readBytes(length), isBinary)));
+                    decodeValue(type, length == -1 ? null : message.readBytes(length), isBinary));
+        parameters.add(
+            query.findDomainDeclaration(parameters.size()).map(declaration -> session.convertToDomain(value, declaration)).orElse(value));
       } catch (SqlException failure) {
         failureListener.accept(failure);
         throw failure;

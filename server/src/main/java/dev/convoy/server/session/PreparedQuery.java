@@ -1,5 +1,7 @@
 package dev.convoy.server.session;
 
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.optimizer.binder.StatementDescription;
@@ -26,7 +28,8 @@ public final class PreparedQuery {
 
   private final int parameterCount;
   private final boolean hasRepeatedParameter;
-  private List<SqlType> parameterTypes;
+  private DeclaredParameters declaredParameters = new DeclaredParameters(List.of());
+ private List<SqlType> parameterTypes;
   private @Nullable ResultColumns describedColumns;
   private @Nullable EvaluationContext definitionContext;
   private @Nullable ParsedStatement withAbsoluteLiterals;
@@ -44,6 +47,16 @@ public final class PreparedQuery {
 
     parameterCount =
         Math.max(parameterTypes.size(), parsed == null ? 0 : parsed.getParameterCount());
+  }
+
+  public PreparedQuery(@Nullable ParsedStatement parsed, DeclaredParameters declaredParameters) {
+    this(parsed, declaredParameters.listTypes());
+    this.declaredParameters = declaredParameters;
+  }
+
+  /** Returns the declaration of the parameter at {@code index} if it names a domain. */
+  public Optional<ColumnDescriptor> findDomainDeclaration(int index) {
+    return declaredParameters.findDomainDeclaration(index);
   }
 
   public int getParameterCount() {

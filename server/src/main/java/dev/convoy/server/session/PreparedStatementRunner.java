@@ -21,9 +21,7 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
     PreparedQuery query =
         new PreparedQuery(
             parsed.withStatement(prepare.statement()),
-            session.withBinder(
-                binder ->
-                    prepare.parameterTypes().stream().map(binder::resolveParameterType).toList()));
+            new DeclaredParameters(session.withBinder(binder -> prepare.parameterTypes().stream().map(binder::resolveParameterType).toList())));
     query.setDefinitionContext(session.getFormatContext());
     var _ = session.analyzeQuery(query);
     objects.addPreparedQuery(prepare.name(), query);
@@ -74,7 +72,8 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
   }
 
   List<Constant> evaluateArguments(Statement.Execute execute) {
-    List<SqlType> types = objects.getPreparedQuery(execute.name()).getParameterTypes();
+    PreparedQuery query = objects.getPreparedQuery(execute.name());
+ List<SqlType> types = query.getParameterTypes();
     if (types.size() != execute.arguments().size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
@@ -85,9 +84,10 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
         binder ->
             IntStream.range(0, types.size())
                 .mapToObj(
-                    index ->
-                        binder.evaluateArgument(
-                            execute.arguments().get(index), binder.refreshType(types.get(index))))
+                    index -> {
+                      Constant value = binder.evaluateArgument(execute.arguments().get(index), binder.refreshType(types.get(index)));
+                      return query.findDomainDeclaration(index).map(declaration -> binder.convertToDomain(value, declaration)).orElse(value);
+                    })
                 .toList());
   }
 

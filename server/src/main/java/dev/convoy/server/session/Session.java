@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import static dev.convoy.server.statement.StatementResult.runCommand;
 import static java.util.Objects.requireNonNull;
 
@@ -560,10 +561,15 @@ public final class Session implements AutoCloseable {
   }
 
   /** Returns the type of a parameter that a Parse message declares. */
-  public SqlType resolveType(int oid) {
+  public ColumnDescriptor resolveType(int oid) {
     return oid < ObjectDirectory.FIRST_USER_OID
-        ? PostgresTypes.getType(oid)
+        ? new ColumnDescriptor("", PostgresTypes.getType(oid), true, null)
         : withBinder(binder -> binder.resolveParameterType(oid));
+  }
+
+  /** See {@link Binder#convertToDomain}. */
+  public Constant convertToDomain(Constant value, ColumnDescriptor declaration) {
+    return withBinder(binder -> binder.convertToDomain(value, declaration));
   }
 
   /** See {@link Binder#refreshType}. */

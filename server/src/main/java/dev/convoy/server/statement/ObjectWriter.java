@@ -295,6 +295,7 @@ public record ObjectWriter(StatementContext context) {
     }
     recordRemoval(object);
     new SchemaPreconditions(context).requireSchema(rename.newSchema());
+    new DependentRewriter(context).prepareRename(rename);
     context
         .transaction()
         .changeSchema(
@@ -302,6 +303,7 @@ public record ObjectWriter(StatementContext context) {
                 object.relationId(),
                 CatalogContents.Name.of(object),
                 new CatalogContents.Name(rename.newSchema(), rename.newName())));
+ new DependentRewriter(context).followSequences(object);
   }
 
   private void renameIndex(BoundStatement.RenameIndex rename) {
