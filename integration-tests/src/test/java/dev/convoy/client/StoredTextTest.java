@@ -1,21 +1,25 @@
 package dev.convoy.client;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
-import dev.convoy.testing.SqlClient;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.convoy.testing.TestCluster;
-import org.postgresql.util.PGobject;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Stored texts keep their references across renames, and parameters are checked against their domains. */
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGobject;
+
+/**
+ * Stored texts keep their references across renames, and parameters are checked against their
+ * domains.
+ */
 @Timeout(120)
 final class StoredTextTest {
   private SqlClient client;
@@ -23,7 +27,8 @@ final class StoredTextTest {
   @BeforeEach
   void createSchema() throws SQLException {
     client = new SqlClient(TestCluster.getShared().connect(1));
-    client.execute("""
+    client.execute(
+        """
         CREATE SCHEMA texts; SET search_path = texts; CREATE TYPE status AS ENUM ('open');
         CREATE TABLE lanes (id integer PRIMARY KEY, cost integer); INSERT INTO lanes VALUES (1, 10), (2, 20)""");
   }
@@ -35,7 +40,11 @@ final class StoredTextTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       SELECT cost(cost)::text FROM lanes ORDER BY cost LIMIT 1 | 80
       SELECT cost::text FROM (SELECT(cost(1))) q | 99
       SELECT cost.cost::text FROM cost(2) | 98
@@ -44,14 +53,17 @@ final class StoredTextTest {
       SELECT /* a /* b */ it's */ 'open'::status::text | booked
       """)
   void keepsTheNamesThatCallsAndCastsImply(String query, String expected) throws SQLException {
-    client.execute("CREATE FUNCTION cost(amount integer) RETURNS integer RETURN (SELECT 100 - amount FROM (SELECT cost.amount) q)");
+    client.execute(
+        "CREATE FUNCTION cost(amount integer) RETURNS integer RETURN (SELECT 100 - amount FROM (SELECT cost.amount) q)");
     client.execute("CREATE VIEW answer AS " + query);
     client.execute("CREATE MATERIALIZED VIEW stored_answer AS " + query);
     client.execute("CREATE FUNCTION get_answer() RETURNS text RETURN (" + query + ")");
-    client.execute("ALTER FUNCTION cost RENAME TO net_cost; ALTER TYPE status RENAME TO phase; ALTER TYPE phase RENAME VALUE 'open' TO 'booked'");
+    client.execute(
+        "ALTER FUNCTION cost RENAME TO net_cost; ALTER TYPE status RENAME TO phase; ALTER TYPE phase RENAME VALUE 'open' TO 'booked'");
     client.execute("REFRESH MATERIALIZED VIEW stored_answer");
     String printed = client.queryValue("SELECT pg_get_viewdef('answer'::regclass)");
-    for (String check : List.of("TABLE answer", "TABLE stored_answer", "SELECT get_answer()", printed)) {
+    for (String check :
+        List.of("TABLE answer", "TABLE stored_answer", "SELECT get_answer()", printed)) {
       assertThat(client.queryValue(check)).as(check).isEqualTo(expected);
     }
   }
@@ -59,7 +71,8 @@ final class StoredTextTest {
   @ParameterizedTest
   @ValueSource(strings = {"id IN (SELECT id FROM id())", "(SELECT lanes.id = max(id) FROM id())"})
   void keepsTheRowsOfAPolicy(String condition) throws SQLException {
-    client.execute("""
+    client.execute(
+        """
         CREATE ROLE text_reader; GRANT USAGE ON SCHEMA texts TO text_reader; GRANT SELECT ON lanes TO text_reader;
         CREATE FUNCTION id() RETURNS SETOF integer RETURN 1; ALTER TABLE lanes ENABLE ROW LEVEL SECURITY""");
     client.execute("CREATE POLICY own_rows ON lanes USING (" + condition + ")");
@@ -69,24 +82,44 @@ final class StoredTextTest {
 
   @Test
   void convertsTheCurrentColumnsOfAWholeRow() throws SQLException {
-    client.execute("CREATE VIEW documents AS SELECT to_jsonb(l) FROM lanes l (lane_id) WHERE lane_id = 1");
-    client.execute("ALTER TABLE lanes RENAME cost TO rate; ALTER TABLE lanes ADD miles integer DEFAULT 3");
-    assertThat(client.queryValue("TABLE documents")).isEqualTo("{\"id\": 1, \"rate\": 10, \"miles\": 3}");
+    client.execute(
+        "CREATE VIEW documents AS SELECT to_jsonb(l) FROM lanes l (lane_id) WHERE lane_id = 1");
+    client.execute(
+        "ALTER TABLE lanes RENAME cost TO rate; ALTER TABLE lanes ADD miles integer DEFAULT 3");
+    assertThat(client.queryValue("TABLE documents"))
+        .isEqualTo("{\"id\": 1, \"rate\": 10, \"miles\": 3}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"l::text", "to_jsonb(l)"})
+  void requiresThePrivilegeOnAnAddedColumnOfAWholeRow(String value) throws SQLException {
+    client.execute(
+        "CREATE ROLE text_reader; GRANT ALL ON SCHEMA texts TO text_reader; GRANT SELECT (id, cost) ON lanes TO text_reader");
+    client.execute(
+        "SET ROLE text_reader; CREATE VIEW whole_rows AS SELECT "
+            + value
+            + " FROM lanes l; TABLE whole_rows; RESET ROLE");
+    client.execute("ALTER TABLE lanes ADD margin integer; SET ROLE text_reader");
+    client.assertFails("42501", "TABLE whole_rows");
   }
 
   @Test
   void keepsTheSequencesOfADefault() throws SQLException {
-    client.execute("""
+    client.execute(
+        """
         CREATE SEQUENCE numbers;
         CREATE TABLE parcels (code text DEFAULT E'\\'' || nextval('numbers'), root_id bigint DEFAULT currval('numbers'))""");
     client.assertFails("2BP01", "DROP SEQUENCE numbers");
-    client.execute("ALTER SEQUENCE numbers RENAME TO tickets; CREATE SEQUENCE numbers START 100; SELECT nextval('numbers')");
-    assertThat(client.queryRows("INSERT INTO parcels DEFAULT VALUES RETURNING *")).containsExactly("'1|1");
+    client.execute(
+        "ALTER SEQUENCE numbers RENAME TO tickets; CREATE SEQUENCE numbers START 100; SELECT nextval('numbers')");
+    assertThat(client.queryRows("INSERT INTO parcels DEFAULT VALUES RETURNING *"))
+        .containsExactly("'1|1");
   }
 
   @Test
   void keepsTheKeyByWhichAFunctionGroups() throws SQLException {
-    client.execute("CREATE FUNCTION get_cost(lane integer) RETURNS integer RETURN (SELECT cost FROM lanes WHERE id = lane GROUP BY id)");
+    client.execute(
+        "CREATE FUNCTION get_cost(lane integer) RETURNS integer RETURN (SELECT cost FROM lanes WHERE id = lane GROUP BY id)");
     client.assertFails("2BP01", "ALTER TABLE lanes DROP CONSTRAINT lanes_pkey");
   }
 

@@ -1,9 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.function.CoercionContext;
-import java.util.Collections;
-import dev.convoy.plan.expression.Expressions;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
@@ -23,6 +19,7 @@ import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
@@ -32,14 +29,17 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds statements against one catalog snapshot. */
 public final class Binder {
@@ -256,12 +256,13 @@ public final class Binder {
   }
 
   /**
-   * Returns {@code value} in the precision of the domain of {@code declaration}. Raises the error of an
-   * assignment to that domain.
+   * Returns {@code value} in the precision of the domain of {@code declaration}. Raises the error
+   * of an assignment to that domain.
    */
   public Constant convertToDomain(Constant value, ColumnDescriptor declaration) {
     BindingContext context = createContext(Parameters.createValues(List.of()));
-    Expression assigned = context.coerce(value, refreshType(declaration.type()), CoercionContext.ASSIGNMENT);
+    Expression assigned =
+        context.coerce(value, refreshType(declaration.type()), CoercionContext.ASSIGNMENT);
     Object converted = ConstantEvaluator.evaluate(assigned, evaluation);
     DomainDescriptor domain = DomainDescriptor.findDomain(catalog, declaration).orElse(null);
     if (domain != null) {
@@ -274,10 +275,13 @@ public final class Binder {
       for (Object element : elements) {
         var _ =
             ConstantEvaluator.evaluate(
-                Expressions.substitute(test, Map.of(column, new Constant(column.type(), element))), evaluation);
+                Expressions.substitute(test, Map.of(column, new Constant(column.type(), element))),
+                evaluation);
       }
     }
-    return new Constant(value.type(), ConstantEvaluator.evaluate(context.coerce(assigned, value.type()), evaluation));
+    return new Constant(
+        value.type(),
+        ConstantEvaluator.evaluate(context.coerce(assigned, value.type()), evaluation));
   }
 
   /** Resolves a parameter type of PREPARE. */
@@ -294,9 +298,8 @@ public final class Binder {
                 (object instanceof EnumDescriptor || object instanceof DomainDescriptor)
                     && PostgresTypes.getUserOid(object.relationId()) == (oid & ~1))
         .findFirst()
-        .map(
-            type ->
-                UserTypes.describeType(type, (oid & 1) == 1)).orElseGet(() -> new ColumnDescriptor("", PostgresTypes.getType(oid), true, null));
+        .map(type -> UserTypes.describeType(type, (oid & 1) == 1))
+        .orElseGet(() -> new ColumnDescriptor("", PostgresTypes.getType(oid), true, null));
   }
 
   /** Returns {@code type} with the current labels if it is an enum, or an array of one. */

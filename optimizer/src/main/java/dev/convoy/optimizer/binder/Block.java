@@ -31,7 +31,10 @@ final class Block {
    */
   final IdentityHashMap<List<Namespace.Field>, List<Column>> addedColumns = new IdentityHashMap<>();
 
-  /** For the fields of each table or view, the names that they and the added columns have in the catalog. */
+  /**
+   * For the fields of each table or view, the names that they and the added columns have in the
+   * catalog.
+   */
   final IdentityHashMap<List<Namespace.Field>, List<String>> currentNames = new IdentityHashMap<>();
 
   Clause clause = Clause.FROM;

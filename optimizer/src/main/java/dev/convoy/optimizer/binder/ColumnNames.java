@@ -1,12 +1,12 @@
 package dev.convoy.optimizer.binder;
 
-import java.util.ArrayList;
 import dev.convoy.parser.NameQualifier;
 import dev.convoy.parser.StoredTexts;
-import dev.convoy.types.function.StringFunctions;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.types.function.StringFunctions;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +63,10 @@ final class ColumnNames {
     return item.alias() != null ? item.alias() : deriveName(item.term());
   }
 
-
   /**
    * Returns {@code target} with an alias on each item whose name differs between the texts {@code
-   * original} and {@code edited}. The alias is the original name, and {@code target} is either text.
+   * original} and {@code edited}. The alias is the original name, and {@code target} is either
+   * text.
    */
   static String keepNames(String original, String edited, String target) {
     if (original.equals(edited)) {
@@ -79,7 +79,8 @@ final class ColumnNames {
       String name = deriveName(originalItems.get(index).term());
       if (!name.equals(deriveName(editedItems.get(index).term()))) {
         int end = (target.equals(original) ? originalItems : editedItems).get(index).end();
-        aliases.add(new NameQualifier.Edit(end, end, " AS " + StringFunctions.quoteIdentifier(name) + " "));
+        aliases.add(
+            new NameQualifier.Edit(end, end, " AS " + StringFunctions.quoteIdentifier(name) + " "));
       }
     }
     return TextNormalizer.applyEdits(target, aliases);

@@ -49,6 +49,15 @@ final class ColumnReads {
     }
   }
 
+  /** Reports a read of {@code column}, on which the definition that reads it does not depend. */
+  void reportRead(Column column) {
+    for (Row row : rows) {
+      IntStream.range(0, row.columns().size())
+          .filter(ordinal -> row.columns().get(ordinal).equals(column))
+          .forEach(row.listener());
+    }
+  }
+
   private void addRow(List<Column> columns, IntConsumer listener) {
     // Earlier uses of the columns are those of the view or query that supplies them.
     reportReads();

@@ -123,9 +123,15 @@ final class FromBinder {
     if (findCommonTable(name) != null) {
       return source;
     }
-    scope.block().currentNames.put(
-        source.namespace().fields(),
-        context.findStoredNames().flatMap(names -> names.findCurrentNames(name)).orElse(relation.names()));
+    scope
+        .block()
+        .currentNames
+        .put(
+            source.namespace().fields(),
+            context
+                .findStoredNames()
+                .flatMap(names -> names.findCurrentNames(name))
+                .orElse(relation.names()));
     if (context.isSystemRelation(name)) {
       context.systemFields.addAll(source.namespace().fields());
     }

@@ -1,9 +1,9 @@
 package dev.convoy.optimizer.binder;
 
-import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;

@@ -121,14 +121,16 @@ record Scope(
     for (Scope scope = this; scope != null; scope = scope.parent) {
       for (Column column : scope.block.addedColumns.getOrDefault(fields, List.of())) {
         context.recordReference(column, scope.block);
- context.usedColumns.add(column);
- values.add(column);
+        context.columnReads.reportRead(column);
+        values.add(column);
       }
     }
     return values;
   }
 
-  /** Returns the names of {@link #resolveRowValues}. Those of a table or view ignore column aliases. */
+  /**
+   * Returns the names of {@link #resolveRowValues}. Those of a table or view ignore column aliases.
+   */
   List<String> resolveRowNames(List<String> qualifier) {
     List<Namespace.Field> fields = getFields(qualifier);
     for (Scope scope = this; scope != null; scope = scope.parent) {

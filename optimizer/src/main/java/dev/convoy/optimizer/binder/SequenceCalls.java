@@ -1,7 +1,7 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.parser.StoredTexts;
 import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.StoredTexts;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
@@ -61,7 +61,9 @@ record SequenceCalls(BindingContext context) {
 
   /** Returns the default {@code sql} with the spelling of {@link SequenceReferences}. */
   String normalizeDefault(String sql) {
-    return SqlParser.replaceCalls(qualifyArguments(sql), "nextval",
+    return SqlParser.replaceCalls(
+        qualifyArguments(sql),
+        "nextval",
         callSql ->
             SqlParser.parseExpression(callSql) instanceof Term.FunctionCall call
                     && isSequenceCall(call)
@@ -78,7 +80,10 @@ record SequenceCalls(BindingContext context) {
         call ->
             !call.name().equals("nextval") && isSequenceCall(call)
                 ? findLiteral(call.arguments().getFirst())
-                    .map(text -> SequenceReferences.formatLiteral(formatName(resolveName(text))) + "::regclass")
+                    .map(
+                        text ->
+                            SequenceReferences.formatLiteral(formatName(resolveName(text)))
+                                + "::regclass")
                 : Optional.empty());
   }
 

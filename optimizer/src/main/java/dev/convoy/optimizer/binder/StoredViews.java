@@ -114,8 +114,8 @@ public final class StoredViews {
   }
 
   /**
-   * Returns the valid views and functions of {@code relation} that could not be bound if it had the definition
-   * {@code draft}.
+   * Returns the valid views and functions of {@code relation} that could not be bound if it had the
+   * definition {@code draft}.
    */
   List<RelationDescriptor> listInvalidatedViews(
       RelationDescriptor relation, TableDescriptor draft) {
@@ -123,7 +123,7 @@ public final class StoredViews {
     return new DependencyGraph(catalog)
         .findRelations(catalog.listDependentIds(relation.relationId())).stream()
             .filter(dependent -> isValid(dependent) && !changed.isValid(dependent))
-.toList();
+            .toList();
   }
 
   private boolean isValid(RelationDescriptor dependent) {
@@ -131,7 +131,8 @@ public final class StoredViews {
       BindingContext context = createContext(catalog);
       return tryBinding(
               () -> {
-                new FunctionInliner(Scope.createRoot(context)).checkBody(FunctionInvocation.createWithColumns(context, function));
+                new FunctionInliner(Scope.createRoot(context))
+                    .checkBody(FunctionInvocation.createWithColumns(context, function));
                 return function;
               })
           .isPresent();

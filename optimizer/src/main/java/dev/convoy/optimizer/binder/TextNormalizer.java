@@ -1,10 +1,10 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.parser.StoredTexts;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.convoy.parser.NameQualifier;
 import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.StoredTexts;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
@@ -100,8 +100,8 @@ final class TextNormalizer {
     replacements.clear();
     literalTypes.clear();
     repetitions.clear();
- String edited = applyEdits(sql, edits);
- return StoredTexts.removeAmbiguousQuotes(ColumnNames.keepNames(sql, edited, edited));
+    String edited = applyEdits(sql, edits);
+    return StoredTexts.removeAmbiguousQuotes(ColumnNames.keepNames(sql, edited, edited));
   }
 
   /**

@@ -1,9 +1,8 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.catalog.RelationDescriptor;
-import java.util.stream.Stream;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Resolves the names in the stored text of {@code view}. They depend on neither the search path nor
@@ -81,12 +81,16 @@ record ViewNames(Catalog catalog, ViewDescriptor view) {
         bound.order());
   }
 
-  /** Returns the current name of each column of {@link #restoreColumns}; an empty one if it is dropped. */
+  /**
+   * Returns the current name of each column of {@link #restoreColumns}; an empty one if it is
+   * dropped.
+   */
   Optional<List<String>> findCurrentNames(QualifiedName name) {
     return findReference(name)
         .map(
             reference -> {
-              RelationDescriptor relation = catalog.findRelation(reference.relationId()).orElseThrow();
+              RelationDescriptor relation =
+                  catalog.findRelation(reference.relationId()).orElseThrow();
               List<Integer> currentIds = relation.columnIds();
               List<String> currentNames = relation.columnNames();
               return Stream.concat(reference.columnIds().stream(), currentIds.stream())

@@ -1,13 +1,13 @@
 package dev.convoy.plan.catalog;
 
-import java.util.Map;
-import java.util.regex.Matcher;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.format.ObjectKeys;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +45,17 @@ public final class SequenceReferences {
   }
 
   /** Replaces each result of {@link #formatArgument} that is a key of {@code replacements}. */
-  public static ColumnDescriptor replaceArguments(ColumnDescriptor column, Map<String, String> replacements) {
+  public static ColumnDescriptor replaceArguments(
+      ColumnDescriptor column, Map<String, String> replacements) {
     return column.defaultSql() == null
         ? column
         : column.withDefault(
-            LITERAL.matcher(column.defaultSql())
-                .replaceAll(literal -> Matcher.quoteReplacement(replacements.getOrDefault(literal.group(), literal.group()))));
+            LITERAL
+                .matcher(column.defaultSql())
+                .replaceAll(
+                    literal ->
+                        Matcher.quoteReplacement(
+                            replacements.getOrDefault(literal.group(), literal.group()))));
   }
 
   public static boolean usesSequence(ColumnDescriptor column, RelationDescriptor sequence) {

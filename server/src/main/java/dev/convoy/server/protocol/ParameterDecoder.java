@@ -1,7 +1,7 @@
 package dev.convoy.server.protocol;
 
-import dev.convoy.server.session.DeclaredParameters;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.session.DeclaredParameters;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.Session;
 import dev.convoy.types.SqlException;
@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the parameter types of a Parse message and the parameter values of a Bind message. */
 record ParameterDecoder(Session session, MessageDecoder decoder) {
   static DeclaredParameters readTypes(Message message, Session session) {
-    return new DeclaredParameters(Stream.generate(message::readInt)
-        .limit(message.readUnsignedShort())
-        .map(session::resolveType).toList());
+    return new DeclaredParameters(
+        Stream.generate(message::readInt)
+            .limit(message.readUnsignedShort())
+            .map(session::resolveType)
+            .toList());
   }
 
   /**
@@ -54,13 +56,16 @@ record ParameterDecoder(Session session, MessageDecoder decoder) {
       }
       SqlType type = session.refreshType(query.getParameterType(parameters.size()));
       try {
-        Constant value = decoder.decodeValue(
+        Constant value =
+            decoder.decodeValue(
                 message,
                 type,
-                () ->
-                    decodeValue(type, length == -1 ? null : message.readBytes(length), isBinary));
+                () -> decodeValue(type, length == -1 ? null : message.readBytes(length), isBinary));
         parameters.add(
-            query.findDomainDeclaration(parameters.size()).map(declaration -> session.convertToDomain(value, declaration)).orElse(value));
+            query
+                .findDomainDeclaration(parameters.size())
+                .map(declaration -> session.convertToDomain(value, declaration))
+                .orElse(value));
       } catch (SqlException failure) {
         failureListener.accept(failure);
         throw failure;

@@ -1,12 +1,11 @@
 package dev.convoy.server.session;
 
-import dev.convoy.plan.catalog.ColumnDescriptor;
-import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
@@ -17,6 +16,7 @@ import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ public final class PreparedQuery {
   private final int parameterCount;
   private final boolean hasRepeatedParameter;
   private DeclaredParameters declaredParameters = new DeclaredParameters(List.of());
- private List<SqlType> parameterTypes;
+  private List<SqlType> parameterTypes;
   private @Nullable ResultColumns describedColumns;
   private @Nullable EvaluationContext definitionContext;
   private @Nullable ParsedStatement withAbsoluteLiterals;

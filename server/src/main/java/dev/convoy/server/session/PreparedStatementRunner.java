@@ -21,7 +21,12 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
     PreparedQuery query =
         new PreparedQuery(
             parsed.withStatement(prepare.statement()),
-            new DeclaredParameters(session.withBinder(binder -> prepare.parameterTypes().stream().map(binder::resolveParameterType).toList())));
+            new DeclaredParameters(
+                session.withBinder(
+                    binder ->
+                        prepare.parameterTypes().stream()
+                            .map(binder::resolveParameterType)
+                            .toList())));
     query.setDefinitionContext(session.getFormatContext());
     var _ = session.analyzeQuery(query);
     objects.addPreparedQuery(prepare.name(), query);
@@ -73,7 +78,7 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
 
   List<Constant> evaluateArguments(Statement.Execute execute) {
     PreparedQuery query = objects.getPreparedQuery(execute.name());
- List<SqlType> types = query.getParameterTypes();
+    List<SqlType> types = query.getParameterTypes();
     if (types.size() != execute.arguments().size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
@@ -85,8 +90,13 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
             IntStream.range(0, types.size())
                 .mapToObj(
                     index -> {
-                      Constant value = binder.evaluateArgument(execute.arguments().get(index), binder.refreshType(types.get(index)));
-                      return query.findDomainDeclaration(index).map(declaration -> binder.convertToDomain(value, declaration)).orElse(value);
+                      Constant value =
+                          binder.evaluateArgument(
+                              execute.arguments().get(index), binder.refreshType(types.get(index)));
+                      return query
+                          .findDomainDeclaration(index)
+                          .map(declaration -> binder.convertToDomain(value, declaration))
+                          .orElse(value);
                     })
                 .toList());
   }

@@ -1,6 +1,5 @@
 package dev.convoy.server.session;
 
-import dev.convoy.plan.catalog.ColumnDescriptor;
 import static dev.convoy.server.statement.StatementResult.runCommand;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;

@@ -1,36 +1,43 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.optimizer.binder.BoundStatement;
-import dev.convoy.plan.catalog.Catalog;
+import com.google.common.collect.Iterables;
+import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.RenamePreparation;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.DependencyGraph;
-import java.util.HashMap;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ImmutableLists;
-import com.google.common.collect.Iterables;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.convoy.plan.catalog.RelationDescriptor;
-import dev.convoy.optimizer.binder.RenamePreparation;
-import dev.convoy.cluster.schema.SchemaChange;
-import dev.convoy.plan.catalog.SequenceReferences;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.cluster.Transaction;
-/** Changes the stored texts whose meaning the catalog's own rules would not keep across a rename. */
+
+/**
+ * Changes the stored texts whose meaning the catalog's own rules would not keep across a rename.
+ */
 record DependentRewriter(StatementContext context) {
   /** Call before the rename of a type or function. See {@link RenamePreparation}. */
   void prepareRename(BoundStatement.Rename rename) {
     RelationDescriptor object = rename.object();
-    if (!(object instanceof RelationDescriptor.TypeOrFunction) || rename.newName().equals(object.name())) {
+    if (!(object instanceof RelationDescriptor.TypeOrFunction)
+        || rename.newName().equals(object.name())) {
       return;
     }
     Catalog catalog = context.getCatalog();
     new SchemaPreconditions(context).requireDependents(List.of(object));
-    RenamePreparation preparation = new RenamePreparation(object, object.withName(rename.newSchema(), rename.newName()));
+    RenamePreparation preparation =
+        new RenamePreparation(object, object.withName(rename.newSchema(), rename.newName()));
     for (RelationDescriptor user :
         ImmutableLists.concatenate(
-            List.of(object), new DependencyGraph(catalog).findRelations(catalog.listDependentIds(object.relationId())))) {
+            List.of(object),
+            new DependencyGraph(catalog)
+                .findRelations(catalog.listDependentIds(object.relationId())))) {
       // A concurrent change of the text must not escape the preparation.
       context.transaction().requireUnchangedEntry(CatalogMap.RELATIONS, user.relationId());
       RelationDescriptor prepared = preparation.prepareDefinition(user);
@@ -42,10 +49,16 @@ record DependentRewriter(StatementContext context) {
 
   private void storeDefinition(RelationDescriptor previous, RelationDescriptor prepared) {
     Transaction transaction = context.transaction();
-    if (previous instanceof RelationDescriptor.Table table && prepared instanceof RelationDescriptor.Table changed) {
-      transaction.changeSchema(new SchemaChange.SetConstraints(table.descriptor(), table.constraints(), changed.constraints()));
+    if (previous instanceof RelationDescriptor.Table table
+        && prepared instanceof RelationDescriptor.Table changed) {
+      transaction.changeSchema(
+          new SchemaChange.SetConstraints(
+              table.descriptor(), table.constraints(), changed.constraints()));
       Optional.ofNullable(changed.materialization())
-          .ifPresent(query -> transaction.changeSchema(new SchemaChange.Materialize(table.descriptor(), query)));
+          .ifPresent(
+              query ->
+                  transaction.changeSchema(
+                      new SchemaChange.Materialize(table.descriptor(), query)));
     } else {
       transaction.addPrecondition(SchemaChange.RequireDefinition.of(previous));
       transaction.changeSchema(new SchemaChange.ReplaceObject(prepared));
@@ -53,8 +66,8 @@ record DependentRewriter(StatementContext context) {
   }
 
   /**
-   * Call after the rename of a sequence, or of a table or schema that may have some. The catalog has
-   * changed the calls of nextval in defaults, and this changes those of currval and setval.
+   * Call after the rename of a sequence, or of a table or schema that may have some. The catalog
+   * has changed the calls of nextval in defaults, and this changes those of currval and setval.
    */
   void followSequences(RelationDescriptor object) {
     Catalog catalog = context.getCatalog();
@@ -69,14 +82,19 @@ record DependentRewriter(StatementContext context) {
     }
     CatalogContents latest = context.transaction().readLatestSchema();
     Map<String, String> newLiterals = new HashMap<>();
-    for (RelationDescriptor sequence : Iterables.filter(candidates, RelationDescriptor.Sequence.class)) {
+    for (RelationDescriptor sequence :
+        Iterables.filter(candidates, RelationDescriptor.Sequence.class)) {
       newLiterals.put(
           SequenceReferences.formatArgument(sequence),
-          SequenceReferences.formatArgument(latest.findRelation(sequence.relationId()).orElseThrow()));
+          SequenceReferences.formatArgument(
+              latest.findRelation(sequence.relationId()).orElseThrow()));
     }
     for (TableDescriptor table : latest.listTables()) {
       TableDescriptor changed =
-          table.withColumns(table.columns().stream().map(column -> SequenceReferences.replaceArguments(column, newLiterals)).toList());
+          table.withColumns(
+              table.columns().stream()
+                  .map(column -> SequenceReferences.replaceArguments(column, newLiterals))
+                  .toList());
       if (!changed.equals(table)) {
         context.transaction().changeSchema(new SchemaChange.AlterTable(table, changed));
       }

@@ -303,7 +303,7 @@ public record ObjectWriter(StatementContext context) {
                 object.relationId(),
                 CatalogContents.Name.of(object),
                 new CatalogContents.Name(rename.newSchema(), rename.newName())));
- new DependentRewriter(context).followSequences(object);
+    new DependentRewriter(context).followSequences(object);
   }
 
   private void renameIndex(BoundStatement.RenameIndex rename) {
