@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -74,6 +75,76 @@ final class ExtremeInputTest {
     client.assertFails("54001", "UPDATE trees SET body = jsonb_build_array(body)");
     assertThat(client.queryValue("SELECT jsonb_set('{}', '{a,b}', body) FROM trees"))
         .isEqualTo("{}");
+  }
+
+  @Test
+  void scansOneWideValueAmongNulls() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE notes AS
+        SELECT i AS id, CASE i WHEN 5 THEN repeat('n', 2000000) END AS body
+        FROM generate_series(1, 30000) i\
+        """);
+    assertThat(client.queryValue("SELECT count(body) FROM notes")).isEqualTo("1");
+    assertThat(client.execute("UPDATE notes SET id = -id")).isEqualTo(30_000);
+  }
+
+  @Test
+  void joinsElementsOfLargeArray() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE crates AS SELECT generate_series(1, 30000) AS id;
+        CREATE TABLE orders AS
+        SELECT jsonb_agg(jsonb_build_array(i, repeat('c', 300))) AS lines
+        FROM generate_series(1, 20000) i;
+        SET statement_timeout = '30s'\
+        """);
+    assertThat(
+            client.queryValue(
+                """
+                SELECT count(*)
+                FROM orders, jsonb_array_elements(lines) line JOIN crates ON id = (line -> 0)::int\
+                """))
+        .isEqualTo("20000");
+  }
+
+  @Test
+  void spillsJoinOfElementsThatCarryTheirArray() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE bins AS SELECT generate_series(1, 30000) AS id;
+        CREATE TABLE picks AS
+        SELECT jsonb_agg(jsonb_build_array(i, repeat('c', 400))) AS lines
+        FROM generate_series(1, 1000) i;
+        ANALYZE bins, picks\
+        """);
+    assertThat(
+            client.queryValue(
+                """
+                SELECT count(lines -> id)
+                FROM picks, jsonb_array_elements(lines) line JOIN bins ON id = (line -> 0)::int\
+                """))
+        .isEqualTo("999");
+  }
+
+  @Test
+  void runsBatchOfStatementsThatExpand() throws SQLException {
+    client.execute("CREATE TABLE grid (x integer, y integer); CREATE TABLE pages (body text)");
+    executeBatch(
+        "INSERT INTO grid VALUES (?, 0), " + joinItems(1500, "(0, %d)"::formatted), 1, 3000);
+    assertThat(client.queryValue("SELECT count(*) FROM grid")).isEqualTo("4503000");
+    executeBatch("INSERT INTO pages VALUES (repeat('p', ?))", 400_000, 1500);
+    assertThat(client.queryValue("SELECT count(*) FROM pages")).isEqualTo("1500");
+  }
+
+  private void executeBatch(String sql, int parameter, int statementCount) throws SQLException {
+    try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
+      for (int index = 0; index < statementCount; index++) {
+        statement.setInt(1, parameter);
+        statement.addBatch();
+      }
+      statement.executeBatch();
+    }
   }
 
   @Test

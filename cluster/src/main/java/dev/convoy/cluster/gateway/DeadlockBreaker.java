@@ -2,6 +2,8 @@ package dev.convoy.cluster.gateway;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.convoy.cluster.lock.LockRequest;
 import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.storage.CommandResult;
@@ -164,9 +166,17 @@ final class DeadlockBreaker {
         .removeIf(probe -> probe.initiator().equals(initiator));
   }
 
-  /** The transaction's requests from {@code firstPendingNumber} on have not been granted. */
+  /**
+   * The transaction's requests from {@code firstPendingNumber} on have not been granted. Each of
+   * {@code waitingBlockers} gets only its own probes, since it would pass the others on to {@code
+   * blockers}. A queue of n requests therefore sends n probes, and not n^3.
+   */
   Action reportTableWait(
-      LockRequest request, long firstPendingNumber, List<LockRequest> blockers, long startNanos) {
+      LockRequest request,
+      long firstPendingNumber,
+      List<LockRequest> blockers,
+      Set<LockRequest> waitingBlockers,
+      long startNanos) {
     TransactionId waiter = request.transaction();
     List<Initiator> initiators = new ArrayList<>(List.of(new Initiator(waiter, false)));
     if (!request.lock().mode().isLocal()) {
@@ -185,12 +195,17 @@ final class DeadlockBreaker {
         return Action.REQUEUE;
       }
     }
+    ListMultimap<TransactionId, Initiator> initiatorsByTransaction =
+        Multimaps.index(initiators, Initiator::transaction);
     for (LockRequest blocker : blockers) {
-      sendProbes(
-          blocker.transaction(),
-          canOvertake(request, blocker) ? blocker.number() : 0,
-          0,
-          initiators);
+      List<Initiator> passed =
+          waitingBlockers.contains(blocker)
+              ? initiatorsByTransaction.get(blocker.transaction())
+              : initiators;
+      if (!passed.isEmpty()) {
+        sendProbes(
+            blocker.transaction(), canOvertake(request, blocker) ? blocker.number() : 0, 0, passed);
+      }
     }
     return Action.WAIT;
   }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class LockAcquisition {
   private static final long MAX_BACKOFF_MILLIS = 32;
 
+  /** With the backoff, well below the lifetime of a deadlock probe. */
+  private static final long MAX_QUEUE_DELAY_MILLIS = 150;
+
   /** Until then, a request that has met no other transaction does not count as waiting. */
   private static final Duration PROTOCOL_ALLOWANCE = Duration.ofMillis(500);
 
@@ -105,10 +108,13 @@ final class LockAcquisition {
           continue;
         }
       }
+      Set<LockRequest> waitingBlockers = client.getTable().findWaitingBlockers(request, blockers);
       if (!blockers.isEmpty()) {
-        reportBlockers(blockers);
+        reportBlockers(blockers, waitingBlockers);
       }
-      awaitReply(Futures.delay(backoffMillis));
+      // Each poll reads the whole queue, and the grant of a request far behind is not near.
+      awaitReply(
+          Futures.delay(backoffMillis + Math.min(waitingBlockers.size(), MAX_QUEUE_DELAY_MILLIS)));
     }
   }
 
@@ -138,7 +144,7 @@ final class LockAcquisition {
     return blockers;
   }
 
-  private void reportBlockers(List<LockRequest> blockers) {
+  private void reportBlockers(List<LockRequest> blockers, Set<LockRequest> waitingBlockers) {
     if (isNoWait) {
       throw new SqlException(
           SqlState.LOCK_NOT_AVAILABLE,
@@ -151,7 +157,7 @@ final class LockAcquisition {
             request.lock(), blockers.stream().map(LockRequest::transaction).distinct().toList()));
     switch (gateway
         .getDeadlockBreaker()
-        .reportTableWait(request, firstRequestNumber, blockers, startNanos)) {
+        .reportTableWait(request, firstRequestNumber, blockers, waitingBlockers, startNanos)) {
       case WAIT -> {}
       case REQUEUE -> {
         awaitReply(client.releaseRequests(List.of(request)));

@@ -1,7 +1,10 @@
 package dev.convoy.cluster.lock;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import java.util.ArrayList;
@@ -80,6 +83,45 @@ public final class NodeLockTable {
     return position < 0
         ? Optional.empty()
         : Optional.of(queue.subList(0, position).stream().filter(request::conflictsWith).toList());
+  }
+
+  /**
+   * Returns those of {@code blockers}, the predecessors of {@code request}, that wait themselves,
+   * and only for others of them. Every path through such a request has a shortcut.
+   */
+  public Set<LockRequest> findWaitingBlockers(LockRequest request, List<LockRequest> blockers) {
+    List<LockRequest> queue;
+    synchronized (this) {
+      queue = getQueue(request);
+    }
+    Set<LockRequest> blockerSet = new HashSet<>(blockers);
+    ListMultimap<LockMode, LockRequest> earlierBlockers = ArrayListMultimap.create();
+    ListMultimap<LockMode, LockRequest> earlierOthers = ArrayListMultimap.create();
+    Set<LockRequest> waiting = new HashSet<>();
+    for (LockRequest queued : queue) {
+      boolean isBlocker = blockerSet.remove(queued);
+      if (isBlocker
+          && hasConflict(queued, earlierBlockers)
+          && !hasConflict(queued, earlierOthers)) {
+        waiting.add(queued);
+      }
+      if (blockerSet.isEmpty()) {
+        break;
+      }
+      (isBlocker ? earlierBlockers : earlierOthers).put(queued.lock().mode(), queued);
+    }
+    return waiting;
+  }
+
+  private static boolean hasConflict(
+      LockRequest request, ListMultimap<LockMode, LockRequest> requestsByMode) {
+    for (LockMode mode : requestsByMode.keySet()) {
+      if (request.lock().mode().conflictsWith(mode)
+          && Iterables.any(requestsByMode.get(mode), request::conflictsWith)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -299,7 +299,7 @@ public final class CatalogContents {
     return searchIndex(index, key).flatMap(relation -> selectTable(relation).stream()).toList();
   }
 
-  private <K, V> Stream<V> searchIndex(SecondaryIndex<K, V> index, K key) {
+  <K, V> Stream<V> searchIndex(SecondaryIndex<K, V> index, K key) {
     return streamValues(index.getMap(), indexEntries.getIds(index, key));
   }
 

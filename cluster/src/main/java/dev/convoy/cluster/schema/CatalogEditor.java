@@ -11,6 +11,8 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link SchemaChange}s of one transaction, and records what they affect. */
@@ -30,6 +33,9 @@ public final class CatalogEditor {
   private final List<Long> droppedTableIds = new ArrayList<>();
   private final List<Long> droppedRelationIds = new ArrayList<>();
   private CatalogContents contents;
+
+  /** The relations that have changed since {@link #checkPolicies}; null before its first call. */
+  private @Nullable Set<Long> uncheckedRelationIds;
 
   /** {@code commitVersion} is 0 for changes that are not committed. */
   public CatalogEditor(CatalogContents original, long commitVersion) {
@@ -326,7 +332,7 @@ public final class CatalogEditor {
 
   /** Raises 0A000 if the subquery of a policy has lost its meaning. */
   private void checkPolicies() {
-    for (RelationDescriptor relation : contents.getMap(CatalogMap.RELATIONS).values()) {
+    for (RelationDescriptor relation : takeUncheckedPolicyTables()) {
       for (RowPolicy policy : RowSecurity.of(relation).policies()) {
         for (RowPolicy.Dependency dependency : policy.dependencies()) {
           if (contents
@@ -341,6 +347,23 @@ public final class CatalogEditor {
         }
       }
     }
+  }
+
+  /** Returns, by id, the relations whose policies a change since the last call can have broken. */
+  private List<RelationDescriptor> takeUncheckedPolicyTables() {
+    Set<Long> changedIds = uncheckedRelationIds;
+    uncheckedRelationIds = new HashSet<>();
+    if (changedIds == null) {
+      return contents.searchIndex(SecondaryIndex.TABLES_WITH_POLICY_DEPENDENCY, true).toList();
+    }
+    return changedIds.stream()
+        .flatMap(
+            id ->
+                Stream.concat(
+                    contents.findRelation(id).stream(),
+                    contents.searchIndex(SecondaryIndex.TABLES_BY_POLICY_DEPENDENCY, id)))
+        .sorted(Comparator.comparingLong(RelationDescriptor::relationId))
+        .toList();
   }
 
   private void removeRelation(long relationId) {
@@ -362,6 +385,9 @@ public final class CatalogEditor {
 
   private <K extends Comparable<K>, V> void putEntry(CatalogMap<K, V> map, CatalogEntry entry) {
     contents = contents.withEntry(entry);
+    if (uncheckedRelationIds != null && entry instanceof CatalogEntry.Relation relation) {
+      uncheckedRelationIds.add(relation.key());
+    }
     changedKeys.add(new CatalogKey<>(map, map.getKey(entry)));
   }
 

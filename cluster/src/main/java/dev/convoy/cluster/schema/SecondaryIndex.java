@@ -2,6 +2,7 @@ package dev.convoy.cluster.schema;
 
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -65,6 +66,15 @@ final class SecondaryIndex<K, V> {
                       .flatMap(key -> Stream.ofNullable(key.referencedId()))
                       .toList()
                   : List.of());
+  static final SecondaryIndex<Long, RelationDescriptor> TABLES_BY_POLICY_DEPENDENCY =
+      new SecondaryIndex<>(CatalogMap.RELATIONS, SecondaryIndex::listPolicyDependencyIds);
+
+  /** Its only key is TRUE. */
+  static final SecondaryIndex<Boolean, RelationDescriptor> TABLES_WITH_POLICY_DEPENDENCY =
+      new SecondaryIndex<>(
+          CatalogMap.RELATIONS,
+          relation -> listPolicyDependencyIds(relation).isEmpty() ? List.of() : List.of(true));
+
   static final SecondaryIndex<String, IndexState> INDEXES_BY_NAME =
       new SecondaryIndex<>(
           CatalogMap.INDEXES, index -> List.of(index.descriptor().storage().name()));
@@ -128,6 +138,13 @@ final class SecondaryIndex<K, V> {
 
   CatalogMap<Long, V> getMap() {
     return map;
+  }
+
+  private static List<Long> listPolicyDependencyIds(RelationDescriptor relation) {
+    return TableConstraint.RowSecurity.of(relation).policies().stream()
+        .flatMap(policy -> policy.dependencies().stream())
+        .map(RowPolicy.Dependency::relationId)
+        .toList();
   }
 
   private static <K> SecondaryIndex<K, RelationDescriptor> indexTables(

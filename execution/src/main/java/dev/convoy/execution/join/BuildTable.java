@@ -71,16 +71,25 @@ final class BuildTable {
     Batch groupKeys = valueIndex.getTable().getGroupKeys();
     BatchBuilder keys = new BatchBuilder(groupKeys.getTypes());
     BatchBuilder values = new BatchBuilder(payload.toBatch().getTypes());
+    Batch payloadRows = payload.toBatch();
     int[] groupIds = new int[Batch.MAX_ROW_COUNT];
-    for (int start = 0; start < rowCount; start += groupIds.length) {
-      int count = Math.min(groupIds.length, rowCount - start);
-      for (int i = 0; i < count; i++) {
-        groupIds[i] = valueIndex.getGroupId(start + i);
+    for (int start = 0, count; start < rowCount; start += count) {
+      // Memory has run out, so the copy must be small however wide the rows are.
+      long byteCount = 0;
+      for (count = 0;
+          count < Math.min(groupIds.length, rowCount - start)
+              && byteCount < BatchSizes.TARGET_BYTES;
+          count++) {
+        int groupId = valueIndex.getGroupId(start + count);
+        groupIds[count] = groupId;
+        byteCount +=
+            BatchSizes.measureRows(groupKeys, groupId, groupId + 1)
+                + BatchSizes.measureRows(payloadRows, start + count, start + count + 1);
       }
       keys.clear();
       keys.appendSelected(groupKeys, groupIds, 0, count);
       values.clear();
-      values.appendRange(payload.toBatch(), start, count);
+      values.appendRange(payloadRows, start, count);
       spiller.writeBatch(keys.toBatch().appendColumns(values.toBatch()));
     }
   }

@@ -8,6 +8,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlException;
 import java.util.List;
 import java.util.Set;
@@ -67,12 +68,16 @@ public abstract class WriteSetBinder {
     REFUSED
   }
 
+  /** An expression's node in the bound set, in its plan, and as a value of a row. */
+  private static final int BYTES_PER_NODE = 64;
+
   final BindingContext context;
   final Form form;
   final WriteBinder writes;
   final PrimaryKeySet keys;
   private final boolean isFormSelfContained;
   private int statementCount;
+  private long byteCount;
 
   WriteSetBinder(BindingContext context, Form form) {
     this.context = context;
@@ -92,6 +97,11 @@ public abstract class WriteSetBinder {
 
   public final int getStatementCount() {
     return statementCount;
+  }
+
+  /** Returns about the heap that the statements so far take until the set has run. */
+  public final long getByteCount() {
+    return byteCount;
   }
 
   /** Tries to add {@code statement}, which has this set's form. */
@@ -140,8 +150,21 @@ public abstract class WriteSetBinder {
 
   abstract Membership bindStatement(Statement statement);
 
-  /** Returns whether the current statement's {@code values} have no subquery and no side effect. */
+  private void addBytes(Expression expression) {
+    byteCount +=
+        BYTES_PER_NODE
+            + (expression instanceof Constant constant
+                ? 2 * BoxedValues.estimateFlatBytes(constant.value())
+                : 0);
+    expression.getOperands().forEach(this::addBytes);
+  }
+
+  /**
+   * Returns whether the current statement's {@code values} have no subquery and no side effect.
+   * Counts them toward {@link #getByteCount}.
+   */
   final boolean isSelfContained(List<Expression> values) {
+    values.forEach(this::addBytes);
     return context.sideEffectCount == 0
         && values.stream()
             .allMatch(

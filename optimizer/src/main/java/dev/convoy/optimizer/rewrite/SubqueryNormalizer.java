@@ -50,7 +50,9 @@ final class SubqueryNormalizer {
             node ->
                 switch (node) {
                   case Apply apply ->
-                      simplifyApply(OuterConditions.filterOuterRows(apply, context));
+                      LateralExpansion.tryRewrite(apply, context)
+                          .orElseGet(
+                              () -> simplifyApply(OuterConditions.filterOuterRows(apply, context)));
                   case Filter filter -> threshold.rewrite(filter);
 
                   default -> node;

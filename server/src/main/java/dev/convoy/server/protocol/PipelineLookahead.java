@@ -9,7 +9,9 @@ import dev.convoy.server.session.Portal;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.Session;
 import dev.convoy.types.HeapShare;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.ValueMemory;
 import dev.convoy.types.format.Strings;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -30,6 +32,9 @@ final class PipelineLookahead {
   private static final int MAX_BYTE_COUNT = 512 << 10;
   private static final int MAX_SCALED_BYTE_COUNT =
       Math.clamp(HeapShare.POOL.getBytes() / 192, MAX_BYTE_COUNT, 32 << 20);
+
+  // For a token in every two characters.
+  private static final int PARSER_BYTES_PER_CHARACTER = 160;
 
   // Counts the objects that even an empty message becomes.
   private static final int MESSAGE_OVERHEAD_BYTES = 32;
@@ -173,10 +178,18 @@ final class PipelineLookahead {
   /** Returns null unless {@code sql} is one statement whose names need no truncation. */
   private @Nullable ParsedStatement tryParse(String sql) {
     List<ParsedStatement> statements =
-        scheduler.callInSlices(() -> {}, () -> ParseCache.parseStatements(sql));
+        scheduler.callInSlices(() -> {}, () -> parseWithReservation(sql));
     return statements.size() == 1 && statements.getFirst().longNames().isEmpty()
         ? statements.getFirst()
         : null;
+  }
+
+  private static List<ParsedStatement> parseWithReservation(String sql) {
+    try (MemoryReservation reservation = ValueMemory.createReservation()) {
+      long byteCount = (long) PARSER_BYTES_PER_CHARACTER * sql.length();
+      reservation.resize(byteCount < ValueMemory.MIN_RESERVED_BYTES ? 0 : byteCount);
+      return ParseCache.parseStatements(sql);
+    }
   }
 
   private boolean tryPredictBind(Message message) {

@@ -9,10 +9,11 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The result of one statement of a write set. It holds no resource, so it need not be closed. */
 record WriteOutcome(StatementResult result, long rowCount) {
@@ -27,8 +28,9 @@ record WriteOutcome(StatementResult result, long rowCount) {
             rows.columns().names().subList(0, columnCount),
             rows.columns().types().subList(0, columnCount),
             rows.columns().declaredTypes().subList(0, columnCount));
-    List<BatchBuilder> builders =
-        Stream.generate(() -> new BatchBuilder(columns.types())).limit(statementCount).toList();
+    // Most statements may have no row, and a builder has a vector for each column.
+    Map<Integer, BatchBuilder> buildersByIndex = new HashMap<>();
+    BatchBuilder noRows = new BatchBuilder(columns.types());
     int[] columnIndexes = IntStream.range(0, columnCount).toArray();
     long byteCount = 0;
     try (BatchSource source = rows.source()) {
@@ -43,11 +45,14 @@ record WriteOutcome(StatementResult result, long rowCount) {
         for (int row = 0; row < batch.getRowCount(); row++) {
           Long statementIndex =
               (Long) Objects.requireNonNull(batch.getVector(columnCount).getValue(row));
-          builders.get(statementIndex.intValue()).appendRow(values, row);
+          buildersByIndex
+              .computeIfAbsent(statementIndex.intValue(), _ -> new BatchBuilder(columns.types()))
+              .appendRow(values, row);
         }
       }
     }
-    return builders.stream()
+    return IntStream.range(0, statementCount)
+        .mapToObj(index -> buildersByIndex.getOrDefault(index, noRows))
         .map(
             builder ->
                 new WriteOutcome(

@@ -19,7 +19,10 @@ import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.ConflictReason;
+import dev.convoy.types.HeapShare;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.ValueMemory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteSetRunner {
   private static final int MAX_TABLE_COUNT = 8;
   private static final int SPLIT_FACTOR = 4;
+
+  /** A Bind message of a few bytes can stand for a statement of any size. */
+  private static final long MAX_SET_BYTES = HeapShare.POOL.getBytes() / 16;
 
   /** Each round binds all statements that remain. */
   private static final int MAX_DEFERRED_COUNT = 256;
@@ -213,7 +219,8 @@ final class WriteSetRunner {
   private Round runAttempt(
       Candidates candidates, boolean isFirstRound, StatementContext firstContext) {
     SortedMap<Integer, LockedStatement> locked = new TreeMap<>();
-    try {
+    try (MemoryReservation memory =
+        firstContext.node().sessionMemory().resources().createReservation()) {
       StatementContext context = firstContext;
       for (Member member : candidates.members()) {
         if (!locked.containsKey(member.setIndex())) {
@@ -231,7 +238,7 @@ final class WriteSetRunner {
       if (isFirstRound && hasOutdatedMember(candidates, locked, context)) {
         return new Round(Map.of(), List.of());
       }
-      return runSets(candidates, isFirstRound, locked, context);
+      return runSets(candidates, isFirstRound, locked, context, memory);
     } finally {
       locked.values().forEach(LockedStatement::close);
     }
@@ -263,7 +270,8 @@ final class WriteSetRunner {
       Candidates candidates,
       boolean isFirstRound,
       SortedMap<Integer, LockedStatement> locked,
-      StatementContext context) {
+      StatementContext context,
+      MemoryReservation memory) {
     if (locked.values().stream()
         .anyMatch(
             first ->
@@ -285,6 +293,7 @@ final class WriteSetRunner {
                     .allMatch(
                         member ->
                             deferred.size() < MAX_DEFERRED_COUNT
+                                && tryReserveMemory(binders, memory)
                                 && !changesConflictingKeys(
                                     requireNonNull(locked.get(member.setIndex())).bound())
                                 && switch (binders
@@ -323,6 +332,16 @@ final class WriteSetRunner {
             outcomesByPosition.put(
                 member.position(), requireNonNull(outcomesBySet.get(member.setIndex())).next()));
     return new Round(outcomesByPosition, deferred);
+  }
+
+  /** Returns whether the sets may take another statement. Raises 53200, which splits them. */
+  private static boolean tryReserveMemory(List<WriteSetBinder> binders, MemoryReservation memory) {
+    long byteCount = 0;
+    for (WriteSetBinder binder : binders) {
+      byteCount += binder.getByteCount();
+    }
+    memory.resize(byteCount - byteCount % ValueMemory.MIN_RESERVED_BYTES);
+    return byteCount < MAX_SET_BYTES;
   }
 
   /** Returns the writes by set index, or none if {@code members} must run one at a time. */

@@ -3,11 +3,10 @@ package dev.convoy.server.statement;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
+import dev.convoy.execution.operator.ValuesOperator;
 import dev.convoy.plan.evaluation.CompiledExpression;
-import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
@@ -15,7 +14,6 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.Vector;
 import java.util.List;
@@ -101,12 +99,6 @@ public final class LiteralPlans {
                       .map(expression -> expression.evaluate(batch))
                       .toArray(Vector[]::new)));
     }
-    BatchBuilder rows =
-        new BatchBuilder(plan.getOutputColumns().stream().map(Column::type).toList());
-    for (List<Expression> row : ((Values) plan).rows()) {
-      rows.appendValues(
-          row.stream().map(expression -> ConstantEvaluator.evaluate(expression, context)).toList());
-    }
-    return new BatchSlicer(rows.toBatch());
+    return ValuesOperator.create((Values) plan, context);
   }
 }

@@ -75,7 +75,7 @@ final class SegmentScanner {
   // The filters that the current segment needs: those that may run in any order on any row, and the
   // others.
   private final List<BlockFilter> pureFilters = new ArrayList<>();
-  private final List<BlockFilter> orderedFilters = new ArrayList<>();
+  private final List<BlockFilter.Conjunct> orderedFilters = new ArrayList<>();
   private final List<BlockFilter> pureFiltersByCost = new ArrayList<>();
 
   /**
@@ -249,6 +249,9 @@ final class SegmentScanner {
       addCodeFilter(readers[hint.getColumnIndex()], hint.findCodes(readers[hint.getColumnIndex()]));
     }
     addCodeFilter(versionReader, visibility.getRowVersions(next));
+    // A later row may have an enum label or a width that the types of the snapshot lack.
+    boolean hasLaterRows =
+        next.isCompactionOutput() && versionReader.getHeader().maximum() > visibility.version();
     pureFilters.addAll(keyFilters);
     // Only one list of positions can start a block's selection.
     InversionFilter inversions =
@@ -257,9 +260,10 @@ final class SegmentScanner {
     readsInversions = inversions != null;
     for (BlockFilter.Conjunct conjunct : conjuncts) {
       if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
-        addConjunct(conjunct, segment);
+        addConjunct(conjunct, segment, hasLaterRows);
       }
     }
+    orderedFilters.sort(Comparator.comparing(conjunct -> !conjunct.getResidual().isPure()));
     pureFilters.removeIf(
         candidate ->
             candidate instanceof BlockFilter.CodeSet codes && codes.matchesSegment(segment));
@@ -325,12 +329,12 @@ final class SegmentScanner {
     }
   }
 
-  private void addConjunct(BlockFilter.Conjunct conjunct, Segment segment) {
+  private void addConjunct(BlockFilter.Conjunct conjunct, Segment segment, boolean hasLaterRows) {
     ScanFilter.Residual residual = conjunct.getResidual();
     if (residual.holdsFor(segment)) {
       return;
     }
-    if (!residual.isPure()) {
+    if (!residual.isPure() || hasLaterRows) {
       orderedFilters.add(conjunct);
       return;
     }
@@ -472,7 +476,8 @@ final class SegmentScanner {
     applyFilters(orderedFilters, block, selection);
   }
 
-  private void applyFilters(List<BlockFilter> filters, int block, RowSelection selection) {
+  private void applyFilters(
+      List<? extends BlockFilter> filters, int block, RowSelection selection) {
     for (int i = 0; i < filters.size() && selection.getRowCount() > 0; i++) {
       filters.get(i).filterRows(block, selection, scratch);
     }

@@ -116,19 +116,22 @@ public final class Batch {
       byteCount +=
           vector instanceof FlatVector flat
               ? flat.getRetainedBytes()
-              : estimateEncodedValueBytes(vector) * rowCount;
+              : estimateEncodedBytes(vector);
     }
     return byteCount;
   }
 
-  private static long estimateEncodedValueBytes(Vector vector) {
-    long byteCount = 0;
+  private long estimateEncodedBytes(Vector vector) {
+    long entryBytes = 0;
     if (vector instanceof ConstantVector constant) {
-      byteCount = BatchSizes.measureRows(constant.getSingleRow(), 0, 1);
+      entryBytes = BatchSizes.measureRows(constant.getSingleRow(), 0, 1);
     } else if (vector instanceof DictionaryVector encoded
         && encoded.getDictionary() instanceof BytesVector entries) {
-      byteCount = entries.getOffsets()[entries.getRowCount()] / Math.max(1, entries.getRowCount());
+      entryBytes = entries.getOffsets()[entries.getRowCount()] / Math.max(1, entries.getRowCount());
     }
-    return byteCount < MIN_WIDE_VALUE_BYTES ? Integer.BYTES : byteCount;
+    // The mean size of the entries says nothing about how many rows have the wide ones.
+    return entryBytes < MIN_WIDE_VALUE_BYTES
+        ? (long) Integer.BYTES * rowCount
+        : BatchSizes.measureRows(vector, 0, rowCount);
   }
 }
