@@ -9,6 +9,7 @@ import dev.convoy.types.vector.BatchSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,12 @@ public interface Snapshot extends AutoCloseable {
 
   /** Changes whenever the schema or the statistics change: the key for cached plans. */
   long getCatalogVersion();
+
+  /**
+   * Returns the tables in which two visible rows may have one primary key. Under REPEATABLE READ, a
+   * transaction can insert a key that another has deleted since the snapshot, and then sees both.
+   */
+  Set<Long> getRepeatedKeyTableIds();
 
   long getClusterId();
 

@@ -215,6 +215,13 @@ public interface Transaction extends AutoCloseable {
    */
   BitSet prepareWrites(TableDescriptor table);
 
+  /**
+   * Starts or ends the writes of statements that run out of order, which equal those in order only
+   * if they meet no other transaction. Meanwhile a locked row throws 40001 like a changed one,
+   * {@link #prepareWrites} discards nothing, and each new snapshot has the version of the last.
+   */
+  void setReordering(boolean isReordering);
+
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);
 

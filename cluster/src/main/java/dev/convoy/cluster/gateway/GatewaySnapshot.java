@@ -51,7 +51,8 @@ final class GatewaySnapshot implements Snapshot {
       int statementNumber,
       Set<Long> tableIds,
       CatalogContents contents,
-      Set<Long> unusableIndexIds) {}
+      Set<Long> unusableIndexIds,
+      Set<Long> repeatedKeyTableIds) {}
 
   /** Takes ownership of the pin. */
   GatewaySnapshot(
@@ -63,7 +64,8 @@ final class GatewaySnapshot implements Snapshot {
     privateVersion = ownWrites == null ? 0 : ownWrites.privateVersion();
     if (ownWrites == null
         || (ownWrites.contents().equals(metadata.catalog().schema())
-            && ownWrites.unusableIndexIds().isEmpty())) {
+            && ownWrites.unusableIndexIds().isEmpty()
+            && ownWrites.repeatedKeyTableIds().isEmpty())) {
       catalog = metadata.catalog();
       catalogVersion = metadata.catalogVersion();
     } else {
@@ -100,6 +102,11 @@ final class GatewaySnapshot implements Snapshot {
   @Override
   public long getCatalogVersion() {
     return catalogVersion;
+  }
+
+  @Override
+  public Set<Long> getRepeatedKeyTableIds() {
+    return ownWrites == null ? Set.of() : ownWrites.repeatedKeyTableIds();
   }
 
   @Override

@@ -20,11 +20,15 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +91,10 @@ final class GatewayTransaction implements Transaction {
   @Override
   public Snapshot acquireSnapshot() {
     flush();
-    MetadataReader.PinnedMetadata pinned = context.startStatement();
+    MetadataReader.PinnedMetadata pinned =
+        context.getLockWaits().isReordering()
+            ? startStatementInLastSnapshot()
+            : context.startStatement();
     try {
       schema.startStatement();
       if (!context.isRepeatableRead()) {
@@ -99,6 +106,12 @@ final class GatewayTransaction implements Transaction {
       pinned.pin().close();
       throw checkLocksAfterConflict(e);
     }
+  }
+
+  /** The caller keeps an earlier snapshot open, whose pin covers this one. */
+  private MetadataReader.PinnedMetadata startStatementInLastSnapshot() {
+    context.advanceStatementNumber();
+    return gateway.getMetadataReader().pin(context.getMetadata());
   }
 
   /** Returns {@code failure}, unless it is a conflict that the loss of a table lock explains. */
@@ -117,7 +130,26 @@ final class GatewayTransaction implements Transaction {
         context.getStatementNumber(),
         writes.getChangedTableIds(),
         schema.getSchema(),
-        maintainedIndexes.listUnusableIds(context.getCommittedSchema(), gateway.getLatestSchema()));
+        maintainedIndexes.listUnusableIds(context.getCommittedSchema(), gateway.getLatestSchema()),
+        findRepeatedKeyTableIds());
+  }
+
+  /** See {@link Snapshot#getRepeatedKeyTableIds}. */
+  private Set<Long> findRepeatedKeyTableIds() {
+    if (!context.isRepeatableRead()) {
+      return Set.of();
+    }
+    Set<Long> tableIds =
+        writes.listChanges().stream()
+            .filter(change -> change.insertedRowCount() > 0)
+            .map(CommitRequest.TableChange::tableId)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (!tableIds.isEmpty()) {
+      Map<Long, Long> latestVersions = Futures.await(gateway.readMetadata()).tableVersions();
+      tableIds.removeIf(
+          tableId -> latestVersions.getOrDefault(tableId, 0L) <= context.getMetadata().version());
+    }
+    return tableIds;
   }
 
   @Override
@@ -291,6 +323,7 @@ final class GatewayTransaction implements Transaction {
     LockWaits waits = context.getLockWaits();
     if (permit != null
         || !waits.canRestart()
+        || waits.isReordering()
         || waits.hasLockTimeout()
         || writes.getShardMapVersion() != null) {
       return false;
@@ -310,9 +343,15 @@ final class GatewayTransaction implements Transaction {
   @Override
   public BitSet prepareWrites(TableDescriptor table) {
     LockWaits waits = context.getLockWaits();
-    BitSet discardedShards = waits.canRestart() ? writes.prepareWrites(table) : new BitSet();
+    BitSet discardedShards =
+        waits.canRestart() && !waits.isReordering() ? writes.prepareWrites(table) : new BitSet();
     waits.recordPrepare(!discardedShards.isEmpty());
     return discardedShards;
+  }
+
+  @Override
+  public void setReordering(boolean isReordering) {
+    context.getLockWaits().setReordering(isReordering);
   }
 
   @Override

@@ -17,6 +17,7 @@ final class LockWaits implements WriteAdmission.Activity {
 
   private volatile Duration lockTimeout = Duration.ZERO;
   private volatile boolean isRetryPartial;
+  private volatile boolean isReordering;
   private long retryNanos;
 
   /** On a clock that stops during waits. */
@@ -132,6 +133,15 @@ final class LockWaits implements WriteAdmission.Activity {
 
   synchronized long getTotalNanos() {
     return totalNanos;
+  }
+
+  /** See {@link dev.convoy.cluster.Transaction#setReordering}. */
+  boolean isReordering() {
+    return isReordering;
+  }
+
+  void setReordering(boolean isReorderingNow) {
+    isReordering = isReorderingNow;
   }
 
   /** Returns whether a conflict would now repeat only the rejected rows. */

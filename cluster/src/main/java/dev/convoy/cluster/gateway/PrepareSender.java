@@ -226,6 +226,11 @@ final class PrepareSender {
     }
 
     private void retryLater(CommandResult.Blocked blocked) {
+      // A write to any other index may be a deferred one, whose failure would end the transaction.
+      if (waits.isReordering()
+          && (!write.table().isIndexStorage() || !write.table().primaryKey().isEmpty())) {
+        throw SqlException.createConcurrentUpdate(null);
+      }
       if (backoffMillis == 0) {
         firstBlockedNanos = System.nanoTime();
       } else if (waits.hasWaitExpired(firstBlockedNanos, DEFAULT_LOCK_TIMEOUT)) {

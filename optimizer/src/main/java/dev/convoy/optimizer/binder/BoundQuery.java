@@ -14,6 +14,11 @@ import java.util.List;
 public record BoundQuery(
     PlanNode plan, List<String> columnNames, List<SqlType> declaredTypes, IdAllocator ids)
     implements BoundStatement {
+  /** {@code newPlan} has the same output columns. */
+  public BoundQuery withPlan(PlanNode newPlan) {
+    return new BoundQuery(newPlan, columnNames, declaredTypes, ids);
+  }
+
   public List<SqlType> getColumnTypes() {
     return plan.getOutputColumns().stream().map(Column::type).toList();
   }

@@ -12,6 +12,8 @@ import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -33,6 +35,7 @@ import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -69,19 +72,120 @@ final class ConflictBinder {
       List<Column> row,
       List<SelectItem> returning,
       @Nullable BiFunction<List<Column>, List<Column>, Action> actionBinder) {
+    boolean isOrderVisible =
+        !returning.isEmpty() || onConflict.where() != null || assignsConflictKey();
+    List<SortKey> order =
+        source.order().isEmpty() && isOrderVisible ? addPositions(builder) : source.order();
     if (onConflict.assignments().isEmpty() && conflictKeys.getLast().indexName() != null) {
-      return bindSkippingInsert(returning, builder, row, source.order());
+      return bindSkippingInsert(returning, builder, row, order);
     }
     return bindUpsert(
         returning,
         builder,
         row,
-        source.order(),
+        order,
         conflictKeys.getFirst().indexName() == null && hasDistinctConstantKeys(source),
         actionBinder != null
             ? actionBinder
             : (existingRow, proposedRow) ->
                 bindAction(writes, onConflict, existingRow, proposedRow));
+  }
+
+  /** Numbers the rows of a source that has an order without ORDER BY, such as {@code unnest}. */
+  private List<SortKey> addPositions(PlanBuilder builder) {
+    if (!hasSeveralRows(builder.getPlan()) || containsScan(builder.getPlan())) {
+      return List.of();
+    }
+    Column position = context.ids.createColumn("position", SqlType.BIGINT);
+    builder.setPlan(
+        new Window(
+            builder.getPlan(),
+            List.of(),
+            List.of(),
+            List.of(new WindowCall(position, "row_number", List.of(), null, WindowFrame.DEFAULT))));
+    return List.of(new SortKey(position, false, false));
+  }
+
+  private boolean hasSeveralRows(PlanNode plan) {
+    return !context.properties.isUnique(plan, Set.of());
+  }
+
+  private static boolean containsScan(PlanNode plan) {
+    return plan instanceof Scan || plan.getInputs().stream().anyMatch(ConflictBinder::containsScan);
+  }
+
+  private boolean assignsConflictKey() {
+    List<String> keyNames =
+        conflictKeys.getFirst().ordinals().stream()
+            .map(ordinal -> table.columns().get(ordinal).name())
+            .toList();
+    return onConflict.assignments().stream()
+        .anyMatch(assignment -> !Collections.disjoint(assignment.columnNames(), keyNames));
+  }
+
+  /**
+   * Returns a column that is TRUE if the action of an earlier proposed row has given the existing
+   * row another conflict key, so that this one is inserted. Returns null if no action can.
+   */
+  private @Nullable Column markFreedKeys(
+      PlanBuilder builder,
+      List<Column> proposedRow,
+      List<SortKey> order,
+      BiFunction<List<Column>, List<Column>, Action> actionBinder) {
+    ConflictKey conflictKey = conflictKeys.getFirst();
+    List<Column> key = conflictKey.selectColumns(proposedRow);
+    if (!assignsConflictKey()
+        || writes.policies.isActive()
+        || context.properties.isUnique(builder.getPlan(), Set.copyOf(key))) {
+      return null;
+    }
+    Scan existing = FromBinder.createScan(context, table, true);
+    List<Column> existingRow = writes.getRow(existing);
+    Action action = actionBinder.apply(existingRow, proposedRow);
+    List<Expression> keyChanges = new ArrayList<>();
+    for (int ordinal : conflictKey.ordinals()) {
+      Expression value = action.updatedRow().get(ordinal);
+      if (!value.equals(existingRow.get(ordinal)) && !value.equals(proposedRow.get(ordinal))) {
+        keyChanges.add(
+            PlanBuilder.createNotTrue(
+                new Comparison(ComparisonOperator.EQUAL, value, existingRow.get(ordinal))));
+      }
+    }
+    if (keyChanges.isEmpty()) {
+      return null;
+    }
+    Expression freesKey =
+        PlanBuilder.createGuarded(
+            new Not(new IsNull(existing.columns().getLast())),
+            PlanBuilder.createGuarded(
+                action.condition(),
+                keyChanges.size() == 1 ? keyChanges.getFirst() : new Or(List.copyOf(keyChanges))));
+    if (Expressions.isVolatile(freesKey)) {
+      // A second evaluation could have another result.
+      return null;
+    }
+    builder.setPlan(
+        new Join(
+            JoinKind.LEFT,
+            builder.getPlan(),
+            existing,
+            conflictKey.createMatch(proposedRow, existingRow),
+            null));
+    Column frees = builder.computeColumn(freesKey);
+    Column isFreed = context.ids.createColumn("is_freed", SqlType.BOOLEAN);
+    WindowFrame earlierRows =
+        new WindowFrame(
+            WindowFrame.Unit.ROWS,
+            WindowFrame.DEFAULT.start(),
+            WindowFrame.DEFAULT.end(),
+            WindowFrame.Exclusion.CURRENT_ROW);
+    builder.setPlan(
+        new Window(
+            builder.getPlan(),
+            key.stream().distinct().toList(),
+            order,
+            List.of(new WindowCall(isFreed, "bool_or", List.of(frees), null, earlierRows))));
+    return builder.computeColumn(new Coalesce(List.of(isFreed, Constant.FALSE)));
   }
 
   /**
@@ -95,10 +199,20 @@ final class ConflictBinder {
       boolean hasDistinctKeys,
       BiFunction<List<Column>, List<Column>, Action> actionBinder) {
     List<Column> violations = computeViolations(builder, proposedRow);
+    // A join does not keep the order of the proposed rows.
+    List<SortKey> rowOrder =
+        !returning.isEmpty() && hasSeveralRows(builder.getPlan()) ? order : List.of();
+    Column isFreed =
+        hasDistinctKeys ? null : markFreedKeys(builder, proposedRow, order, actionBinder);
     Scan existing = FromBinder.createScan(context, table, true);
     ConflictKey conflictKey = conflictKeys.getFirst();
     List<Column> key = conflictKey.selectColumns(proposedRow);
     Expression isSameKey = conflictKey.createMatch(proposedRow, writes.getRow(existing));
+    if (isFreed != null) {
+      isSameKey = Expressions.createConjunction(List.of(isSameKey, new Not(isFreed)));
+      // A key is deleted before it is inserted again.
+      rowOrder = ImmutableLists.concatenate(order, List.of(new SortKey(isFreed, false, false)));
+    }
     boolean updatesRows = !onConflict.assignments().isEmpty();
     if (!updatesRows && !hasDistinctKeys) {
       // A duplicate that violates a constraint must not be discarded.
@@ -137,7 +251,7 @@ final class ConflictBinder {
     Expression writeTest =
         hasUniqueKey || !updatesRows
             ? condition
-            : rejectSecondWrite(builder, key, order, condition, violations);
+            : rejectSecondWrite(builder, key, isFreed, order, condition, violations);
     Column isWritten =
         builder.computeColumn(
             new Coalesce(
@@ -173,7 +287,7 @@ final class ConflictBinder {
         row,
         writes.createNamespace(writes.targetName, row),
         returning,
-        new WriteBinder.Conflicts(isWritten, conflictKeys, false, List.of()),
+        new WriteBinder.Conflicts(isWritten, conflictKeys, false, rowOrder),
         writes.listKeyOrdinals().stream()
             .allMatch(
                 ordinal ->
@@ -229,9 +343,9 @@ final class ConflictBinder {
   }
 
   /**
-   * As in PostgreSQL, NOT NULL and CHECK hold for a proposed row even if it is not inserted.
-   * Returns at most one column, which is TRUE for a row that violates one, and else NULL. Such a
-   * row is written as proposed, and so raises 23502 or 23514.
+   * As in PostgreSQL, NOT NULL, CHECK and domains hold for a proposed row even if it is not
+   * inserted. Returns at most one column, which is TRUE for a row that violates one, and else NULL.
+   * Such a row is written as proposed, and so raises 23502 or 23514.
    */
   private List<Column> computeViolations(PlanBuilder builder, List<Column> row) {
     // Testing the vectors of a long VALUES list is faster than inspecting its constants.
@@ -240,14 +354,17 @@ final class ConflictBinder {
             ? Set.of()
             : context.properties.getNonNullColumns(builder.getPlan());
     boolean canSourceFail = containsFailure(builder.getPlan());
+    UserTypes types = new UserTypes(context);
     List<Expression> checks = new ArrayList<>();
     for (int ordinal = 0; ordinal < row.size(); ordinal++) {
       ColumnDescriptor column = table.columns().get(ordinal);
+      if (types.hasConstraints(column)) {
+        checks.add(evaluateForError(types.addChecks(row.get(ordinal), column)));
+      }
       if (!column.isNullable() && !nonNullColumns.contains(row.get(ordinal))) {
         checks.add(new IsNull(row.get(ordinal)));
       } else if (canSourceFail) {
-        // Reads the value, so that its error is raised even if the row is not inserted.
-        checks.add(new Case(List.of(new IsNull(row.get(ordinal)), Constant.FALSE, Constant.FALSE)));
+        checks.add(evaluateForError(row.get(ordinal)));
       }
     }
     context
@@ -261,6 +378,11 @@ final class ConflictBinder {
                 PlanBuilder.createGuarded(
                     checks.size() == 1 ? checks.getFirst() : new Or(List.copyOf(checks)),
                     Constant.TRUE)));
+  }
+
+  /** Returns FALSE, but reads {@code value}, so that its error is raised also for a skipped row. */
+  private static Expression evaluateForError(Expression value) {
+    return new Case(List.of(new IsNull(value), Constant.FALSE, Constant.FALSE));
   }
 
   private static boolean containsFailure(PlanNode plan) {
@@ -285,11 +407,12 @@ final class ConflictBinder {
   /**
    * Returns {@code isWritten} as a value that raises 21000, as PostgreSQL does, for a proposed row
    * that follows a written one with the same key. Among rows that {@code order} does not
-   * distinguish, the written ones come last.
+   * distinguish, the written ones come last. The rows after {@code isFreed} are counted apart.
    */
   private Expression rejectSecondWrite(
       PlanBuilder builder,
       List<Column> key,
+      @Nullable Column isFreed,
       List<SortKey> order,
       Expression isWritten,
       List<Column> violations) {
@@ -305,7 +428,7 @@ final class ConflictBinder {
     builder.setPlan(
         new Window(
             builder.getPlan(),
-            key.stream().distinct().toList(),
+            Stream.concat(key.stream(), Stream.ofNullable(isFreed)).distinct().toList(),
             isWritten.equals(Constant.TRUE)
                 ? List.of()
                 : Stream.concat(order.stream(), Stream.of(new SortKey(written, false, false)))

@@ -7,12 +7,14 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.RowPolicy.Command;
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.node.Scan;
@@ -22,6 +24,7 @@ import dev.convoy.plan.node.WindowFrame;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.function.Casts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -62,6 +65,8 @@ final class MergeBinder {
     Function<MergeClause, Scope> getScope =
         clause ->
             clause.isMatched() ? matchedScope : writes.scope.withNamespace(source.namespace());
+    Expression condition =
+        matchedScope.enterClause(Clause.JOIN_CONDITION).bindCondition("JOIN/ON", merge.condition());
     PlanBuilder builder =
         new PlanBuilder(
             context,
@@ -73,9 +78,7 @@ final class MergeBinder {
                     merge.clauses().stream().allMatch(MergeClause::isMatched)
                         ? FromItem.JoinType.INNER
                         : FromItem.JoinType.LEFT,
-                    matchedScope
-                        .enterClause(Clause.JOIN_CONDITION)
-                        .bindCondition("JOIN/ON", merge.condition())));
+                    condition));
     if (context.parameters.isOrderedInference()) {
       for (MergeClause clause : merge.clauses()) {
         var _ = bindCondition(clause, getScope.apply(clause));
@@ -90,7 +93,7 @@ final class MergeBinder {
             addPolicyChecks(
                 builder,
                 clauseIndex,
-                writes.computeRow(builder, bindNewRow(clauseIndex, getScope))));
+                writes.computeRow(builder, bindNewRow(clauseIndex, condition, getScope))));
     row.add(
         builder.computeColumn(
             new Not(hasAction(clauseIndex, MergeClause.Delete.class::isInstance))));
@@ -193,13 +196,16 @@ final class MergeBinder {
   }
 
   /** Returns the row that the clause at {@code clauseIndex} inserts or updates to. */
-  private List<Expression> bindNewRow(Column clauseIndex, Function<MergeClause, Scope> getScope) {
+  private List<Expression> bindNewRow(
+      Column clauseIndex, Expression condition, Function<MergeClause, Scope> getScope) {
     List<Expression> row = new ArrayList<>(writes.getRow(scan));
     for (int index = 0; index < merge.clauses().size(); index++) {
       MergeClause clause = merge.clauses().get(index);
       List<Expression> values = bindAction(clause, getScope.apply(clause));
       if (clause.action() instanceof MergeClause.Update) {
         keepsKeys &= writes.keepsKeys(scan, values);
+      } else if (clause.action() instanceof MergeClause.Insert) {
+        keepsKeys &= insertsMatchedKey(condition, values);
       }
       Expression isChosen =
           new Comparison(ComparisonOperator.EQUAL, clauseIndex, createIndex(index));
@@ -208,6 +214,38 @@ final class MergeBinder {
       }
     }
     return row;
+  }
+
+  /**
+   * Returns whether {@code row} has the primary key that {@code condition} looks up. Only then does
+   * its insert lock the key whose absence has selected the clause.
+   */
+  private boolean insertsMatchedKey(Expression condition, List<Expression> row) {
+    return writes.table.primaryKey().stream()
+        .allMatch(
+            ordinal -> {
+              Set<Expression> operands =
+                  Set.copyOf(
+                      List.of(scan.columns().get(ordinal), removeExactCasts(row.get(ordinal))));
+              return !Expressions.isVolatile(row.get(ordinal))
+                  && Expressions.getConjuncts(condition).stream()
+                      .anyMatch(
+                          conjunct ->
+                              conjunct instanceof Comparison(var operator, var left, var right)
+                                  && operator == ComparisonOperator.EQUAL
+                                  && operands.equals(
+                                      Set.copyOf(
+                                          List.of(
+                                              removeExactCasts(left), removeExactCasts(right)))));
+            });
+  }
+
+  private static Expression removeExactCasts(Expression value) {
+    return value instanceof Cast(Expression operand, SqlType type, _)
+            && (Casts.isIdentity(operand.type(), type)
+                || (operand.type().isInteger() && type.isInteger()))
+        ? removeExactCasts(operand)
+        : value;
   }
 
   private static Expression bindCondition(MergeClause clause, Scope scope) {

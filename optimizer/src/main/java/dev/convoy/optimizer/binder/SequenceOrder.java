@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -102,7 +103,10 @@ final class SequenceOrder {
             : NodeExpressions.getExpressions(plan);
     for (SequenceCall call : listCalls(expressions)) {
       String name = call.sequenceName();
-      if (!call.functionName().equals("nextval") || name == null || !sequenceNames.add(name)) {
+      // A parameter may name a sequence without its schema, or in another case.
+      if (!call.functionName().equals("nextval")
+          || name == null
+          || !sequenceNames.add(QualifiedName.parse(name).name())) {
         return false;
       }
     }

@@ -80,6 +80,11 @@ public record TableDescriptor(
         isImplied ? null : keyName);
   }
 
+  public TableDescriptor withoutPrimaryKey() {
+    return new TableDescriptor(
+        tableId, schema, name, columns, distribution, shardKey, List.of(), sortKey, history);
+  }
+
   public ColumnHistory getHistory() {
     return history != null ? history : ColumnHistory.of(getColumnTypes(), List.of());
   }

@@ -45,6 +45,8 @@ public final class StatementTrace {
   private volatile long rowCount;
   private volatile int retryCount;
   private boolean isRetryable;
+  private long earlierLockWaitNanos;
+  private boolean hasLastAttemptWaited;
   private List<String> duplicateMessages = List.of();
   private volatile @Nullable Long snapshotVersion;
   private volatile @Nullable Long commitVersion;
@@ -136,6 +138,16 @@ public final class StatementTrace {
     return retryCount;
   }
 
+  /** Returns whether the attempt before the current one has waited for a lock. */
+  public boolean hasLastAttemptWaited() {
+    return hasLastAttemptWaited;
+  }
+
+  /** Returns the time of the failed attempts, without their lock waits. */
+  public long getRetryNanos() {
+    return getNanos(Phase.RETRY);
+  }
+
   public void setRetryable(boolean isRetryable) {
     this.isRetryable = isRetryable;
   }
@@ -169,6 +181,8 @@ public final class StatementTrace {
    */
   public void startRetry(int newRetryCount) {
     retryCount = newRetryCount;
+    hasLastAttemptWaited = getNanos(Phase.LOCK_WAIT) > earlierLockWaitNanos;
+    earlierLockWaitNanos = getNanos(Phase.LOCK_WAIT);
     statistics = CompletableFuture.completedFuture(QueryStatistics.EMPTY);
     Stream.of(Phase.SNAPSHOT, Phase.PLANNING, Phase.COMMIT)
         .forEach(phase -> phaseNanos.set(phase.ordinal(), 0));

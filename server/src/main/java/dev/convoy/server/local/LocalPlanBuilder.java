@@ -6,6 +6,7 @@ import dev.convoy.plan.evaluation.BatchSplitter;
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.CompiledFilter;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
+import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -13,6 +14,7 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.function.NodeActions;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -142,7 +144,7 @@ final class LocalPlanBuilder {
     };
   }
 
-  /** A run that declines must have had no side effect. */
+  /** A run that declines must have had no side effect but nextval, which its caller undoes. */
   static void requireEvaluable(Expression expression, List<Column> input) {
     LocalRun.declineUnless(
         !Expressions.containsMatch(
@@ -150,6 +152,12 @@ final class LocalPlanBuilder {
             node ->
                 node instanceof Column column
                     ? !input.contains(column)
-                    : Expressions.isSideEffectCall(node)));
+                    : Expressions.isSideEffectCall(node) || maySetSequence(node)));
+  }
+
+  private static boolean maySetSequence(Expression node) {
+    return node instanceof Call call
+        && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME)
+        && !(call.arguments().get(1) instanceof Constant(_, String name) && !name.equals("setval"));
   }
 }

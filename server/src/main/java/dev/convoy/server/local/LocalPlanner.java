@@ -27,6 +27,8 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
@@ -43,6 +45,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -73,6 +76,12 @@ record LocalPlanner(List<Column> parameters, EvaluationContext evaluation) {
           planLookup(join.left(), scan, Expressions.getConjuncts(join.condition()), true, required);
       case TopNPerKey top when top.count() > 0 ->
           planNode(top.input(), addReadColumns(required, top.keys())).requireDistinct(top.keys());
+      case Sort sort
+          when sort.order().size() == 1 && isSourceOrder(sort.input(), sort.order().getFirst()) ->
+          planNode(sort.input(), required);
+      case Window window
+          when isNumbering(window) && !required.contains(window.calls().getFirst().output()) ->
+          planNode(window.input(), required);
       case Window window -> {
         List<Assignment> calls =
             window.calls().stream()
@@ -96,6 +105,36 @@ record LocalPlanner(List<Column> parameters, EvaluationContext evaluation) {
       case Expand expand -> planExpand(expand);
       default -> throw new LocalRun.DeclinedException();
     };
+  }
+
+  /** Returns whether {@code key} numbers the rows of the source, whose order a local plan keeps. */
+  private static boolean isSourceOrder(PlanNode plan, SortKey key) {
+    return switch (plan) {
+      case Values values ->
+          !key.isDescending() && isRowIndex(values, values.columns().indexOf(key.column()));
+      case Window window when isNumbering(window) ->
+          !key.isDescending() && window.calls().getFirst().output().equals(key.column());
+      case Join join -> join.kind() == JoinKind.LEFT && isSourceOrder(join.left(), key);
+      case Project _, Filter _, Window _, TopNPerKey _ ->
+          isSourceOrder(plan.getInputs().getFirst(), key);
+      default -> false;
+    };
+  }
+
+  private static boolean isRowIndex(Values values, int columnIndex) {
+    return columnIndex >= 0
+        && IntStream.range(0, values.rows().size())
+            .allMatch(
+                row ->
+                    values.rows().get(row).get(columnIndex) instanceof Constant(_, Long index)
+                        && index == row);
+  }
+
+  private static boolean isNumbering(Window window) {
+    return window.partitionKeys().isEmpty()
+        && window.order().isEmpty()
+        && window.calls().size() == 1
+        && window.calls().getFirst().name().equals("row_number");
   }
 
   private LocalPlanBuilder createBuilder(

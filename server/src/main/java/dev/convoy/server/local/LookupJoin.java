@@ -92,6 +92,8 @@ record LookupJoin(
               int[] newRows =
                   selectRows(probeRows.length, row -> probeRows[row] != KeyIndex.NOT_FOUND);
               for (int index = 0; index < newRows.length; index++) {
+                // See Snapshot.getRepeatedKeyTableIds.
+                LocalRun.declineUnless(matches[probeRows[newRows[index]]] == KeyIndex.NOT_FOUND);
                 matches[probeRows[newRows[index]]] = found.getRowCount() + index;
               }
               found.appendSelected(batch, newRows, 0, newRows.length);

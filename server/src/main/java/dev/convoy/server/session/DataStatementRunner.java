@@ -15,6 +15,7 @@ import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.ErrorRedaction;
 import dev.convoy.server.statement.ClientChannel;
+import dev.convoy.server.statement.FailedUpsert;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.ObjectWriter;
 import dev.convoy.server.statement.QueryRunner;
@@ -223,6 +224,9 @@ final class DataStatementRunner {
                   locked.recordReads();
                 });
       } catch (SqlException failure) {
+        if (statement instanceof Statement.Insert insert) {
+          new FailedUpsert(context, insert, parameters).awaitConflictingRows(failure);
+        }
         throw nameIndexedTable(failure, bound);
       }
     }

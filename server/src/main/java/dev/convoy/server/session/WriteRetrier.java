@@ -2,6 +2,7 @@ package dev.convoy.server.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.activity.Phase;
@@ -63,6 +64,8 @@ final class WriteRetrier {
 
     trace.setRetryable(canRetry);
     long lockWaitNanos = 0;
+    // The attempts that a resharding has failed do not count toward the retry time.
+    long switchNanos = 0;
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
       context.transaction().setUsesBackgroundWrites(!isAutocommit);
@@ -82,9 +85,15 @@ final class WriteRetrier {
 
         if (!canRetry
             || failure.getState() != SqlState.SERIALIZATION_FAILURE
-            || (!isAutocommit && needsNewTransaction(failure, requireNonNull(savepoint)))
-            || hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos)) {
+            || (!isAutocommit && needsNewTransaction(failure, requireNonNull(savepoint)))) {
           throw failure;
+        }
+        if (hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos, switchNanos)) {
+          if (!hasShardMapChanged(context)) {
+            throw failure;
+          }
+          switchNanos = trace.getDurationNanos() - trace.getTableWaitNanos();
+          lockWaitNanos = trace.getTableWaitNanos();
         }
       } finally {
         trace.addNanos(
@@ -108,6 +117,12 @@ final class WriteRetrier {
               computeBackoffMicroseconds(reason, trace.getRowCount(), retryCount)));
       trace.startRetry(trace.getRetryCount() + 1);
       activity.getCanceller().checkCancellation();
+    }
+  }
+
+  private static boolean hasShardMapChanged(StatementContext context) {
+    try (Snapshot latest = context.node().cluster().acquireSnapshot()) {
+      return latest.getShardMap().version() != context.snapshot().getShardMap().version();
     }
   }
 
@@ -157,11 +172,15 @@ final class WriteRetrier {
    * lock_timeout, after a concurrent update.
    */
   private boolean hasRetryTimeExpired(
-      StatementTrace trace, SqlException failure, int retryCount, long rowWaitNanos) {
+      StatementTrace trace,
+      SqlException failure,
+      int retryCount,
+      long rowWaitNanos,
+      long switchNanos) {
     if (failure.getConflictReason() == ConflictReason.NODE_LOSS) {
       return retryCount >= MIN_CONFLICT_RETRY_COUNT;
     }
-    long elapsedNanos = trace.getDurationNanos() - trace.getTableWaitNanos();
+    long elapsedNanos = trace.getDurationNanos() - trace.getTableWaitNanos() - switchNanos;
     long milliseconds = transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT);
     if (milliseconds > 0) {
       return elapsedNanos > TimeUnit.MILLISECONDS.toNanos(milliseconds);

@@ -63,8 +63,11 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
   @Nullable LocalWrite tryRunPlan(LocalPlan plan, List<FlatVector> parameters) {
     QueryResources resources = context.node().resources().openQuery(0);
     LocalResult result = null;
-    try {
+    try (SessionSequences.Attempt attempt = context.sequences().startAttempt()) {
       result = plan.tryRun(this, parameters, resources.createReservation());
+      if (result == null) {
+        attempt.returnValues();
+      }
     } finally {
       if (result == null) {
         resources.close();

@@ -228,7 +228,8 @@ public final class QueryRunner {
   }
 
   private AdaptivePlan optimizeQuery(
-      BoundQuery query, BiFunction<BoundQuery, PlanCache.Environment, PlanCache.Entry> planner) {
+      BoundQuery bound, BiFunction<BoundQuery, PlanCache.Environment, PlanCache.Entry> planner) {
+    BoundQuery query = RepeatedKeys.hideKeys(bound, context.snapshot());
     PlanCache.Environment environment = getBasis().createEnvironment(context.settings());
     PlanCache.Entry first =
         context

@@ -18,7 +18,11 @@ import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.ObjectKeys;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +45,59 @@ public final class SessionSequences implements SequenceFunctions {
   private @Nullable StatementContext statementContext;
   private long lastRelationId = -1;
 
+  /** The values of nextval since the start of the first open {@link Attempt}. */
+  private final List<Draw> draws = new ArrayList<>();
+
+  /** The values of abandoned attempts, which nextval returns before new ones. */
+  private final Map<Sequence, Deque<Long>> returnedValues = new HashMap<>();
+
+  private int attemptCount;
+
+  /** The last two components are the state of currval and lastval before the call. */
+  private record Draw(
+      Sequence sequence, long value, @Nullable Long previousValue, long previousRelationId) {}
+
+  /**
+   * Work that the server may abandon and run in another way, where PostgreSQL runs it once. It must
+   * not call setval. Attempts nest.
+   */
+  public final class Attempt implements AutoCloseable {
+    private final int firstDrawIndex = draws.size();
+
+    /** Undoes the attempt's calls of nextval, so that later calls get the same values. */
+    public void returnValues() {
+      synchronized (SessionSequences.this) {
+        while (draws.size() > firstDrawIndex) {
+          Draw draw = draws.removeLast();
+          returnedValues
+              .computeIfAbsent(draw.sequence(), _ -> new ArrayDeque<>())
+              .addFirst(draw.value());
+          valuesByRelationId.compute(draw.sequence().relationId(), (_, _) -> draw.previousValue());
+          lastRelationId = draw.previousRelationId();
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (SessionSequences.this) {
+        if (--attemptCount == 0) {
+          draws.clear();
+        }
+      }
+    }
+  }
+
+  public synchronized Attempt startAttempt() {
+    attemptCount++;
+    return new Attempt();
+  }
+
+  /** Call when a statement fails, since its successors will not use them. */
+  public synchronized void discardReturnedValues() {
+    returnedValues.clear();
+  }
+
   public synchronized void startStatement(StatementContext context) {
     statementContext = context;
     usableSequences.clear();
@@ -50,6 +107,7 @@ public final class SessionSequences implements SequenceFunctions {
   /** Releases the catalog of the last statement. */
   public synchronized void endTransaction() {
     statementContext = null;
+    discardReturnedValues();
   }
 
   public synchronized void discardValues() {
@@ -103,9 +161,16 @@ public final class SessionSequences implements SequenceFunctions {
       sequence = lockSequence(name, getSequence(name, Privilege.USAGE, Privilege.UPDATE));
       usableSequences.put(name, sequence);
     }
+    Deque<Long> returned = returnedValues.isEmpty() ? null : returnedValues.get(sequence);
     long value =
-        getCounters()
-            .allocateValue(sequence, getContext().transaction().getLocks()::requireHeldLocks);
+        returned != null && !returned.isEmpty()
+            ? returned.removeFirst()
+            : getCounters()
+                .allocateValue(sequence, getContext().transaction().getLocks()::requireHeldLocks);
+    if (attemptCount > 0) {
+      draws.add(
+          new Draw(sequence, value, valuesByRelationId.get(sequence.relationId()), lastRelationId));
+    }
     lastRelationId = sequence.relationId();
     valuesByRelationId.put(lastRelationId, value);
     return value;
@@ -167,6 +232,7 @@ public final class SessionSequences implements SequenceFunctions {
               .formatted(
                   position.lastValue(), sequence.name(), options.minValue(), options.maxValue()));
     }
+    discardReturnedValues();
     TableLocks locks = getContext().transaction().getLocks();
     getCounters()
         .setPosition(

@@ -3,11 +3,14 @@ package dev.convoy.server.statement;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.copy.NotNullConstraint;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -21,11 +24,9 @@ record UpsertChecks(
     BoundStatement.Write write,
     WriteTarget target,
     @Nullable WrittenKeys writtenKeys) {
-  /**
-   * Each retry has a new snapshot, whose outcome is valid at that instant. Without this limit, a
-   * large statement would never pass beside steady updates of the rows that it skips.
-   */
-  private static final int MAX_CHECKED_RETRY_COUNT = 1;
+  private static final int MIN_CHECKED_RETRY_COUNT = 1;
+  private static final int MAX_CHECKED_RETRY_COUNT = 32;
+  private static final Duration MAX_CHECKED_RETRY_TIME = Duration.ofSeconds(2);
 
   private static final int MAX_DUPLICATE_RETRY_COUNT = 16;
 
@@ -33,19 +34,35 @@ record UpsertChecks(
   Batch removeSkippedRows(Batch batch) {
     Vector flags = batch.getVector(write.getAddressColumnCount() + write.table().columns().size());
     IntPredicate isWritten = row -> Boolean.TRUE.equals(flags.getValue(row));
-    if (context.trace().getRetryCount() <= MAX_CHECKED_RETRY_COUNT) {
+    if (checksSkippedRows()) {
       target.checkRows(
           RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
     }
-    return RowWriter.selectRows(
-        batch,
-        writtenKeys == null
-            ? isWritten
-            : isWritten.and(
-                writtenKeys.createInserter(
-                    batch.selectColumns(
-                        IntStream.range(write.getAddressColumnCount(), batch.getColumnCount())
-                            .toArray()))));
+    Batch written = RowWriter.selectRows(batch, isWritten);
+    if (writtenKeys == null) {
+      return written;
+    }
+    int firstColumn = write.getAddressColumnCount();
+    Batch rows =
+        written.selectColumns(
+            IntStream.range(firstColumn, firstColumn + write.table().columns().size()).toArray());
+    // An invalid row must raise its error also if it repeats a key.
+    NotNullConstraint.checkRows(write.table(), rows);
+    target.enforceChecks(rows);
+    return RowWriter.selectRows(written, writtenKeys.createInserter(rows));
+  }
+
+  /**
+   * Each retry has a new snapshot, whose outcome is valid at that instant. A statement that always
+   * checked would never pass beside steady updates of the rows that it skips. But after a wait,
+   * other transactions may have locked rows which the statement has yet to wait for.
+   */
+  private boolean checksSkippedRows() {
+    StatementTrace trace = context.trace();
+    return trace.getRetryCount() <= MIN_CHECKED_RETRY_COUNT
+        || (trace.hasLastAttemptWaited()
+            && trace.getRetryCount() <= MAX_CHECKED_RETRY_COUNT
+            && trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos());
   }
 
   /**

@@ -1,0 +1,13 @@
+# history-6: from its third attempt on, ON CONFLICT did not wait for an open delete
+
+Found by independent test, history-6.
+
+**Symptom.** After waits for two updates, `DO NOTHING` skipped a row that a third transaction had deleted, and the key was absent afterwards.
+
+**Cause.** The check of skipped rows ended after two attempts, so that steady updates could not starve a large statement.
+
+**Fix.** The check continues after each attempt that has waited for a lock. After an attempt without a wait, the statement has passed all its rows unlocked, as in PostgreSQL. To bound starvation, the check still ends after 32 retries, or 2 s of retries apart from their waits.
+
+**Test.** `ConcurrentKeyTest.waitsForTheDeleteOfASkippedRowAfterSeveralConflicts`.
+
+**Cost.** Beside steady updates of the rows that it skips, a statement can take up to 2 s and its waits longer.
