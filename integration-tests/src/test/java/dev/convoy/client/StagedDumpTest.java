@@ -63,6 +63,27 @@ final class StagedDumpTest {
     }
   }
 
+  @Test
+  void skipsRowsByEachUniqueKeyAndByNoForeignKey() throws IOException, SQLException {
+    Path dump = writeDump("", " ON CONFLICT DO NOTHING", "");
+    try (TestCluster cluster = new TestCluster(1, 64, "--memory", "512m");
+        SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute(
+          """
+          CREATE TABLE parcels (id integer PRIMARY KEY);
+          CREATE TABLE notes (id integer REFERENCES parcels NOT ENFORCED, note text);
+          INSERT INTO notes SELECT generate_series(0, 99), 'stored'""");
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
+          .contains(ROW_COUNT + " rows loaded");
+      client.execute(
+          """
+          DROP TABLE notes; CREATE TABLE notes (id integer UNIQUE, note text, number serial PRIMARY KEY);
+          INSERT INTO notes SELECT generate_series(0, 99), 'stored'""");
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
+          .contains((ROW_COUNT - 100) + " rows loaded");
+    }
+  }
+
   /** The longest statement exceeds the node's memory, and a staged load would need SELECT. */
   @Test
   void importsWithOnlyTheInsertPrivilege() throws IOException, SQLException {

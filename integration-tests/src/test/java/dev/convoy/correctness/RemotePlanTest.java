@@ -118,6 +118,7 @@ class RemotePlanTest {
           GRANT SELECT ON overloaded TO pricing; SET ROLE pricing;
           CREATE FUNCTION pricing.floor(integer) RETURNS integer LANGUAGE sql RETURN $1 / 10 * 10""");
       for (int run = 0; run < 5; run++) {
+        awaitRemotePlanning("overloaded");
         assertThat(
                 client.queryValue(
                     "SELECT floor(a.id) FROM overloaded a JOIN overloaded b ON a.k = b.id WHERE a.id = 47"))
@@ -136,6 +137,8 @@ class RemotePlanTest {
           CREATE FUNCTION add_tax(integer) RETURNS integer LANGUAGE sql RETURN $1 + get_tax();
           CREATE VIEW gross AS SELECT id, k, add_tax(id) AS amount FROM taxed""");
       for (int tax = 0; tax < 5; tax++) {
+        awaitRemotePlanning("taxed");
+        client.queryRows("SELECT max(amount) FROM gross a JOIN taxed b ON a.k = b.id");
         client.execute(define + tax);
         for (int run = 0; run < 2; run++) {
           assertThat(
@@ -154,7 +157,24 @@ class RemotePlanTest {
           SELECT n, random() < 2, (SELECT count(*) FROM streamed WHERE k > 50 AND id = 9 / (500000 - n))
           FROM generate_series(1, 500000) n""";
       for (int run = 0; run < 3; run++) {
+        awaitRemotePlanning("streamed");
         assertThat(client.queryRows(sql)).hasSize(500_000);
+      }
+    }
+  }
+
+  /** Waits until the gateway has answered in time: after a timeout, it gets no second request. */
+  private static void awaitRemotePlanning(String table) throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect(DATA_NODE_ID));
+        SqlClient local = new SqlClient(cluster.connect(DATA_NODE_ID))) {
+      client.execute(PLAN_REMOTELY);
+      local.execute(PLAN_REMOTELY + "; CREATE TEMPORARY TABLE forces_local_planning (id integer)");
+      String sql = COUNT_PAIRS.formatted(table);
+      int expectedCount = countRoundTrips(local, sql) + 1;
+      Instant deadline = Instant.now().plusSeconds(120);
+      for (int requestCount = 0; requestCount < 2; ) {
+        assertThat(Instant.now()).as("the time of a plan request").isBefore(deadline);
+        requestCount = countRoundTrips(client, sql) == expectedCount ? requestCount + 1 : 0;
       }
     }
   }

@@ -32,6 +32,7 @@ final class FunctionBuilder {
     boolean isStrict = false;
     String volatility = "VOLATILE";
     String searchPath = null;
+    String fallbackSearchPath = null;
     for (PostgresParser.FunctionOptionContext option : context.functionOption()) {
       String words = Lexemes.getKeywords(option);
       if (option.AS() != null && querySql == null) {
@@ -45,6 +46,11 @@ final class FunctionBuilder {
       } else if (option.SET() != null
           && OptionBuilder.buildSetting(option.setting(), true).name().equals("search_path")) {
         searchPath = OptionBuilder.buildSetting(option.setting(), true).value();
+      } else if (option.SET() != null
+          && OptionBuilder.buildSetting(option.setting(), true)
+              .name()
+              .equals(Statement.CreateFunction.FALLBACK_PATH_SETTING)) {
+        fallbackSearchPath = OptionBuilder.buildSetting(option.setting(), true).value();
       } else if (!IGNORED_OPTION.matcher(words).matches()) {
         throw SqlException.createUnsupported(
             "CREATE FUNCTION with " + Lexemes.getSourceText(option));
@@ -71,7 +77,8 @@ final class FunctionBuilder {
         isStrict,
         volatility,
         hasStandardBody,
-        searchPath);
+        searchPath,
+        fallbackSearchPath);
   }
 
   private static List<ColumnDefinition> buildParameters(

@@ -116,7 +116,9 @@ final class OptionBuilder {
             : context.ROLE() != null ? "role" : getSettingName(context.settingName());
     List<String> values = context.optionValue().stream().map(OptionBuilder::getValue).toList();
     String value =
-        name.equals("search_path") ? NameLists.formatNames(values) : String.join(", ", values);
+        name.equals("search_path") || name.equals(Statement.CreateFunction.FALLBACK_PATH_SETTING)
+            ? NameLists.formatNames(values)
+            : String.join(", ", values);
     return new Statement.SetSetting(name, isDefault ? null : value, isLocal);
   }
 

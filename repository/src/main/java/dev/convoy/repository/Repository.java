@@ -139,8 +139,14 @@ public final class Repository implements AutoCloseable {
             Bytes.concat(ObjectKey.computeHash(body).getBytes(UTF_8), body))) {
       return false;
     }
-    return raiseMarker(BackupListing.KeyKind.LAST, backup.number()).firstNumber()
-        <= backup.number();
+    BackupListing listing = raiseMarker(BackupListing.KeyKind.LAST, backup.number());
+    if (listing.lastNumber() < backup.number()) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "%s does not list backup %s, which it has stored; use a prefix without an empty, . or .. segment"
+              .formatted(uri, backup.number()));
+    }
+    return listing.firstNumber() <= backup.number();
   }
 
   /** Writes a marker, and deletes the lower ones of its kind. */

@@ -35,7 +35,7 @@ class RepositoryTest {
   private long timeMillis;
 
   /** Runs {@code hook} before each request. */
-  private final class MemoryStore implements ObjectStore {
+  private class MemoryStore implements ObjectStore {
     private final Runnable hook;
 
     MemoryStore(Runnable hook) {
@@ -252,6 +252,19 @@ class RepositoryTest {
     var _ = new RepositoryPruner(repository).pruneBackups(Instant.MAX, false);
     assertThat(repository.listBackups().numbers()).containsExactly(4L);
     assertLatestIsRestorable();
+  }
+
+  @Test
+  void failsABackupThatTheStoreDoesNotList() {
+    ObjectStore store =
+        new MemoryStore(() -> {}) {
+          @Override
+          public Map<String, Long> listObjects(String prefix) {
+            return Map.of();
+          }
+        };
+    assertThatThrownBy(() -> takeBackup(new Repository("memory", store), IntStream.of(1)))
+        .hasMessageContaining("does not list backup 1");
   }
 
   @Test

@@ -53,7 +53,10 @@ record RestoreCoordinator(
         });
   }
 
-  /** Copied segments keep their versions and row ids. */
+  /**
+   * Copied segments keep their versions and row ids. Every backup counts as foreign: a cluster that
+   * was started from copied directories has the original's id, but another history.
+   */
   private void skipStoredNumbers(BackupDescriptor backup) {
     if (backup.shards().size() == Futures.await(gateway.readMetadata()).shardMap().shardCount()
         && Futures.await(
@@ -61,7 +64,7 @@ record RestoreCoordinator(
                     new MetadataCommand.SkipNumbers(
                         backup.maxVersion(),
                         backup.maxRegistrationNumber(),
-                        backup.clusterId() != metadata.getClusterId())))
+                        /* isForeign= */ true)))
             .hasEndedEpochs()) {
       // A part that starts before its node has registered again would be loaded twice.
       Futures.await(Futures.delay(REGISTRATION_DELAY_MILLIS));

@@ -33,10 +33,8 @@ record FunctionBinder(BindingContext context) {
           "input parameters after one with a default value must also have defaults");
     }
     checkStatement(create.querySql(), parameters.size());
-    List<String> schemas =
-        create.searchPath() == null
-            ? context.searchPath.schemas()
-            : NameLists.parseNames(create.searchPath());
+    String path = create.searchPath() != null ? create.searchPath() : create.fallbackSearchPath();
+    List<String> schemas = path == null ? context.searchPath.schemas() : NameLists.parseNames(path);
     if (create.hasStandardBody() && !schemas.contains(QualifiedName.TEMPORARY_SCHEMA)) {
       // A caller's temporary table must not hide a table of the body.
       schemas = ImmutableLists.concatenate(schemas, List.of(QualifiedName.TEMPORARY_SCHEMA));

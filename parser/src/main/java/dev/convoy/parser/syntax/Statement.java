@@ -169,8 +169,12 @@ public sealed interface Statement {
       boolean isStrict,
       String volatility,
       boolean hasStandardBody,
-      @Nullable String searchPath)
-      implements Bindable {}
+      @Nullable String searchPath,
+      @Nullable String fallbackSearchPath)
+      implements Bindable {
+    /** Names the schemas that a quoted body searches after those of its caller. */
+    public static final String FALLBACK_PATH_SETTING = "convoy.fallback_search_path";
+  }
 
   /** CREATE MATERIALIZED VIEW. */
   record CreateMaterializedView(CreateTableAs table, String querySql) implements Bindable {}

@@ -83,6 +83,7 @@ final class S3Store implements ObjectStore {
             .overrideConfiguration(
                 configuration ->
                     configuration
+                        .addExecutionInterceptor(new ResponseValidator())
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()

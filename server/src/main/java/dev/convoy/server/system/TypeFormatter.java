@@ -2,6 +2,7 @@ package dev.convoy.server.system;
 
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.StoredViews;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DomainDescriptor;
@@ -81,19 +82,26 @@ record TypeFormatter(Catalog catalog) {
             formatResult(function),
             body.volatility(),
             body.isStrict() ? " STRICT" : "",
-            // The path of the definition must also apply where the function is restored.
-            !body.hasFixedPath() && SearchPath.DEFAULT.schemas().containsAll(body.searchedSchemas())
-                ? ""
-                : " SET search_path = "
-                    + (body.searchedSchemas().isEmpty()
-                        ? "''"
-                        : body.searchedSchemas().stream()
-                            .map(SchemaFormatter::quoteLiteral)
-                            .collect(Collectors.joining(", "))),
+            formatSearchPath(body),
             function
                 .findBoundBody()
                 .map(query -> "BEGIN ATOMIC " + StoredViews.formatBody(catalog, query) + "; END")
                 .orElseGet(() -> "AS " + SchemaFormatter.quoteLiteral(body.querySql())));
+  }
+
+  /** The path of the definition must also apply where the function is restored. */
+  private static String formatSearchPath(FunctionDescriptor.Body body) {
+    if (!body.hasFixedPath() && SearchPath.DEFAULT.schemas().containsAll(body.searchedSchemas())) {
+      return "";
+    }
+    return " SET %s = %s"
+        .formatted(
+            body.hasFixedPath() ? "search_path" : Statement.CreateFunction.FALLBACK_PATH_SETTING,
+            body.searchedSchemas().isEmpty()
+                ? "''"
+                : body.searchedSchemas().stream()
+                    .map(SchemaFormatter::quoteLiteral)
+                    .collect(Collectors.joining(", ")));
   }
 
   String formatArguments(FunctionDescriptor function, boolean includesDefaults) {

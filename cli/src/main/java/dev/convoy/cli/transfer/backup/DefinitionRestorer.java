@@ -136,8 +136,8 @@ final class DefinitionRestorer {
 
   private void createObjects(Client client, RestoreProgress progress, int firstIndex)
       throws SQLException, IOException {
-    DefaultPrivileges defaults = readDefaultPrivileges(client, progress.tableName() + "_probe");
-    resetPrivileges(client, "public." + progress.tableName(), defaults);
+    DefaultPrivileges defaults = new DefaultPrivileges(client, progress.tableName() + "_probe");
+    defaults.resetPrivileges(SchemaNames.PUBLIC, progress.tableName());
     long byteCount = 0;
     for (int index = firstIndex; index < definitions.size(); index++) {
       long definitionBytes = estimateLoggedBytes(definitions.get(index));
@@ -200,14 +200,14 @@ final class DefinitionRestorer {
       client.execute(String.join("; ", listStatements(definition)));
     } else if (definition.kind().equals("table")) {
       createTable(client, definition);
-      resetPrivileges(client, getQualifiedName(relation), defaults);
+      resetPrivileges(relation, defaults);
     } else if (!tableNames.isEmpty()) {
       // If a selected materialized view were left out, its rows could reach a relation of the same
       // name.
       client.execute(definition.sql());
-      resetPrivileges(client, getQualifiedName(relation), defaults);
+      resetPrivileges(relation, defaults);
     } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
-      resetPrivileges(client, getQualifiedName(relation), defaults);
+      resetPrivileges(relation, defaults);
     }
   }
 
@@ -223,10 +223,10 @@ final class DefinitionRestorer {
         .noneMatch(ownership -> ownership.sql().startsWith(prefix));
   }
 
-  private static String getQualifiedName(Matcher relation) {
-    return Objects.requireNonNullElse(relation.group(1), SchemaNames.PUBLIC)
-        + "."
-        + relation.group(2);
+  private static void resetPrivileges(Matcher relation, DefaultPrivileges defaults)
+      throws SQLException {
+    defaults.resetPrivileges(
+        Objects.requireNonNullElse(relation.group(1), SchemaNames.PUBLIC), relation.group(2));
   }
 
   private void createSchema(Client client, String schema) throws SQLException {
@@ -297,47 +297,6 @@ final class DefinitionRestorer {
       if (tableNames.isEmpty() && definition.isDefaultSettings()) {
         client.execute(definition.sql());
       }
-    }
-  }
-
-  /** How the cluster's default privileges change the list of each new relation. */
-  private record DefaultPrivileges(String grantees, boolean isOwnerRestricted) {}
-
-  private static DefaultPrivileges readDefaultPrivileges(Client client, String unusedName)
-      throws SQLException {
-    client.execute("SAVEPOINT before_probe; CREATE VIEW " + unusedName + " AS SELECT 1");
-    String grantees = readGrantees(client, unusedName);
-    boolean isOwnerRestricted =
-        !client
-            .queryRows(
-                """
- SELECT 1 FROM convoy.privileges WHERE object_kind = 'relation' AND grantee_name = owner_name AND object_name = %s
-   AND NOT privileges @> '{INSERT,SELECT,UPDATE,DELETE,TRUNCATE,REFERENCES,TRIGGER}'"""
-                    .formatted(SchemaFormatter.quoteLiteral(unusedName)))
-            .isEmpty();
-    client.execute("ROLLBACK TO before_probe; RELEASE before_probe");
-    return new DefaultPrivileges(grantees, isOwnerRestricted);
-  }
-
-  private static String readGrantees(Client client, String table) throws SQLException {
-    return client
-        .queryRows(
-            """
-            SELECT DISTINCT grantee_name FROM convoy.privileges JOIN pg_catalog.pg_class ON relname::text = object_name
-            WHERE object_kind = 'relation' AND relacl IS NOT NULL AND grantee_name <> owner_name AND object_name = %s"""
-                .formatted(SchemaFormatter.quoteLiteral(table)))
-        .stream()
-        .map(row -> SchemaFormatter.quoteName(row.getFirst()))
-        .collect(Collectors.joining(", "));
-  }
-
-  private static void resetPrivileges(
-      Client client, String qualifiedName, DefaultPrivileges defaults) throws SQLException {
-    if (defaults.isOwnerRestricted()) {
-      client.execute("GRANT ALL ON " + qualifiedName + " TO CURRENT_USER");
-    }
-    if (!defaults.grantees().isEmpty()) {
-      client.execute("REVOKE ALL ON " + qualifiedName + " FROM " + defaults.grantees());
     }
   }
 

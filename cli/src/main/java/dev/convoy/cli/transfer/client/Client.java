@@ -24,6 +24,8 @@ public record Client(Connection connection) implements AutoCloseable {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
   private static final List<String> FIXED_SETTINGS =
       List.of(
+          // First, since the default role may lack the privilege for another setting.
+          "role = 'none'",
           // A backup must fail if a policy would hide rows.
           "row_security = off",
           "statement_timeout = 0",

@@ -215,18 +215,21 @@ public final class CsvFile implements TableFile {
   }
 
   /**
-   * Only text can be an empty string. If a row without values has one in another column, its writer
-   * quotes every field, and the row is empty.
+   * Only text and bytea can be an empty string. If a row without values has one in another column,
+   * its writer quotes every field, and the row is empty.
    */
   private static boolean isQuotedEmptyRow(CsvRecords.Row row, List<TableColumn> columns) {
     return !row.hasValue()
         && IntStream.range(0, columns.size())
-            .anyMatch(index -> "".equals(row.fields()[index]) && !columns.get(index).isText());
+            .anyMatch(index -> "".equals(row.fields()[index]) && !columns.get(index).isString());
   }
 
   private Function<String, @Nullable String> createConverter(TableColumn column) {
-    if (column.isText()) {
+    if (column.isString()) {
       return value -> value;
+    }
+    if (column.type().equals("json")) {
+      return value -> value.isBlank() ? null : value;
     }
     boolean isPointAmbiguous = isPointAmbiguous();
     UnaryOperator<String> normalizer =

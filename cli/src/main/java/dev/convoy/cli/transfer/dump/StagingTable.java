@@ -7,7 +7,7 @@ import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
-import dev.convoy.cli.transfer.table.TableColumn;
+import dev.convoy.cli.transfer.table.TableKeys;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.sql.SQLException;
@@ -60,21 +60,8 @@ record StagingTable(String targetName, SuppliedColumns suppliedColumns) {
 
   /** Copies the rows to the target in a transaction that stays open, and returns their count. */
   long copyToTarget(Client client, boolean skipsExistingKeys) throws SQLException {
-    List<String> keyNames =
-        skipsExistingKeys ? TableColumn.readKeyNames(client, targetName) : List.of();
-    // ON CONFLICT needs more memory, and writes in batches that may be small writes again.
     String filter =
-        keyNames.isEmpty()
-            ? ""
-            : keyNames.stream()
-                .map(name -> "stored.%1$s = staged.%1$s".formatted(quoteName(name)))
-                .collect(
-                    Collectors.joining(
-                        " AND ",
-                        " WHERE NOT EXISTS (SELECT 1 FROM "
-                            + qualifyName(targetName)
-                            + " stored WHERE ",
-                        ")"));
+        skipsExistingKeys ? formatConflictClause(TableKeys.read(client, targetName)) : "";
     String columns =
         suppliedColumns.getNames().stream()
             .map(name -> quoteName(name))
@@ -84,5 +71,23 @@ record StagingTable(String targetName, SuppliedColumns suppliedColumns) {
         client.connection(),
         "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s staged%s"
             .formatted(qualifyName(targetName), columns, columns, getQuotedName(), filter));
+  }
+
+  private String formatConflictClause(TableKeys keys) {
+    if (keys.hasUniqueKey() || !suppliedColumns.getNames().containsAll(keys.primaryKeyNames())) {
+      return " ON CONFLICT DO NOTHING";
+    }
+    // ON CONFLICT needs more memory, and writes in batches that may be small writes again.
+    return keys.primaryKeyNames().isEmpty()
+        ? ""
+        : keys.primaryKeyNames().stream()
+            .map(name -> "stored.%1$s = staged.%1$s".formatted(quoteName(name)))
+            .collect(
+                Collectors.joining(
+                    " AND ",
+                    " WHERE NOT EXISTS (SELECT 1 FROM "
+                        + qualifyName(targetName)
+                        + " stored WHERE ",
+                    ")"));
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.cli.transfer.parquet;
 
+import com.google.common.base.Utf8;
+import com.google.common.collect.Streams;
 import dev.convoy.cli.transfer.client.ProgressBar;
 import dev.convoy.cli.transfer.table.CopyRowWriter;
 import dev.convoy.cli.transfer.table.TableColumn;
@@ -41,6 +43,8 @@ public record ParquetFile(Path path, ValueOptions valueOptions) implements Table
    * The reader logs its SIMD support at level INFO. The field keeps the logger, and so its level,
    * alive.
    */
+  private static final String BINARY_PREFIX = "\\x";
+
   private static final Logger READER_LOGGER = Logger.getLogger("dev.hardwood");
 
   static {
@@ -95,7 +99,7 @@ public record ParquetFile(Path path, ValueOptions valueOptions) implements Table
       throws IOException {
     List<Conversion> conversions = readSchema().stream().map(ParquetFile::getConversion).toList();
     List<UnaryOperator<String>> converters =
-        columns.stream().map(valueOptions::createConverter).toList();
+        Streams.zip(conversions.stream(), columns.stream(), this::createConverter).toList();
     @Nullable String[] values = new String[conversions.size()];
     try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path));
         RowReader rows = file.rowReader()) {
@@ -169,6 +173,29 @@ public record ParquetFile(Path path, ValueOptions valueOptions) implements Table
     return rows.getTimestamp(index).atOffset(ZoneOffset.UTC);
   }
 
+  /** Binary values are hexadecimal text here. Older writers do not mark their strings as such. */
+  private UnaryOperator<String> createConverter(Conversion conversion, TableColumn column) {
+    boolean isBinary = conversion.type().equals("bytea");
+    if (isBinary == column.isBinary()) {
+      return valueOptions.createConverter(column);
+    }
+    if (column.isBinary()) {
+      return text -> formatBinary(text.getBytes(StandardCharsets.UTF_8));
+    }
+    UnaryOperator<String> converter = valueOptions.createConverter(column);
+    return hex -> {
+      byte[] bytes = HexFormat.of().parseHex(hex, BINARY_PREFIX.length(), hex.length());
+      if (!Utf8.isWellFormed(bytes)) {
+        throw new IllegalArgumentException("the value is not UTF-8; load it into a bytea column");
+      }
+      return converter.apply(new String(bytes, StandardCharsets.UTF_8));
+    };
+  }
+
+  private static String formatBinary(byte[] bytes) {
+    return BINARY_PREFIX + HexFormat.of().formatHex(bytes);
+  }
+
   /** DuckDB stores infinity as the largest value of the physical type. */
   private static Conversion createTemporalConversion(
       ColumnSchema column, String type, BiFunction<RowReader, Integer, TemporalAccessor> getter) {
@@ -231,8 +258,7 @@ public record ParquetFile(Path path, ValueOptions valueOptions) implements Table
       case FLOAT -> new Conversion("real", RowReader::getFloat);
       case DOUBLE -> new Conversion("double precision", RowReader::getDouble);
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
-          new Conversion(
-              "bytea", (rows, index) -> "\\x" + HexFormat.of().formatHex(rows.getBinary(index)));
+          new Conversion("bytea", (rows, index) -> formatBinary(rows.getBinary(index)));
     };
   }
 

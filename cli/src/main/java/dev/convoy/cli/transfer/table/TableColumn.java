@@ -22,17 +22,6 @@ public record TableColumn(String name, String type, String constraints) {
     this(name, type, "");
   }
 
-  /** Returns the names of the primary-key columns of {@code table}. */
-  public static List<String> readKeyNames(Client client, String table) throws SQLException {
-    return client
-        .queryRows(
-            "SELECT column_name FROM information_schema.key_column_usage WHERE "
-                + TableLabel.formatCondition("table_schema", "table_name", table))
-        .stream()
-        .map(List::getFirst)
-        .toList();
-  }
-
   /** Returns the form in which names are compared. */
   public static String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT)
@@ -97,22 +86,40 @@ public record TableColumn(String name, String type, String constraints) {
     return resolved;
   }
 
-  /** Returns the columns of the users' tables and views, by their labels. */
+  /**
+   * Returns the columns of the users' tables and views, by their labels. A domain is replaced by
+   * its base type, which decides how a value is read.
+   */
   public static Map<String, List<TableColumn>> readTables(Client client) throws SQLException {
+    Map<String, String> baseTypesByDomain = new HashMap<>();
+    client
+        .queryRows(
+            """
+            SELECT pg_catalog.format_type(oid, NULL), pg_catalog.format_type(typbasetype, typtypmod)
+            FROM pg_catalog.pg_type WHERE typtype = 'd'""")
+        .forEach(row -> baseTypesByDomain.put(row.get(0), row.get(1)));
     Map<String, List<TableColumn>> tables = new HashMap<>();
     for (List<String> row :
         client.queryRows(
             """
-            SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod), n.nspname
+            SELECT c.relname, a.attname, pg_catalog.format_type(a.atttypid, a.atttypmod), n.nspname
             FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
               JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
             WHERE n.nspname !~ '^(pg_|information_schema$|convoy$)' AND c.relkind <> 'i' ORDER BY a.attnum""")) {
       tables
           .computeIfAbsent(
               new TableLabel(row.get(3), row.get(0)).toString(), _ -> new ArrayList<>())
-          .add(new TableColumn(row.get(1), row.get(2)));
+          .add(new TableColumn(row.get(1), expandDomains(row.get(2), baseTypesByDomain)));
     }
     return tables;
+  }
+
+  private static String expandDomains(String type, Map<String, String> baseTypesByDomain) {
+    if (type.endsWith("[]")) {
+      return expandDomains(type.substring(0, type.length() - 2), baseTypesByDomain) + "[]";
+    }
+    String baseType = baseTypesByDomain.get(type);
+    return baseType == null ? type : expandDomains(baseType, baseTypesByDomain);
   }
 
   public boolean isInteger() {
@@ -120,14 +127,32 @@ public record TableColumn(String name, String type, String constraints) {
   }
 
   public boolean isNumber() {
-    return type.matches("(smallint|integer|bigint|numeric|real|double)[^\\[]*");
+    return hasType("smallint|integer|bigint|numeric|real|double precision");
   }
 
   boolean isDateOrTimestamp() {
-    return type.matches("(date|timestamp)[^\\[]*");
+    return hasType("date|timestamp|timestamptz");
+  }
+
+  boolean isTime() {
+    return hasType("time");
   }
 
   public boolean isText() {
-    return type.matches("(text|character)[^\\[]*");
+    return hasType("text|character|character varying|bpchar|name");
+  }
+
+  public boolean isBinary() {
+    return hasType("bytea");
+  }
+
+  /** Returns whether an empty field is a value, and white space is part of one. */
+  public boolean isString() {
+    return isText() || isBinary();
+  }
+
+  /** A user's type, such as {@code date_kind}, may begin with one of {@code names}. */
+  private boolean hasType(String names) {
+    return type.matches("(" + names + ")( ?\\([^)]*\\))?( with(out)? time zone)?");
   }
 }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public record UpsertTarget(String table, List<String> columnNames) {
   /** Leaves the transaction of the merge open. */
   public long loadRows(Client client, Client.DataWriter writer) throws SQLException, IOException {
-    List<String> keyNames = TableColumn.readKeyNames(client, table);
+    List<String> keyNames = TableKeys.read(client, table).primaryKeyNames();
     if (keyNames.isEmpty() || !columnNames.containsAll(keyNames)) {
       throw new IllegalArgumentException(
           keyNames.isEmpty()
@@ -50,26 +50,31 @@ public record UpsertTarget(String table, List<String> columnNames) {
                     formatNames("stored.%s", requiredNames),
                     target,
                     key);
+    List<String> assignedNames =
+        columnNames.stream().filter(name -> !keyNames.contains(name)).toList();
     client.execute("BEGIN");
     return Sql.executeStatement(
         client.connection(),
-        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s ON CONFLICT (%s) DO UPDATE SET %s"
+        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s ON CONFLICT (%s) %s"
             .formatted(
                 target,
                 formatNames(
                     "%s", Stream.concat(columnNames.stream(), requiredNames.stream()).toList()),
                 source,
                 key,
-                formatNames("%1$s = excluded.%1$s", columnNames)));
+                assignedNames.isEmpty()
+                    ? "DO NOTHING"
+                    : "DO UPDATE SET " + formatNames("%1$s = excluded.%1$s", assignedNames)));
   }
 
   private List<String> listOmittedRequiredColumns(Client client) throws SQLException {
     return client
         .queryRows(
             """
-            SELECT column_name FROM information_schema.columns
-            WHERE %s AND is_nullable = 'NO' AND column_default IS NULL"""
-                .formatted(TableLabel.formatCondition("table_schema", "table_name", table)))
+            SELECT attname FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
+              JOIN pg_catalog.pg_class c ON c.oid = attrelid JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+            WHERE %s AND (attnotnull OR typnotnull) AND NOT atthasdef AND attidentity = '' AND typdefault IS NULL"""
+                .formatted(TableLabel.formatCondition("nspname", "relname", table)))
         .stream()
         .map(List::getFirst)
         .filter(name -> !columnNames.contains(name))

@@ -48,12 +48,17 @@ public final class ValueOptions {
     String type = column.type();
     if (type.endsWith("[]")) {
       TableColumn element = new TableColumn(column.name(), type.replace("[]", ""));
-      return element.isText() ? value -> value : createArrayConverter(createConverter(element));
+      return element.isString() || element.type().startsWith("json")
+          ? value -> value
+          : createArrayConverter(createConverter(element));
     }
     if (column.isDateOrTimestamp()) {
       boolean isDate = type.equals("date");
       boolean hasZone = type.equals("timestamptz") || type.endsWith(" with time zone");
       return value -> convertDate(value.strip(), isDate, hasZone);
+    }
+    if (column.isTime() && !roundsValues) {
+      return this::checkTime;
     }
     if (type.equals("interval")) {
       return this::checkInterval;
@@ -124,6 +129,15 @@ public final class ValueOptions {
         && (hasZone
             || value.length() == ISO_DATE_LENGTH
             || (end == value.length() && " T".indexOf(value.charAt(ISO_DATE_LENGTH)) >= 0));
+  }
+
+  private String checkTime(String value) {
+    if (!LOCAL_OR_UTC_TIME.matcher(" " + value.strip()).matches()) {
+      throw new IllegalArgumentException(
+          "a time column holds only a time of day, without a date or a time zone" + ROUND_HINT);
+    }
+    checkFraction(value);
+    return value;
   }
 
   private String checkInterval(String value) {

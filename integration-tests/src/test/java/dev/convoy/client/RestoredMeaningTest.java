@@ -1,0 +1,126 @@
+package dev.convoy.client;
+
+import static dev.convoy.client.TransferCommands.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored object behaves as it did when it was backed up. */
+final class RestoredMeaningTest {
+  private static TestCluster source;
+  private static TestCluster target;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startClusters() {
+    source = new TestCluster(1, 2);
+    target = new TestCluster(1, 2);
+  }
+
+  @AfterAll
+  static void stopClusters() {
+    source.close();
+    target.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--directory", "--repository"})
+  void keepsTheCallersSchemaFirstInAQuotedBody(String kind) throws SQLException {
+    try (SqlClient original = connectToEmpty(source);
+        SqlClient restored = connectToEmpty(target)) {
+      original.execute(
+          """
+          CREATE SCHEMA "East Depot"; CREATE TABLE "East Depot".fees AS SELECT 1 AS fee;
+          CREATE SCHEMA west; CREATE TABLE west.fees AS SELECT 2 AS fee;
+          SET search_path = "East Depot";
+          CREATE FUNCTION west.get_fee() RETURNS integer STABLE LANGUAGE sql AS 'SELECT fee FROM fees'""");
+      runCommand(source, "backup", kind, directory.resolve("backup")).getCheckedOutput();
+      runCommand(target, "restore", kind, directory.resolve("backup")).getCheckedOutput();
+      assertThat(restored.queryValue("SELECT west.get_fee()")).isEqualTo("1");
+      restored.execute("SET search_path = west");
+      assertThat(restored.queryValue("SELECT west.get_fee()")).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void backsUpTheRolesDespiteADefaultRole() throws SQLException {
+    try (SqlClient original = connectToEmpty(source);
+        SqlClient restored = connectToEmpty(target)) {
+      original.execute(
+          """
+          CREATE ROLE readers IN ROLE pg_read_all_data; CREATE USER keeper SUPERUSER;
+          ALTER ROLE keeper SET role = readers; CREATE TABLE fees (fee integer)""");
+      Path backup = directory.resolve("backup");
+      runCommand(source, "backup", "--user=keeper", "--directory", backup).getCheckedOutput();
+      runCommand(target, "restore", "--directory", backup).getCheckedOutput();
+      assertThat(restored.queryRows("SELECT rolname FROM pg_roles")).contains("readers", "keeper");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--directory", "--repository"})
+  void ignoresTheDefaultPrivilegesOfEachSchema(String kind) throws SQLException {
+    try (SqlClient client = connectToEmpty(source)) {
+      client.execute(
+          """
+          CREATE ROLE clerk; CREATE SCHEMA payroll; CREATE TABLE payroll.wages (wage integer);
+          ALTER DEFAULT PRIVILEGES IN SCHEMA payroll GRANT SELECT ON TABLES TO clerk""");
+      Path backup = directory.resolve("backup");
+      runCommand(source, "backup", kind, backup).getCheckedOutput();
+      client.execute("DROP TABLE payroll.wages");
+      runCommand(source, "restore", kind, backup, "--table=payroll.wages").getCheckedOutput();
+      assertThat(
+              client.queryValue("SELECT has_table_privilege('clerk', 'payroll.wages', 'SELECT')"))
+          .isEqualTo("f");
+    }
+  }
+
+  @Test
+  void keepsNewRowsApartFromRestoredOnesInACopiedDirectory() throws SQLException {
+    Path repository = directory.resolve("repository");
+    try (TestCluster cluster = new TestCluster(1, 2)) {
+      String data = cluster.getDataDirectory(1).toString();
+      String copy = directory.resolve("copy").toString();
+      restartNode(cluster, "cp", "--archive", data, copy);
+      try (SqlClient client = cluster.connectAs(1, "convoy")) {
+        client.execute("CREATE TABLE loads (id integer PRIMARY KEY)");
+        client.execute("INSERT INTO loads SELECT generate_series(1, 2000)");
+      }
+      runCommand(cluster, "backup", "--repository", repository).getCheckedOutput();
+      restartNode(cluster, "sh", "-c", "rm -r \"$0\" && mv \"$1\" \"$0\"", data, copy);
+      runCommand(cluster, "restore", "--repository", repository).getCheckedOutput();
+      try (SqlClient client = cluster.connectAs(1, "convoy")) {
+        client.execute("INSERT INTO loads SELECT generate_series(-200, -1)");
+        client.execute("DELETE FROM loads WHERE id > 0");
+        assertThat(client.queryValue("SELECT count(*), max(id) FROM loads")).isEqualTo("200|-1");
+      }
+    }
+  }
+
+  /** Runs {@code command} while the node is stopped. */
+  private static void restartNode(TestCluster cluster, String... command) {
+    TestCluster.runConvoy("cluster", "stop", "--directory=" + cluster.getDirectory())
+        .getCheckedOutput();
+    CommandResult.run(Map.of(), List.of(command)).getCheckedOutput();
+    cluster.startNodes();
+  }
+
+  private static SqlClient connectToEmpty(TestCluster cluster) throws SQLException {
+    SqlClient client = cluster.connectAs(1, "convoy");
+    TransferCommands.clearCluster(client);
+    return client;
+  }
+}
