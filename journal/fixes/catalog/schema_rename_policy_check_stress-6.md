@@ -10,4 +10,4 @@ Found by independent test, stress-6.
 
 **Test.** `LargeSchemaRenameTest`.
 
-**Cost.** Two more keys to derive for each changed relation. Not measured.
+**Cost.** Two more keys to derive for each changed relation. The statement itself still takes a round trip for the lock of each relation: 7 s for 3,000 tables with sequences on one node of a busy machine.

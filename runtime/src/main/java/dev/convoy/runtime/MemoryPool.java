@@ -1,6 +1,8 @@
 package dev.convoy.runtime;
 
 import dev.convoy.types.HeapShare;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -21,9 +23,12 @@ public final class MemoryPool {
   private static final int MAX_SEGMENT_PERCENTAGE = 15;
   // A write cannot wait for this memory, so it is refused only when the heap is about to run out.
   private static final int MAX_CHUNK_PERCENTAGE = 50;
+  // Idle transactions hold this memory, so it must leave queries most of theirs.
+  private static final int MAX_SCHEMA_CHANGE_PERCENTAGE = 20;
 
   private final long heapBytes;
   private final Budget queries;
+  private final Budget schemaChanges;
   private final AtomicLong bufferBytes = new AtomicLong();
   private final AtomicLong replicaWriteBytes = new AtomicLong();
   private final AtomicLong segmentBytes = new AtomicLong();
@@ -31,6 +36,7 @@ public final class MemoryPool {
   public MemoryPool(long heapBytes) {
     this.heapBytes = heapBytes;
     queries = new Budget(toBytes(MAX_SPILLABLE_PERCENTAGE));
+    schemaChanges = new Budget(toBytes(MAX_SCHEMA_CHANGE_PERCENTAGE));
   }
 
   /** Returns the pool of a heap on which operators spill past {@code spillableBytes}. */
@@ -50,6 +56,29 @@ public final class MemoryPool {
   /** {@code byteCount} may be negative. */
   public void addBufferBytes(long byteCount) {
     bufferBytes.addAndGet(byteCount);
+  }
+
+  /**
+   * Changes what one open transaction holds for its schema changes, which counts as query memory.
+   * Raises 53200 and changes nothing if there is no room. Shrinking cannot fail.
+   */
+  public void resizeSchemaChanges(long oldByteCount, long newByteCount) {
+    long addedBytes = newByteCount - oldByteCount;
+    // A single transaction has limits of its own.
+    if (schemaChanges.tryAdd(addedBytes, Math.max(newByteCount, schemaChanges.getLimit()))) {
+      if (queries.tryAdd(addedBytes, getQueryLimitBytes())) {
+        return;
+      }
+      schemaChanges.release(addedBytes);
+    }
+    throw new SqlException(
+        SqlState.OUT_OF_MEMORY,
+        "out of memory: the schema changes of the transaction need %d bytes, those of all open transactions hold %d of at most %d, and queries hold %d; commit more often"
+            .formatted(
+                newByteCount,
+                schemaChanges.getUsed(),
+                schemaChanges.getLimit(),
+                queries.getUsed() - schemaChanges.getUsed()));
   }
 
   /** Returns the size past which the committed recent rows of all replicas are flushed. */

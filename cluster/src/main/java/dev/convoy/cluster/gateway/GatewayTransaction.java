@@ -78,7 +78,7 @@ final class GatewayTransaction implements Transaction {
     context = new TransactionContext(gateway, isolationLevel);
     locks = new TransactionLocks(gateway, context);
     reads = new TransactionReads(gateway, context);
-    schema = new TransactionSchema(gateway, context, this::isTableWritten);
+    schema = new TransactionSchema(gateway, context, this::isTableWritten, memory);
     writes = new TransactionWrites(gateway, context, schema, maintainedIndexes, memory, encoder);
     indexes = new TransactionIndexes(context, schema, writes, maintainedIndexes);
     commit = new TransactionCommit(gateway, context, schema, writes, indexes);

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * committed} is a catalog without them.
  */
 final class PendingSchemaChanges {
+  private final WriteMemory.Account memory;
   private final List<SchemaChange> changes = new ArrayList<>();
   private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
   private final SchemaOverlay latestOverlay = new SchemaOverlay();
@@ -29,6 +30,10 @@ final class PendingSchemaChanges {
   private final Set<String> countedRoleNames = new HashSet<>();
   private CatalogLimit.ChangeSize size = CatalogLimit.ChangeSize.ZERO;
   private long maxCatalogBytes = CatalogLimit.getMaxBytes(false);
+
+  PendingSchemaChanges(WriteMemory.Account memory) {
+    this.memory = memory;
+  }
 
   /** Returns an unmodifiable live list. */
   List<SchemaChange> getChanges() {
@@ -108,10 +113,20 @@ final class PendingSchemaChanges {
     size = CatalogLimit.ChangeSize.ZERO;
     snapshotOverlay.discardChanges();
     latestOverlay.discardChanges();
-    newChanges.forEach(this::appendChange);
+    newChanges.forEach(this::recordChange);
+    reserveMemory(size);
   }
 
   private void appendChange(SchemaChange change) {
+    reserveMemory(size.addChange(change));
+    recordChange(change);
+  }
+
+  private void reserveMemory(CatalogLimit.ChangeSize newSize) {
+    memory.resizeSchemaChanges(newSize.definitionBytes() + newSize.smallChangeBytes());
+  }
+
+  private void recordChange(SchemaChange change) {
     size = size.addChange(change);
     changes.add(change);
     switch (change) {

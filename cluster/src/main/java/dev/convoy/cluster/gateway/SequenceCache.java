@@ -3,6 +3,7 @@ package dev.convoy.cluster.gateway;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
@@ -13,9 +14,14 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceOptions;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +40,7 @@ final class SequenceCache implements Sequences {
   private static final long SINGLE_VALUE_COUNT = 8;
 
   private static final int MAX_SEQUENCE_COUNT = 10_000;
+  private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
   private final MetadataClient metadata;
   private final Supplier<CatalogContents> latestSchema;
@@ -48,37 +55,56 @@ final class SequenceCache implements Sequences {
   }
 
   @Override
-  public long allocateValue(RelationDescriptor.Sequence sequence, Runnable lockCheck) {
-    return blocksByRelationId.getUnchecked(sequence.relationId()).takeValue(sequence, lockCheck);
+  public long allocateValue(
+      RelationDescriptor.Sequence sequence, Runnable lockCheck, Runnable cancellationCheck) {
+    return blocksByRelationId
+        .getUnchecked(sequence.relationId())
+        .takeValue(sequence, lockCheck, cancellationCheck);
   }
 
   @Override
-  public SequencePosition readPosition(RelationDescriptor.Sequence sequence) {
-    return allocateBlock(sequence, 0).position();
+  public SequencePosition readPosition(
+      RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
+    return allocateBlock(sequence, 0, cancellationCheck).position();
   }
 
   @Override
-  public void setPosition(RelationDescriptor.Sequence sequence, SequencePosition position) {
+  public void setPosition(
+      RelationDescriptor.Sequence sequence, SequencePosition position, Runnable cancellationCheck) {
     try {
-      Futures.await(
+      awaitReply(
           metadata.execute(
               new MetadataCommand.SetSequencePosition(
-                  sequence, position, ThreadLocalRandom.current().nextLong())));
+                  sequence, position, ThreadLocalRandom.current().nextLong())),
+          cancellationCheck);
     } finally {
       blocksByRelationId.invalidate(sequence.relationId());
     }
   }
 
   private MetadataReply.AllocatedValues allocateBlock(
-      RelationDescriptor.Sequence sequence, long maxCount) {
-    return Futures.await(
+      RelationDescriptor.Sequence sequence, long maxCount, Runnable cancellationCheck) {
+    return awaitReply(
         metadata.execute(
             new MetadataCommand.AllocateValues(sequence, maxCount),
             MetadataReply.AllocatedValues.class,
-            MetadataClient.TIMEOUT));
+            MetadataClient.TIMEOUT),
+        cancellationCheck);
+  }
+
+  private static <T> T awaitReply(CompletableFuture<T> reply, Runnable cancellationCheck) {
+    while (!Futures.awaitCompletion(reply, POLL_PERIOD)) {
+      cancellationCheck.run();
+    }
+    return Futures.await(reply);
   }
 
   private final class Block {
+    private final ReentrantLock lock = new ReentrantLock();
+
+    /** The last failure to reach the metadata group. */
+    private volatile @Nullable SqlException lastOutage;
+
     private @Nullable SequenceOptions options;
     private @Nullable Long resetNonce;
     private long lastValue;
@@ -91,7 +117,32 @@ final class SequenceCache implements Sequences {
      */
     private long recentCount;
 
-    synchronized long takeValue(RelationDescriptor.Sequence sequence, Runnable lockCheck) {
+    /** The callers that wait behind a request share its outage, and do not time out in series. */
+    @SuppressWarnings("ReferenceEquality") // Each outage is another instance.
+    long takeValue(
+        RelationDescriptor.Sequence sequence, Runnable lockCheck, Runnable cancellationCheck) {
+      SqlException earlierOutage = lastOutage;
+      while (!lock.tryLock() && !Uninterruptibles.tryLockUninterruptibly(lock, POLL_PERIOD)) {
+        cancellationCheck.run();
+      }
+      try {
+        SqlException outage = lastOutage;
+        if (outage != null && outage != earlierOutage) {
+          throw outage;
+        }
+        return takeValueUnderLock(sequence, lockCheck, cancellationCheck);
+      } catch (SqlException failure) {
+        if (failure.getState() == SqlState.CANNOT_CONNECT_NOW) {
+          lastOutage = failure;
+        }
+        throw failure;
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    private long takeValueUnderLock(
+        RelationDescriptor.Sequence sequence, Runnable lockCheck, Runnable cancellationCheck) {
       Long latestNonce =
           latestSchema.get().getMap(CatalogMap.SEQUENCE_RESETS).get(sequence.relationId());
       if (remainingCount == 0
@@ -102,7 +153,7 @@ final class SequenceCache implements Sequences {
             Math.max(
                 sequence.options().cacheSize(), recentCount < SINGLE_VALUE_COUNT ? 1 : recentCount);
         MetadataReply.AllocatedValues values =
-            allocateBlock(sequence, Math.min(MAX_BLOCK_SIZE, blockSize));
+            allocateBlock(sequence, Math.min(MAX_BLOCK_SIZE, blockSize), cancellationCheck);
         lockCheck.run();
         options = sequence.options();
         resetNonce = latestNonce;

@@ -22,7 +22,7 @@ final class TransactionSchema {
   private final Gateway gateway;
   private final TransactionContext context;
   private final LongPredicate isTableWritten;
-  private final PendingSchemaChanges schemaChanges = new PendingSchemaChanges();
+  private final PendingSchemaChanges schemaChanges;
 
   /** The newest committed schema, once the current statement has read it. */
   private @Nullable CatalogContents latestSchema;
@@ -30,7 +30,12 @@ final class TransactionSchema {
   /** The last committed schema that passed {@link #checkPreconditions}. */
   private @Nullable CatalogContents checkedSchema;
 
-  TransactionSchema(Gateway gateway, TransactionContext context, LongPredicate isTableWritten) {
+  TransactionSchema(
+      Gateway gateway,
+      TransactionContext context,
+      LongPredicate isTableWritten,
+      WriteMemory.Account memory) {
+    schemaChanges = new PendingSchemaChanges(memory);
     this.gateway = gateway;
     this.context = context;
     this.isTableWritten = isTableWritten;

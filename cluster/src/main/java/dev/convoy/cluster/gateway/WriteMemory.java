@@ -18,6 +18,9 @@ final class WriteMemory {
    */
   private static final long REPLICATION_BYTES = 48 << 20;
 
+  /** Ordinary schema changes succeed however full the pool is. */
+  private static final long FREE_SCHEMA_CHANGE_BYTES = 64 << 10;
+
   private final MemoryPool pool;
   private final AtomicInteger largeWriteCount = new AtomicInteger();
 
@@ -29,6 +32,7 @@ final class WriteMemory {
   final class Account {
     private final AtomicLong bufferedBytes = new AtomicLong();
     private long inFlightBytes;
+    private long schemaChangeBytes;
     private boolean isLarge;
     private boolean isClosed;
     private CompletableFuture<Void> capacity = CompletableFuture.allOf();
@@ -77,6 +81,15 @@ final class WriteMemory {
       return capacity;
     }
 
+    /** Reserves the heap of the transaction's schema changes, or raises 53200. */
+    synchronized void resizeSchemaChanges(long byteCount) {
+      long reservedBytes = isClosed || byteCount <= FREE_SCHEMA_CHANGE_BYTES ? 0 : byteCount;
+      if (reservedBytes != schemaChangeBytes) {
+        pool.resizeSchemaChanges(schemaChangeBytes, reservedBytes);
+        schemaChangeBytes = reservedBytes;
+      }
+    }
+
     /** Call when the buffers are empty. */
     synchronized void releaseShare() {
       pool.addBufferBytes(-bufferedBytes.getAndSet(0));
@@ -88,6 +101,7 @@ final class WriteMemory {
      */
     synchronized void close() {
       releaseShare();
+      resizeSchemaChanges(0);
       isClosed = true;
     }
 

@@ -32,6 +32,7 @@ public final class CatalogLimit {
   private static final int MIN_CHECKED_ENTRY_BYTES = 4096;
 
   private static final int BYTES_PER_CHANGE = 128;
+  private static final int HEAP_BYTES_PER_COLUMN = 48;
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 2;
   private static final long MAX_SMALL_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
@@ -55,6 +56,9 @@ public final class CatalogLimit {
               definitionBytes + (isSmall ? 0 : byteCount),
               smallChangeBytes
                   + BYTES_PER_CHANGE
+                  + (change instanceof SchemaChange.CreateTable(var table)
+                      ? (long) HEAP_BYTES_PER_COLUMN * table.columns().size()
+                      : 0)
                   + (isSmall ? HEAP_BYTES_PER_ENCODED_BYTE * byteCount : 0));
       if (size.smallChangeBytes > MAX_SMALL_CHANGE_BYTES) {
         throw new SqlException(

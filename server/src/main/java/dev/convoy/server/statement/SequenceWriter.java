@@ -78,7 +78,8 @@ public record SequenceWriter(StatementContext context) {
    */
   Sequence prepareReplacement(Sequence sequence) {
     Sequences counters = context.node().cluster().getSequences();
-    SequencePosition position = counters.readPosition(sequence);
+    Runnable cancellationCheck = context.session().getCanceller()::checkCancellation;
+    SequencePosition position = counters.readPosition(sequence, cancellationCheck);
     sequence.options().checkValue("RESTART", position.lastValue());
     Sequence previous =
         (Sequence) context.getCatalog().findRelation(sequence.relationId()).orElseThrow();
@@ -89,7 +90,7 @@ public record SequenceWriter(StatementContext context) {
       return sequence;
     }
     Sequence copy = replaceCounter(sequence);
-    counters.setPosition(copy, position);
+    counters.setPosition(copy, position, cancellationCheck);
     return copy;
   }
 

@@ -150,6 +150,10 @@ public final class SessionSequences implements SequenceFunctions {
     return statementContext;
   }
 
+  private void checkCancellation() {
+    getContext().session().getCanceller().checkCancellation();
+  }
+
   private Sequences getCounters() {
     return getContext().node().cluster().getSequences();
   }
@@ -166,7 +170,10 @@ public final class SessionSequences implements SequenceFunctions {
         returned != null && !returned.isEmpty()
             ? returned.removeFirst()
             : getCounters()
-                .allocateValue(sequence, getContext().transaction().getLocks()::requireHeldLocks);
+                .allocateValue(
+                    sequence,
+                    getContext().transaction().getLocks()::requireHeldLocks,
+                    this::checkCancellation);
     if (attemptCount > 0) {
       draws.add(
           new Draw(sequence, value, valuesByRelationId.get(sequence.relationId()), lastRelationId));
@@ -236,7 +243,9 @@ public final class SessionSequences implements SequenceFunctions {
     TableLocks locks = getContext().transaction().getLocks();
     getCounters()
         .setPosition(
-            locks.sharesCommittedCounter(sequence) ? forkCounter(sequence) : sequence, position);
+            locks.sharesCommittedCounter(sequence) ? forkCounter(sequence) : sequence,
+            position,
+            this::checkCancellation);
     locks.requireHeldLocks();
     if (position.isCalled()) {
       valuesByRelationId.put(sequence.relationId(), position.lastValue());
@@ -247,7 +256,8 @@ public final class SessionSequences implements SequenceFunctions {
   private SequencePosition readPosition(String name) {
     Sequence sequence = getSequence(name, Privilege.SELECT, Privilege.USAGE);
     return getCounters()
-        .readPosition(forkedSequences.getOrDefault(sequence.relationId(), sequence));
+        .readPosition(
+            forkedSequences.getOrDefault(sequence.relationId(), sequence), this::checkCancellation);
   }
 
   /** Raises 42501 unless the role has one of the two privileges. */

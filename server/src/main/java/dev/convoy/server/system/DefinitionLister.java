@@ -24,6 +24,7 @@ import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Securable;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.IdentityKind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -274,7 +275,8 @@ final class DefinitionLister {
     if (!context.authorizer().hasPrivilege(Securable.of(sequence), Privilege.SELECT)) {
       return "";
     }
-    SequencePosition position = context.cluster().getSequences().readPosition(sequence);
+    SequencePosition position =
+        context.cluster().getSequences().readPosition(sequence, Cancellation::checkCancellation);
     return "SELECT setval(%s, %d, %b)"
         .formatted(
             SchemaFormatter.quoteLiteral(qualifyName(sequence.schema(), sequence.name())),
